@@ -1,0 +1,18 @@
+package baton.engine.batch;
+
+/**
+ * The answer to a submission. A retry gets the position and time of the first run.
+ *
+ * @param body the result or error as JSON, the stored form of an inspected entity, or else empty
+ */
+public record Reply(Status status, long position, long timeMillis, byte[] body) {
+  public enum Status {
+    COMMITTED,
+    ABORTED,
+    /** The request ID was used for another call. */
+    CONFLICT,
+    /** There is no such request or entity. */
+    UNKNOWN,
+    INSPECTED
+  }
+}

@@ -1,0 +1,7 @@
+package baton.steps;
+
+/**
+ * What the log fixes about a transaction. Every worker knows it, so messages leave it out. Random
+ * numbers come from the secret seed, which a batch shares, and the position.
+ */
+public record Facts(long position, long timeMillis, long seedHigh, long seedLow, Limits limits) {}

@@ -1,0 +1,23 @@
+package baton.steps;
+
+/**
+ * What running steps need from their worker.
+ *
+ * <p>At any moment at most one cell is current, and steps touch no other entity's state. The host
+ * charges to it whatever is journalled meanwhile, and takes an empty stretch of journal to mean
+ * that it was only read. A visit begins and ends with no current cell. On entering a cell, the host
+ * may decode state, and undo other transactions' stretches of the journal.
+ */
+public interface Host {
+  /** This worker's number, which is the return address of the frames that park here. */
+  int worker();
+
+  /** Makes that cell current. If it is on another worker, returns null and changes nothing. */
+  Cell enter(EntityType type, String key);
+
+  /**
+   * Makes current a cell that this transaction entered before, or none if it is null: after a
+   * nested call returns, and before a parked frame resumes.
+   */
+  void reenter(Cell cell);
+}

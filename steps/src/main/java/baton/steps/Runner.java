@@ -1,0 +1,38 @@
+package baton.steps;
+
+import baton.Entity;
+
+/**
+ * Runs a program's steps for one worker, on one thread at a time. Many runners may share a thread.
+ *
+ * <p>A visit follows local calls until the transaction ends or must go elsewhere. It is
+ * deterministic: equal inputs on equal state give an outcome with equal bytes. It may be handed
+ * states and answers that no serial run produces, and must still come back with an outcome. It
+ * undoes nothing itself, even on an abort. No mutable object is ever reachable from two entities.
+ */
+public interface Runner {
+  /** The frames that one transaction has parked on this worker. */
+  interface Parking {
+    /** Forgets every frame, and frees what they hold. The parking may then be used afresh. */
+    void clear();
+  }
+
+  Parking newParking();
+
+  /** The first visit of a transaction. {@code call} names the workflow and has its arguments. */
+  Outcome start(Parking parking, Facts facts, String requestId, byte[] call);
+
+  /** A later visit. If the message came from an {@link Outcome.Call}, its target is here. */
+  Outcome resume(Parking parking, Facts facts, byte[] message);
+
+  Undo undo();
+
+  /** The entity's stored form, which later versions of the program can read too. */
+  byte[] encode(Entity entity);
+
+  /** Journals nothing and enters no cell. It may be called in the middle of a visit. */
+  Entity decode(EntityType type, String key, byte[] state);
+
+  /** Calls of entity methods and constructors so far, repeats included, for measuring work. */
+  long callCount();
+}
