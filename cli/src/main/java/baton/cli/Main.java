@@ -1,0 +1,74 @@
+package baton.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** Parses the command line, and turns every foreseeable failure into one sentence. */
+@Command(
+    name = "baton",
+    description = "Runs ordinary Java as exactly-once, serializable transactions.",
+    version = "baton 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class Main {
+  private static final int FAILED = 1;
+  private static final int MISUSED = 2;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  /** The whole command, for tests that capture its output. */
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Main::misused)
+        .setExecutionExceptionHandler(Main::failed);
+  }
+
+  private static int misused(ParameterException problem, String[] arguments) {
+    CommandLine command = problem.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().printf("baton: %s (see `%s --help`).%n", problem.getMessage(), name);
+    return MISUSED;
+  }
+
+  /** Anything but a mistake or a file problem is a bug in Baton, and keeps its stack trace. */
+  private static int failed(Exception problem, CommandLine command, ParseResult parsed)
+      throws Exception {
+    String sentence =
+        switch (problem) {
+          case Mistake mistake -> mistake.getMessage();
+          case UncheckedIOException wrapped -> describe(wrapped.getCause());
+          case IOException file -> describe(file);
+          default -> throw problem;
+        };
+    command.getErr().println("baton: " + sentence);
+    return FAILED;
+  }
+
+  private static String describe(IOException problem) {
+    return switch (problem) {
+      case NoSuchFileException missing -> missing.getFile() + " does not exist.";
+      case AccessDeniedException denied -> "No permission to use " + denied.getFile() + ".";
+      case NotDirectoryException file -> file.getFile() + " is not a folder.";
+      case FileAlreadyExistsException file -> file.getFile() + " is in the way of a folder.";
+      default -> problem.getMessage() == null ? problem.toString() : problem.getMessage();
+    };
+  }
+}
