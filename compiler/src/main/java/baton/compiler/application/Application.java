@@ -1,0 +1,106 @@
+package baton.compiler.application;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+
+/**
+ * Every class of one application. Names are internal names ({@code shop/Cart$Line}), and classes
+ * are always listed in name order, so that compiling gives the same bytes everywhere.
+ */
+public final class Application {
+  private final SortedMap<String, byte[]> originalBytes = new TreeMap<>();
+  private final SortedMap<String, ClassNode> classes = new TreeMap<>();
+  private final Map<String, String> sources;
+  private final Hierarchy hierarchy = new Hierarchy(this);
+
+  /** {@code sources} maps a path such as {@code shop/Cart.java} to its text, and may be empty. */
+  public Application(Collection<byte[]> classFiles, Map<String, String> sources) {
+    this.sources = Map.copyOf(sources);
+    for (byte[] classFile : classFiles) {
+      ClassNode node = new ClassNode();
+      new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
+      if (!node.name.endsWith("module-info") && !node.name.endsWith("package-info")) {
+        originalBytes.put(node.name, classFile);
+        classes.put(node.name, node);
+      }
+    }
+  }
+
+  /** The classes as they are now, without stack map frames. Passes change them in place. */
+  public List<ClassNode> classes() {
+    return List.copyOf(classes.values());
+  }
+
+  /** The application's class of this name, or null. */
+  public ClassNode find(String name) {
+    return classes.get(name);
+  }
+
+  public boolean contains(String name) {
+    return classes.containsKey(name);
+  }
+
+  /** Adds a generated class. */
+  public void add(ClassNode generated) {
+    if (classes.putIfAbsent(generated.name, generated) != null) {
+      throw new IllegalStateException("two classes are named " + generated.name);
+    }
+    hierarchy.forgetAnswers();
+  }
+
+  /** The class files as javac wrote them, by name. */
+  public SortedMap<String, byte[]> originalBytes() {
+    return Collections.unmodifiableSortedMap(originalBytes);
+  }
+
+  public Hierarchy hierarchy() {
+    return hierarchy;
+  }
+
+  public List<Method> methods() {
+    List<Method> methods = new ArrayList<>();
+    classes.values().forEach(type -> type.methods.forEach(m -> methods.add(new Method(type, m))));
+    return methods;
+  }
+
+  public List<Method> workflows() {
+    return methods().stream().filter(Method::isWorkflow).toList();
+  }
+
+  /** The text of a line, counted from 1, if the sources are known. */
+  public Optional<String> sourceLine(String sourcePath, int line) {
+    String text = sources.get(sourcePath);
+    return text == null || line < 1 ? Optional.empty() : text.lines().skip(line - 1).findFirst();
+  }
+
+  public Optional<String> source(String sourcePath) {
+    return Optional.ofNullable(sources.get(sourcePath));
+  }
+
+  /** The path of a class's source below the source root, such as {@code shop/Cart.java}. */
+  public static String sourcePath(ClassNode type) {
+    int nameStart = type.name.lastIndexOf('/') + 1;
+    String file =
+        type.sourceFile != null
+            ? type.sourceFile
+            : type.name.substring(nameStart).replaceFirst("(?<=.)\\$.*", "") + ".java";
+    return type.name.substring(0, nameStart) + file;
+  }
+
+  /** What {@link Class#getSimpleName} would answer. */
+  public static String simpleName(ClassNode type) {
+    return type.innerClasses.stream()
+        .filter(inner -> inner.name.equals(type.name))
+        .map(inner -> inner.innerName == null ? "" : inner.innerName)
+        .findFirst()
+        .orElse(type.name.substring(type.name.lastIndexOf('/') + 1));
+  }
+}

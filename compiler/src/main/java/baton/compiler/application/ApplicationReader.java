@@ -1,0 +1,166 @@
+package baton.compiler.application;
+
+import baton.compiler.diagnostics.CompileFailed;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.ProviderNotFoundException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
+
+/** Reads an application in any of its forms. Every failure is a {@link CompileFailed}. */
+public final class ApplicationReader {
+  private static final int NEWEST_JAVA = 25;
+  private static final int CLASS_VERSION_OF_JAVA_0 = 44;
+  private static final Pattern PACKAGE = Pattern.compile("(?m)^\\s*package\\s+([\\w.]+)\\s*;");
+  private static final Pattern PUBLIC_TYPE =
+      Pattern.compile("\\bpublic\\s+(?:[a-z-]+\\s+)*?(?:class|interface|enum|record)\\s+(\\w+)");
+  private static final Pattern ANY_TYPE =
+      Pattern.compile("\\b(?:class|interface|enum|record)\\s+(\\w+)");
+  private static final Pattern COMMENT_OR_LITERAL =
+      Pattern.compile(
+          "(?s)/\\*.*?\\*/|//[^\n]*|\"\"\".*?\"\"\"|'\\\\?.'|\"(?:[^\"\\\\]|\\\\.)*+\"");
+
+  private ApplicationReader() {}
+
+  /** Reads a folder of sources, a Maven project, one source file, a folder of classes, or a jar. */
+  public static Application read(Path app) {
+    if (!Files.exists(app)) {
+      throw new CompileFailed(app + " does not exist.");
+    }
+    try {
+      if (Files.isRegularFile(app) && !app.toString().endsWith(".java")) {
+        try (FileSystem jar = FileSystems.newFileSystem(app)) {
+          return readClasses(app, jar.getPath("/"), Map.of());
+        }
+      }
+      Path mavenSources = app.resolve("src/main/java");
+      Map<String, String> sources = sourcesIn(Files.isDirectory(mavenSources) ? mavenSources : app);
+      return sources.isEmpty() ? readClasses(app, app, Map.of()) : fromSources(sources);
+    } catch (IOException | ProviderNotFoundException e) {
+      throw new CompileFailed(app + " is not a readable folder or jar (" + e.getMessage() + ").");
+    }
+  }
+
+  /** Reads classes that a build has compiled. The sources only lend their lines to errors. */
+  public static Application read(Path classes, List<Path> sourceRoots) {
+    try {
+      Map<String, String> sources = new TreeMap<>();
+      for (Path root : sourceRoots) {
+        sources.putAll(Files.isDirectory(root) ? sourcesIn(root) : Map.of());
+      }
+      return readClasses(classes, classes, byPackagePath(sources));
+    } catch (IOException e) {
+      throw new CompileFailed(classes + " cannot be read (" + e.getMessage() + ").");
+    }
+  }
+
+  /** Compiles sources that are given by file name, such as {@code shop/Cart.java}. */
+  public static Application fromSources(Map<String, String> sources) {
+    return new Application(Javac.compile(sources), byPackagePath(sources));
+  }
+
+  /** Compiles sources, each in a file named after its public type, or else its first. */
+  public static Application fromSources(String... texts) {
+    Map<String, String> sources = new TreeMap<>();
+    for (String text : texts) {
+      sources.put(folderOf(text) + typeNamedBy(text) + ".java", text);
+    }
+    return fromSources(sources);
+  }
+
+  private static String typeNamedBy(String text) {
+    String code = COMMENT_OR_LITERAL.matcher(text).replaceAll(" ");
+    StringBuilder topLevel = new StringBuilder();
+    int depth = 0;
+    for (char c : code.toCharArray()) {
+      depth += c == '{' ? 1 : c == '}' ? -1 : 0;
+      topLevel.append(depth == 0 ? c : ' ');
+    }
+    return Stream.of(PUBLIC_TYPE, ANY_TYPE)
+        .map(pattern -> pattern.matcher(topLevel))
+        .filter(Matcher::find)
+        .map(matcher -> matcher.group(1))
+        .findFirst()
+        .orElse("Main");
+  }
+
+  private static Application readClasses(Path app, Path root, Map<String, String> sources)
+      throws IOException {
+    List<byte[]> classFiles = new ArrayList<>();
+    for (Path file : filesIn(root, ".class")) {
+      byte[] bytes = Files.readAllBytes(file);
+      if (!root.relativize(file).startsWith("META-INF") && !isBatonsOwn(nameOf(file, bytes))) {
+        classFiles.add(bytes);
+      }
+    }
+    if (classFiles.isEmpty()) {
+      throw new CompileFailed(app + " holds no Java sources or classes.");
+    }
+    return new Application(classFiles, sources);
+  }
+
+  /** A jar that bundles its dependencies has a copy of the API. */
+  private static boolean isBatonsOwn(String name) {
+    return name.matches("baton/[^/]+") && LibraryClasses.find(name) != null;
+  }
+
+  private static String nameOf(Path file, byte[] bytes) {
+    if (bytes.length < 10 || ByteBuffer.wrap(bytes).getInt() != 0xCAFEBABE) {
+      throw new CompileFailed(file + " is not a class file.");
+    }
+    int java = ByteBuffer.wrap(bytes).getChar(6) - CLASS_VERSION_OF_JAVA_0;
+    if (java > NEWEST_JAVA) {
+      throw new CompileFailed(
+          "%s is for Java %d; compile it with --release %d.".formatted(file, java, NEWEST_JAVA));
+    }
+    try {
+      return new ClassReader(bytes).getClassName();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw new CompileFailed(file + " is a damaged class file.");
+    }
+  }
+
+  private static Map<String, String> sourcesIn(Path root) throws IOException {
+    Map<String, String> sources = new TreeMap<>();
+    for (Path file : filesIn(root, ".java")) {
+      if (!file.endsWith("module-info.java")) {
+        Path name = file.equals(root) ? file.getFileName() : root.relativize(file);
+        sources.put(name.toString(), new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+      }
+    }
+    return sources;
+  }
+
+  private static List<Path> filesIn(Path root, String ending) throws IOException {
+    try (Stream<Path> files = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+      return files
+          .filter(file -> file.toString().endsWith(ending) && Files.isRegularFile(file))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Class files know their package and file name, but not the folder that the source was in. */
+  private static Map<String, String> byPackagePath(Map<String, String> sources) {
+    Map<String, String> moved = new TreeMap<>();
+    sources.forEach((name, text) -> moved.put(folderOf(text) + Path.of(name).getFileName(), text));
+    return moved;
+  }
+
+  private static String folderOf(String text) {
+    Matcher declared = PACKAGE.matcher(text);
+    return declared.find() ? declared.group(1).replace('.', '/') + "/" : "";
+  }
+}

@@ -1,0 +1,249 @@
+package baton.compiler.application;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Subtyping and member lookup over the application, the JDK and Baton's own classes, from class
+ * files alone. Names are internal names; an array's is its descriptor.
+ */
+public final class Hierarchy {
+  public static final String OBJECT = "java/lang/Object";
+  public static final String ENTITY = "baton/Entity";
+
+  private final Application application;
+  private final Map<String, Set<String>> supertypes = new HashMap<>();
+  private final Map<String, List<ClassNode>> subtypes = new HashMap<>();
+
+  Hierarchy(Application application) {
+    this.application = application;
+  }
+
+  /** Call this after changing a class's superclass or interfaces. */
+  public void forgetAnswers() {
+    supertypes.clear();
+    subtypes.clear();
+  }
+
+  /** The class of this name, or null. Those outside the application come without code. */
+  public ClassNode find(String name) {
+    ClassNode own = application.find(name);
+    return own != null ? own : LibraryClasses.find(name);
+  }
+
+  public boolean isInterface(String name) {
+    ClassNode type = find(name);
+    return type != null && (type.access & ACC_INTERFACE) != 0;
+  }
+
+  /** Whether this is {@code baton.Entity} or a subclass. */
+  public boolean isEntity(String name) {
+    return isSubtype(name, ENTITY);
+  }
+
+  /** Whether a reference of this static type may point to an entity. */
+  public boolean mayBeEntity(String name) {
+    return isEntity(name) || concreteSubtypes(name).stream().anyMatch(t -> isEntity(t.name));
+  }
+
+  /** The concrete entity classes, in name order. */
+  public List<ClassNode> entityClasses() {
+    return concreteSubtypes(ENTITY);
+  }
+
+  /** Every type is a subtype of itself. */
+  public boolean isSubtype(String name, String supertype) {
+    if (name.startsWith("[") && supertype.startsWith("[") && !name.equals(supertype)) {
+      return holdsReferences(name)
+          && holdsReferences(supertype)
+          && isSubtype(componentOf(name), componentOf(supertype));
+    }
+    return supertypes(name).contains(supertype);
+  }
+
+  /** The type itself, then its superclasses from the nearest, then all its interfaces. */
+  public Set<String> supertypes(String name) {
+    Set<String> known = supertypes.get(name);
+    if (known == null) {
+      Set<String> found = new LinkedHashSet<>(List.of(name));
+      List<ClassNode> chain = superclasses(name);
+      chain.forEach(type -> found.add(type.name));
+      found.add(OBJECT);
+      chain.forEach(type -> type.interfaces.forEach(each -> found.addAll(supertypes(each))));
+      if (name.startsWith("[")) {
+        found.addAll(List.of("java/lang/Cloneable", "java/io/Serializable"));
+      }
+      known = Collections.unmodifiableSet(found);
+      supertypes.put(name, known);
+    }
+    return known;
+  }
+
+  /** The class itself, then its superclasses from the nearest. */
+  public List<ClassNode> superclasses(String name) {
+    List<ClassNode> chain = new ArrayList<>();
+    for (ClassNode type = find(name); type != null; ) {
+      chain.add(type);
+      type = type.superName == null ? null : find(type.superName);
+    }
+    return chain;
+  }
+
+  /** The application's classes and interfaces that are subtypes of this one, in name order. */
+  public List<ClassNode> subtypes(String name) {
+    return subtypes.computeIfAbsent(
+        name, _ -> application.classes().stream().filter(t -> isSubtype(t.name, name)).toList());
+  }
+
+  public List<ClassNode> concreteSubtypes(String name) {
+    return subtypes(name).stream()
+        .filter(type -> (type.access & (ACC_ABSTRACT | ACC_INTERFACE)) == 0)
+        .toList();
+  }
+
+  /** The nearest common supertype as the verifier sees it, for {@code ClassWriter}. */
+  public String commonSuperclass(String first, String second) {
+    if (isSubtype(second, first)) {
+      return first;
+    }
+    if (isSubtype(first, second)) {
+      return second;
+    }
+    if (holdsReferences(first) && holdsReferences(second)) {
+      String component = commonSuperclass(componentOf(first), componentOf(second));
+      return "[" + Type.getObjectType(component).getDescriptor();
+    }
+    return superclasses(first).stream()
+        .map(type -> type.name)
+        .filter(name -> isSubtype(second, name))
+        .findFirst()
+        .orElse(OBJECT);
+  }
+
+  /** The field that an instruction naming this owner refers to, or null. */
+  public Field resolveField(String owner, String name, String descriptor) {
+    for (String supertype : supertypes(owner)) {
+      ClassNode type = find(supertype);
+      for (FieldNode field : type == null ? List.<FieldNode>of() : type.fields) {
+        if (field.name.equals(name) && field.desc.equals(descriptor)) {
+          return new Field(type, field);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** The declaration that a call naming this owner refers to, or null. */
+  public Method resolveMethod(String owner, String name, String descriptor) {
+    for (ClassNode type : superclasses(owner.startsWith("[") ? OBJECT : owner)) {
+      Method method = declared(type, name, descriptor);
+      if (method != null) {
+        return method;
+      }
+    }
+    return mostSpecificInInterfaces(owner, name, descriptor);
+  }
+
+  /** The method that runs when {@code resolved} is called on exactly this class, or null. */
+  public Method select(String receiver, Method resolved) {
+    if (resolved.is(ACC_PRIVATE | ACC_STATIC)) {
+      return resolved;
+    }
+    Method selected = resolved.owner().name.equals(OBJECT) ? resolved : null;
+    boolean below = selected != null || isInterface(resolved.owner().name);
+    for (ClassNode type : superclasses(receiver).reversed()) {
+      below |= type == resolved.owner();
+      Method method = declared(type, resolved.node().name, resolved.node().desc);
+      if (below && method != null && overrides(method, selected == null ? resolved : selected)) {
+        selected = method;
+      }
+    }
+    return selected != null
+        ? selected
+        : mostSpecificInInterfaces(receiver, resolved.node().name, resolved.node().desc);
+  }
+
+  /**
+   * The application's methods that a call may run directly. Lambdas are not classes, so their
+   * bodies are not among them.
+   */
+  public List<Method> targets(int opcode, String owner, String name, String descriptor) {
+    Method resolved = resolveMethod(owner, name, descriptor);
+    if (resolved == null) {
+      return List.of();
+    }
+    Set<Method> targets = new LinkedHashSet<>(List.of(resolved));
+    if (opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE) {
+      subtypes(owner).forEach(type -> targets.add(select(type.name, resolved)));
+    }
+    return targets.stream()
+        .filter(m -> m != null && !m.is(ACC_ABSTRACT) && application.contains(m.owner().name))
+        .toList();
+  }
+
+  private Method mostSpecificInInterfaces(String owner, String name, String descriptor) {
+    List<Method> candidates = new ArrayList<>();
+    for (String supertype : supertypes(owner)) {
+      Method method = isInterface(supertype) ? declared(find(supertype), name, descriptor) : null;
+      if (method != null && !method.is(ACC_PRIVATE | ACC_STATIC)) {
+        candidates.add(method);
+      }
+    }
+    List<Method> specific =
+        candidates.stream()
+            .filter(m -> candidates.stream().noneMatch(other -> isBelow(other, m)))
+            .toList();
+    return specific.stream()
+        .filter(method -> !method.is(ACC_ABSTRACT))
+        .findFirst()
+        .orElse(specific.isEmpty() ? null : specific.getFirst());
+  }
+
+  private boolean isBelow(Method lower, Method upper) {
+    return !lower.equals(upper) && isSubtype(lower.owner().name, upper.owner().name);
+  }
+
+  private static boolean overrides(Method method, Method inherited) {
+    return !method.is(ACC_PRIVATE | ACC_STATIC)
+        && (inherited.is(ACC_PUBLIC | ACC_PROTECTED)
+            || packageOf(method.owner()).equals(packageOf(inherited.owner())));
+  }
+
+  private static String packageOf(ClassNode type) {
+    return type.name.substring(0, type.name.lastIndexOf('/') + 1);
+  }
+
+  private static Method declared(ClassNode type, String name, String descriptor) {
+    for (MethodNode method : type.methods) {
+      if (method.name.equals(name) && method.desc.equals(descriptor)) {
+        return new Method(type, method);
+      }
+    }
+    return null;
+  }
+
+  private static boolean holdsReferences(String name) {
+    return name.startsWith("[L") || name.startsWith("[[");
+  }
+
+  private static String componentOf(String array) {
+    return Type.getType(array.substring(1)).getInternalName();
+  }
+}

@@ -1,0 +1,47 @@
+package baton.compiler.application;
+
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** A method and the class that declares it. Two are equal if they are the same node. */
+public record Method(ClassNode owner, MethodNode node) {
+  public boolean is(int accessFlags) {
+    return (node.access & accessFlags) != 0;
+  }
+
+  public boolean isStatic() {
+    return is(Opcodes.ACC_STATIC);
+  }
+
+  public boolean isConstructor() {
+    return node.name.equals("<init>");
+  }
+
+  public boolean isStaticInitialiser() {
+    return node.name.equals("<clinit>");
+  }
+
+  /** javac copies annotations to bridge methods, which are not workflows of their own. */
+  public boolean isWorkflow() {
+    return !is(Opcodes.ACC_BRIDGE)
+        && node.visibleAnnotations != null
+        && node.visibleAnnotations.stream().anyMatch(a -> a.desc.equals("Lbaton/Workflow;"));
+  }
+
+  /** The name that a developer would use, such as {@code Cart.add}. */
+  @Override
+  public String toString() {
+    String type = owner.name.substring(owner.name.lastIndexOf('/') + 1).replace('$', '.');
+    if (isConstructor()) {
+      return "new " + type;
+    }
+    if (isStaticInitialiser()) {
+      return "the static initialiser of " + type;
+    }
+    if (node.name.startsWith("lambda$")) {
+      return "a lambda in " + type + "." + node.name.split("\\$")[1];
+    }
+    return type + "." + node.name;
+  }
+}

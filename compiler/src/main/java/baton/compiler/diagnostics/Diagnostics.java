@@ -1,0 +1,34 @@
+package baton.compiler.diagnostics;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Collects errors, so that one run reports them all: one for each line and rule. */
+public final class Diagnostics {
+  private final SortedSet<Diagnostic> errors =
+      new TreeSet<>(
+          Comparator.comparing((Diagnostic error) -> error.location().sourcePath())
+              .thenComparing(error -> error.location().line())
+              .thenComparing(Diagnostic::rule));
+
+  public void add(Diagnostic error) {
+    errors.add(error);
+  }
+
+  public void error(Rule rule, Location location, String what) {
+    add(new Diagnostic(rule, location, what));
+  }
+
+  /** In order of file and line. */
+  public List<Diagnostic> errors() {
+    return List.copyOf(errors);
+  }
+
+  public void throwIfAny() {
+    if (!errors.isEmpty()) {
+      throw new CompileFailed(errors());
+    }
+  }
+}
