@@ -13,6 +13,16 @@ public abstract class Entity {
     World.current().add(this);
   }
 
+  /** Selects the constructor that creates nothing. */
+  protected enum Unregistered {
+    INSTANCE
+  }
+
+  /** For Baton's compiled code only: makes a reference without creating the entity. */
+  protected Entity(String key, Unregistered marker) {
+    this.key = key;
+  }
+
   public final String key() {
     return key;
   }

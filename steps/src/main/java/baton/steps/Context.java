@@ -1,0 +1,51 @@
+package baton.steps;
+
+import baton.Entity;
+import java.util.List;
+
+/**
+ * What compiled code and the JDK's stand-ins need from the runner that is running them. There is
+ * one for each runner, and a runner makes its own current for the length of a visit.
+ */
+public class Context {
+  private static final ThreadLocal<Context> OF_OTHER_THREADS = new ThreadLocal<>();
+
+  private final EntityType[] entityTypes;
+  private final Shells shells;
+
+  public Context(List<EntityType> entityTypes, Shells shells) {
+    this.entityTypes = entityTypes.toArray(EntityType[]::new);
+    this.shells = shells;
+  }
+
+  /** Null when no runner is at work on this thread. */
+  public static Context current() {
+    return Thread.currentThread() instanceof RunnerThread thread
+        ? thread.context
+        : OF_OTHER_THREADS.get();
+  }
+
+  /** Makes that context, or none, current on this thread, and returns the one that was. */
+  public static Context install(Context context) {
+    Context previous = current();
+    if (Thread.currentThread() instanceof RunnerThread thread) {
+      thread.context = context;
+    } else {
+      OF_OTHER_THREADS.set(context);
+    }
+    return previous;
+  }
+
+  public final EntityType entityType(int number) {
+    return entityTypes[number];
+  }
+
+  public final EntityType typeOf(Entity entity) {
+    return entityTypes[((CompiledEntity) entity).batonTypeNumber];
+  }
+
+  /** An instance that has its key and nothing else. It serves as a reference to that entity. */
+  public final Entity shell(EntityType type, String key) {
+    return shells.shell(type.number(), key);
+  }
+}
