@@ -1,18 +1,25 @@
 package baton;
 
 import java.time.Instant;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 
-/** Where entities live when the classes run uncompiled, as in a unit test. One for each thread. */
+/**
+ * Where entities live when the classes run uncompiled, as in a unit test. Each thread has a current
+ * one. Nothing here is a transaction: the testkit adds rollback.
+ */
 public final class World {
   private record Name(Class<?> type, String key) {}
 
   private static final ThreadLocal<World> CURRENT = ThreadLocal.withInitial(World::new);
 
-  private final Map<Name, Entity> entities = new LinkedHashMap<>();
+  private final Map<Name, Entity> entities = new HashMap<>();
+  private final List<Entity> oldestFirst = new ArrayList<>();
   private String requestId = "request";
   private Instant time = Instant.EPOCH;
   private RandomGenerator random = new Random(0);
@@ -27,6 +34,18 @@ public final class World {
     return current();
   }
 
+  /** Makes this the thread's current world, and returns the one that was. */
+  public World enter() {
+    World previous = current();
+    CURRENT.set(this);
+    return previous;
+  }
+
+  /** Sets what {@link Request#id} answers from now on. */
+  public void beginRequest(String requestId) {
+    this.requestId = requestId;
+  }
+
   /** Sets what {@link Request} answers from now on. */
   public void beginRequest(String requestId, Instant time, RandomGenerator random) {
     this.requestId = requestId;
@@ -34,10 +53,24 @@ public final class World {
     this.random = random;
   }
 
+  /** Every entity, oldest first. */
+  public List<Entity> entities() {
+    return Collections.unmodifiableList(oldestFirst);
+  }
+
+  /** Takes back the creation of all but the oldest {@code count} entities. */
+  public void keepOldest(int count) {
+    while (oldestFirst.size() > count) {
+      Entity newest = oldestFirst.remove(oldestFirst.size() - 1);
+      entities.remove(new Name(newest.getClass(), newest.key()));
+    }
+  }
+
   void add(Entity entity) {
     if (entities.putIfAbsent(new Name(entity.getClass(), entity.key()), entity) != null) {
       throw new AlreadyExists(entity.toString());
     }
+    oldestFirst.add(entity);
   }
 
   <T extends Entity> T find(Class<T> type, String key) {

@@ -1,0 +1,35 @@
+package baton.testkit;
+
+import baton.steps.Facts;
+import baton.steps.Limits;
+import java.time.Instant;
+import java.util.SortedMap;
+
+/**
+ * One application's entities, and a way to run transactions on them one at a time. It starts empty.
+ * Request IDs are not remembered: a repeated ID runs again.
+ */
+public abstract class Testkit {
+  private long position;
+  private Instant time = Instant.EPOCH;
+
+  /** Runs a transaction under exactly these facts. */
+  public abstract Reply run(String requestId, Facts facts, Call call);
+
+  /** Every entity's fields as text, by its name. Equal states give equal text, compiled or not. */
+  public abstract SortedMap<String, String> state();
+
+  /** Runs a transaction at the next position, under the default limits and a fixed seed. */
+  public final Reply run(String requestId, Instant time, Call call) {
+    if (time.isBefore(this.time)) {
+      throw new IllegalArgumentException("time never goes back, and it is already " + this.time);
+    }
+    this.time = time;
+    return run(requestId, new Facts(++position, time.toEpochMilli(), 1, 2, Limits.DEFAULT), call);
+  }
+
+  /** Runs a transaction with an ID of its own, at the same time as the last. */
+  public final Reply run(Call call) {
+    return run("request-" + (position + 1), time, call);
+  }
+}

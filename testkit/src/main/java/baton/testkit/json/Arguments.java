@@ -1,0 +1,176 @@
+package baton.testkit.json;
+
+import baton.Entity;
+import baton.NotFound;
+import baton.testkit.state.Fields;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Parameter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Reads a workflow's arguments, left to right. What the application or a missing entity throws
+ * meanwhile comes as an {@link InvocationTargetException}, because it aborts the transaction.
+ */
+public final class Arguments {
+  private static final List<Supplier<Collection<Object>>> COLLECTIONS =
+      List.of(
+          ArrayList::new, LinkedHashSet::new, TreeSet::new, ArrayDeque::new, LinkedList::new, PriorityQueue::new);
+
+  private final Types types = new Types();
+  private final Function<String, Class<? extends Entity>> entityClasses;
+
+  public Arguments(Function<String, Class<? extends Entity>> entityClassesBySimpleName) {
+    this.entityClasses = entityClassesBySimpleName;
+  }
+
+  public Object[] read(Method method, String json) throws ReflectiveOperationException {
+    JsonNode given = Json.parse(json);
+    Parameter[] parameters = method.getParameters();
+    if (given.isArray() && given.size() != parameters.length) {
+      throw new IllegalArgumentException(method.getName() + " takes " + parameters.length + " arguments");
+    }
+    Object[] values = new Object[parameters.length];
+    for (int i = 0; i < values.length; i++) {
+      JsonNode node = given.isArray() ? given.get(i) : given.path(parameters[i].getName());
+      values[i] = value(node, types.of(parameters[i].getParameterizedType()));
+    }
+    return values;
+  }
+
+  public static Entity entity(Class<? extends Entity> type, String key) throws InvocationTargetException {
+    try {
+      return Entity.get(type, key);
+    } catch (NotFound missing) {
+      throw new InvocationTargetException(missing);
+    }
+  }
+
+  private Object value(JsonNode node, JavaType type) throws ReflectiveOperationException {
+    Class<?> raw = type.getRawClass();
+    if (raw == Optional.class) {
+      return Optional.ofNullable(value(node, type.containedTypeOrUnknown(0)));
+    } else if ((node.isNull() || node.isMissingNode()) && !raw.isPrimitive()) {
+      return null;
+    } else if (Scalars.includes(raw)) {
+      return Scalars.read(node, raw);
+    } else if (raw.isArray()) {
+      return array(node, type.getContentType());
+    } else if (Iterable.class.isAssignableFrom(raw) && raw.getClassLoader() == null) {
+      return collection(node, type);
+    } else if (Map.class.isAssignableFrom(raw)) {
+      return map(node, type);
+    } else if (Results.isConcreteEntity(type)) {
+      return entity(raw.asSubclass(Entity.class), node.asText());
+    } else if (raw == Object.class) {
+      return untyped(node);
+    } else if (Entity.class.isAssignableFrom(raw) || raw.isInterface()) {
+      String[] name = node.asText().split("/", 2);
+      return entity(entityClasses.apply(name[0]), name[1]);
+    }
+    return raw.isRecord() ? record(node, type) : plainObject(node, type);
+  }
+
+  private Object untyped(JsonNode node) throws ReflectiveOperationException {
+    return switch (node.getNodeType()) {
+      case ARRAY -> collection(node, types.of(List.class));
+      case OBJECT -> map(node, types.of(Map.class));
+      case NUMBER -> node.numberValue();
+      case BOOLEAN -> node.booleanValue();
+      default -> node.textValue();
+    };
+  }
+
+  private Object array(JsonNode node, JavaType elementType) throws ReflectiveOperationException {
+    Object array = Array.newInstance(elementType.getRawClass(), node.size());
+    for (int i = 0; i < node.size(); i++) {
+      Array.set(array, i, value(node.get(i), elementType));
+    }
+    return array;
+  }
+
+  private Object collection(JsonNode node, JavaType type) throws ReflectiveOperationException {
+    Collection<Object> collection =
+        COLLECTIONS.stream()
+            .map(Supplier::get)
+            .filter(type.getRawClass()::isInstance)
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(type + " has no JSON form"));
+    for (JsonNode element : node) {
+      collection.add(value(element, types.argument(type, Iterable.class, 0)));
+    }
+    return collection;
+  }
+
+  private Object map(JsonNode node, JavaType type) throws ReflectiveOperationException {
+    boolean sorted = !type.getRawClass().isAssignableFrom(LinkedHashMap.class);
+    Map<Object, Object> map = sorted ? new TreeMap<>() : new LinkedHashMap<>();
+    Class<?> keyClass = types.argument(type, Map.class, 0).getRawClass();
+    for (Map.Entry<String, JsonNode> member : node.properties()) {
+      map.put(
+          keyClass == Object.class ? member.getKey() : Scalars.read(member.getKey(), keyClass),
+          value(member.getValue(), types.argument(type, Map.class, 1)));
+    }
+    return map;
+  }
+
+  private Object record(JsonNode node, JavaType type) throws ReflectiveOperationException {
+    List<Field> fields = Fields.of(type.getRawClass());
+    Object[] components = new Object[fields.size()];
+    for (int i = 0; i < components.length; i++) {
+      components[i] = value(node.path(fields.get(i).getName()), types.ofField(type, fields.get(i)));
+    }
+    Constructor<?> canonical =
+        type.getRawClass().getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
+    canonical.setAccessible(true);
+    return canonical.newInstance(components);
+  }
+
+  private Object plainObject(JsonNode node, JavaType type) throws ReflectiveOperationException {
+    Object object = blank(type.getRawClass());
+    for (Field field : Fields.of(type.getRawClass())) {
+      if (node.has(field.getName())) {
+        field.set(object, value(node.get(field.getName()), types.ofField(type, field)));
+      }
+    }
+    return object;
+  }
+
+  /** An instance from the constructor without parameters if there is one, else from none at all. */
+  private static Object blank(Class<?> type) throws ReflectiveOperationException {
+    Constructor<?> constructor =
+        Stream.of(type.getDeclaredConstructors())
+            .filter(candidate -> candidate.getParameterCount() == 0)
+            .findFirst()
+            .orElse(null);
+    if (constructor == null) {
+      Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
+      constructor =
+          (Constructor<?>)
+              factory
+                  .getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                  .invoke(factory.getMethod("getReflectionFactory").invoke(null), type, Object.class.getConstructor());
+    }
+    constructor.setAccessible(true);
+    return constructor.newInstance();
+  }
+}

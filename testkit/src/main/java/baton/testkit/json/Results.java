@@ -1,0 +1,82 @@
+package baton.testkit.json;
+
+import static baton.testkit.json.Json.NODES;
+
+import baton.Entity;
+import baton.testkit.state.Fields;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+
+/** Writes Java values in their JSON forms. */
+public final class Results {
+  private final Types types = new Types();
+
+  public static String toJson(Object value, Type declared) {
+    return new Results().write(value, declared);
+  }
+
+  public String write(Object value, Type declared) {
+    return node(value, types.of(declared)).toString();
+  }
+
+  private JsonNode node(Object value, JavaType declared) {
+    return switch (value) {
+      case null -> NODES.nullNode();
+      case Boolean flag -> NODES.booleanNode(flag);
+      case Double number when !Double.isFinite(number) -> NODES.textNode(number.toString());
+      case Float number when !Float.isFinite(number) -> NODES.textNode(number.toString());
+      case Number number when Fields.isJdk(number) -> NODES.numberNode(new BigDecimal(number.toString()));
+      case Enum<?> constant -> NODES.textNode(constant.name());
+      case Entity entity -> NODES.textNode(isConcreteEntity(declared) ? entity.key() : entity.toString());
+      case Optional<?> optional -> node(optional.orElse(null), types.argument(declared, Optional.class, 0));
+      case Collection<?> elements -> array(elements, types.argument(declared, Iterable.class, 0));
+      case Map<?, ?> map -> map(map, types.argument(declared, Map.class, 1));
+      case Object array when array.getClass().isArray() ->
+          array(
+              Fields.elements(array),
+              declared.isArrayType() ? declared.getContentType() : types.of(Object.class));
+      case Object text when Fields.isJdk(text) -> NODES.textNode(text.toString());
+      default -> object(value, declared);
+    };
+  }
+
+  static boolean isConcreteEntity(JavaType type) {
+    Class<?> raw = type.getRawClass();
+    return Entity.class.isAssignableFrom(raw) && !Modifier.isAbstract(raw.getModifiers());
+  }
+
+  private JsonNode array(Collection<?> elements, JavaType elementType) {
+    ArrayNode array = NODES.arrayNode(elements.size());
+    elements.forEach(element -> array.add(node(element, elementType)));
+    return array;
+  }
+
+  private JsonNode map(Map<?, ?> map, JavaType valueType) {
+    ObjectNode object = NODES.objectNode();
+    map.forEach(
+        (key, value) ->
+            object.set(
+                key instanceof Enum<?> constant ? constant.name() : String.valueOf(key),
+                node(value, valueType)));
+    return object;
+  }
+
+  private JsonNode object(Object value, JavaType declared) {
+    ObjectNode object = NODES.objectNode();
+    for (Field field : Fields.of(value.getClass())) {
+      if (!field.isSynthetic()) {
+        object.set(field.getName(), node(Fields.read(field, value), types.ofField(declared, field)));
+      }
+    }
+    return object;
+  }
+}

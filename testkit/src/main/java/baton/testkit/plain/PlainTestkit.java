@@ -1,0 +1,71 @@
+package baton.testkit.plain;
+
+import baton.Entity;
+import baton.World;
+import baton.steps.Facts;
+import baton.testkit.Call;
+import baton.testkit.Reply;
+import baton.testkit.Testkit;
+import baton.testkit.json.Arguments;
+import baton.testkit.json.Results;
+import baton.testkit.state.StateText;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.time.Instant;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Runs the uncompiled classes. It counts no limits, and refuses no sharing. */
+final class PlainTestkit extends Testkit {
+  private final PlainApplication application;
+  private final Arguments arguments;
+  private final Results results = new Results();
+  private final World world = new World();
+
+  PlainTestkit(PlainApplication application) {
+    this.application = application;
+    this.arguments = new Arguments(application::entityClass);
+  }
+
+  @Override
+  public Reply run(String requestId, Facts facts, Call call) {
+    Method workflow = application.workflow(call);
+    world.beginRequest(requestId, Instant.ofEpochMilli(facts.timeMillis()), facts.random());
+    World outer = world.enter();
+    int entityCount = world.entities().size();
+    Reply reply = null;
+    try (Rollback rollback = Rollback.begin()) {
+      try {
+        reply = invoke(workflow, call);
+        return reply;
+      } finally {
+        if (reply == null || !reply.committed()) {
+          rollback.restore();
+          world.keepOldest(entityCount);
+        }
+      }
+    } finally {
+      outer.enter();
+    }
+  }
+
+  private Reply invoke(Method workflow, Call call) {
+    try {
+      Entity target =
+          call.key() == null ? null : Arguments.entity(application.entityClass(call.className()), call.key());
+      Object result = workflow.invoke(target, arguments.read(workflow, call.argumentsJson()));
+      return new Reply(true, results.write(result, workflow.getGenericReturnType()));
+    } catch (InvocationTargetException thrown) {
+      return Reply.aborted(thrown.getCause().getClass().getName(), thrown.getCause().getMessage());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot make the call " + call, e);
+    }
+  }
+
+  @Override
+  public SortedMap<String, String> state() {
+    SortedMap<String, String> state = new TreeMap<>();
+    world.entities().forEach(entity -> state.put(entity.toString(), StateText.of(entity)));
+    return state;
+  }
+}

@@ -1,0 +1,69 @@
+package baton.testkit.state;
+
+import baton.Entity;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The instance fields that an application's classes declare. The JDK's are never opened. */
+public final class Fields {
+  private static final ClassValue<List<Field>> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          if (!isApplication(type)) {
+            return List.of();
+          }
+          List<Field> fields = new ArrayList<>(get(type.getSuperclass()));
+          for (Field field : type.getDeclaredFields()) {
+            if (!Modifier.isStatic(field.getModifiers())) {
+              field.setAccessible(true);
+              fields.add(field);
+            }
+          }
+          return List.copyOf(fields);
+        }
+      };
+
+  private Fields() {}
+
+  /** A superclass's fields come first. */
+  public static List<Field> of(Class<?> type) {
+    return BY_CLASS.get(type);
+  }
+
+  public static boolean isJdk(Object value) {
+    return value.getClass().getModule().isNamed();
+  }
+
+  /** Baton's own classes count as the JDK's do: compiled code uses them in the JDK's place. */
+  public static boolean isApplication(Class<?> type) {
+    return !type.getModule().isNamed()
+        && type != Entity.class
+        && !type.getName().startsWith("baton.steps.");
+  }
+
+  public static Object read(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static void write(Field field, Object owner, Object value) {
+    try {
+      field.set(owner, value);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** The elements of any array, boxed. */
+  public static List<Object> elements(Object array) {
+    return IntStream.range(0, Array.getLength(array)).mapToObj(i -> Array.get(array, i)).toList();
+  }
+}
