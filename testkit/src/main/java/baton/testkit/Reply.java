@@ -21,7 +21,8 @@ public record Reply(boolean committed, String json) {
   }
 
   public static Reply aborted(String type, String message) {
-    return new Reply(false, Json.NODES.objectNode().put("type", type).put("message", message).toString());
+    return new Reply(
+        false, Json.NODES.objectNode().put("type", type).put("message", message).toString());
   }
 
   /** The result, or an {@link AssertionError} if the transaction aborted. */

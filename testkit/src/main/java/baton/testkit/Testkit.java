@@ -1,7 +1,10 @@
 package baton.testkit;
 
+import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.testkit.plain.PlainApplication;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.SortedMap;
 
@@ -12,6 +15,11 @@ import java.util.SortedMap;
 public abstract class Testkit {
   private long position;
   private Instant time = Instant.EPOCH;
+
+  /** Runs the uncompiled classes in a folder of sources, a folder of classes or a jar. */
+  public static Testkit plain(Path application) {
+    return new PlainApplication(ApplicationReader.read(application)).newTestkit();
+  }
 
   /** Runs a transaction under exactly these facts. */
   public abstract Reply run(String requestId, Facts facts, Call call);

@@ -34,7 +34,12 @@ import java.util.stream.Stream;
 public final class Arguments {
   private static final List<Supplier<Collection<Object>>> COLLECTIONS =
       List.of(
-          ArrayList::new, LinkedHashSet::new, TreeSet::new, ArrayDeque::new, LinkedList::new, PriorityQueue::new);
+          ArrayList::new,
+          LinkedHashSet::new,
+          TreeSet::new,
+          ArrayDeque::new,
+          LinkedList::new,
+          PriorityQueue::new);
 
   private final Types types = new Types();
   private final Function<String, Class<? extends Entity>> entityClasses;
@@ -47,7 +52,8 @@ public final class Arguments {
     JsonNode given = Json.parse(json);
     Parameter[] parameters = method.getParameters();
     if (given.isArray() && given.size() != parameters.length) {
-      throw new IllegalArgumentException(method.getName() + " takes " + parameters.length + " arguments");
+      throw new IllegalArgumentException(
+          method.getName() + " takes " + parameters.length + " arguments");
     }
     Object[] values = new Object[parameters.length];
     for (int i = 0; i < values.length; i++) {
@@ -57,7 +63,8 @@ public final class Arguments {
     return values;
   }
 
-  public static Entity entity(Class<? extends Entity> type, String key) throws InvocationTargetException {
+  public static Entity entity(Class<? extends Entity> type, String key)
+      throws InvocationTargetException {
     try {
       return Entity.get(type, key);
     } catch (NotFound missing) {
@@ -140,7 +147,8 @@ public final class Arguments {
       components[i] = value(node.path(fields.get(i).getName()), types.ofField(type, fields.get(i)));
     }
     Constructor<?> canonical =
-        type.getRawClass().getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
+        type.getRawClass()
+            .getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
     canonical.setAccessible(true);
     return canonical.newInstance(components);
   }
@@ -168,7 +176,10 @@ public final class Arguments {
           (Constructor<?>)
               factory
                   .getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                  .invoke(factory.getMethod("getReflectionFactory").invoke(null), type, Object.class.getConstructor());
+                  .invoke(
+                      factory.getMethod("getReflectionFactory").invoke(null),
+                      type,
+                      Object.class.getConstructor());
     }
     constructor.setAccessible(true);
     return constructor.newInstance();

@@ -34,10 +34,13 @@ public final class Results {
       case Boolean flag -> NODES.booleanNode(flag);
       case Double number when !Double.isFinite(number) -> NODES.textNode(number.toString());
       case Float number when !Float.isFinite(number) -> NODES.textNode(number.toString());
-      case Number number when Fields.isJdk(number) -> NODES.numberNode(new BigDecimal(number.toString()));
+      case Number number when Fields.isJdk(number) ->
+          NODES.numberNode(new BigDecimal(number.toString()));
       case Enum<?> constant -> NODES.textNode(constant.name());
-      case Entity entity -> NODES.textNode(isConcreteEntity(declared) ? entity.key() : entity.toString());
-      case Optional<?> optional -> node(optional.orElse(null), types.argument(declared, Optional.class, 0));
+      case Entity entity ->
+          NODES.textNode(isConcreteEntity(declared) ? entity.key() : entity.toString());
+      case Optional<?> optional ->
+          node(optional.orElse(null), types.argument(declared, Optional.class, 0));
       case Collection<?> elements -> array(elements, types.argument(declared, Iterable.class, 0));
       case Map<?, ?> map -> map(map, types.argument(declared, Map.class, 1));
       case Object array when array.getClass().isArray() ->
@@ -74,7 +77,8 @@ public final class Results {
     ObjectNode object = NODES.objectNode();
     for (Field field : Fields.of(value.getClass())) {
       if (!field.isSynthetic()) {
-        object.set(field.getName(), node(Fields.read(field, value), types.ofField(declared, field)));
+        object.set(
+            field.getName(), node(Fields.read(field, value), types.ofField(declared, field)));
       }
     }
     return object;

@@ -10,8 +10,7 @@ import java.lang.reflect.Type;
 final class Types {
   // Not the shared default, whose cache would keep every tested application's classes loaded.
   private final TypeFactory factory =
-      TypeFactory.defaultInstance()
-          .withCache(new LRUMap<Object, JavaType>(16, 200));
+      TypeFactory.defaultInstance().withCache(new LRUMap<Object, JavaType>(16, 200));
 
   JavaType of(Type type) {
     return factory.constructType(type);

@@ -2,6 +2,7 @@ package baton.testkit.plain;
 
 import baton.Entity;
 import baton.Workflow;
+import baton.compiler.application.Application;
 import baton.testkit.Call;
 import baton.testkit.Testkit;
 import java.lang.reflect.Method;
@@ -14,11 +15,11 @@ public final class PlainApplication {
   private final Map<String, Class<? extends Entity>> entityClasses = new HashMap<>();
   private final Map<String, Method> workflows = new HashMap<>();
 
-  public PlainApplication(Map<String, byte[]> classFilesByBinaryName) {
-    ClassLoader loader = new WatchingLoader(classFilesByBinaryName);
-    for (String name : classFilesByBinaryName.keySet()) {
+  public PlainApplication(Application application) {
+    ClassLoader loader = new WatchingLoader(application.originalBytes());
+    for (String name : application.originalBytes().keySet()) {
       try {
-        add(loader.loadClass(name));
+        add(loader.loadClass(name.replace('/', '.')));
       } catch (ClassNotFoundException e) {
         throw new IllegalStateException(e);
       }

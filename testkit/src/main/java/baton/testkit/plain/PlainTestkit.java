@@ -52,7 +52,9 @@ final class PlainTestkit extends Testkit {
   private Reply invoke(Method workflow, Call call) {
     try {
       Entity target =
-          call.key() == null ? null : Arguments.entity(application.entityClass(call.className()), call.key());
+          call.key() == null
+              ? null
+              : Arguments.entity(application.entityClass(call.className()), call.key());
       Object result = workflow.invoke(target, arguments.read(workflow, call.argumentsJson()));
       return new Reply(true, results.write(result, workflow.getGenericReturnType()));
     } catch (InvocationTargetException thrown) {

@@ -183,7 +183,8 @@ public final class Rollback implements AutoCloseable {
     reach(value);
     objectRestorers.add(
         () -> {
-          if (!sameObjects(Collections.singletonList(value), Collections.singletonList(entry.getValue()))) {
+          if (!sameObjects(
+              Collections.singletonList(value), Collections.singletonList(entry.getValue()))) {
             entry.setValue(value);
           }
         });

@@ -9,19 +9,22 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Loads an application with a call to {@link Rollback#using} before each use of an entity's field. */
+/**
+ * Loads an application with a call to {@link Rollback#using} before each use of an entity's field.
+ */
 final class WatchingLoader extends ClassLoader {
   private final Map<String, byte[]> classFiles;
 
-  WatchingLoader(Map<String, byte[]> classFilesByBinaryName) {
+  WatchingLoader(Map<String, byte[]> classFilesByInternalName) {
     super(WatchingLoader.class.getClassLoader());
-    this.classFiles = classFilesByBinaryName;
+    this.classFiles = classFilesByInternalName;
   }
 
   /** Looks here first, since a test usually has the application on its class path too. */
   @Override
-  protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    byte[] original = classFiles.get(name);
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
+    byte[] original = classFiles.get(name.replace('.', '/'));
     if (original == null) {
       return super.loadClass(name, resolve);
     }
@@ -50,7 +53,7 @@ final class WatchingLoader extends ClassLoader {
   }
 
   private boolean isEntity(String internalName) {
-    byte[] classFile = classFiles.get(internalName.replace('/', '.'));
+    byte[] classFile = classFiles.get(internalName);
     return classFile == null
         ? internalName.equals(Type.getInternalName(Entity.class))
         : isEntity(new ClassReader(classFile).getSuperName());
@@ -74,7 +77,8 @@ final class WatchingLoader extends ClassLoader {
     }
 
     @Override
-    public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
       if (name.equals("<init>") && pendingAllocations-- == 0) {
         unborn = null;
       }
@@ -106,7 +110,11 @@ final class WatchingLoader extends ClassLoader {
 
     private void notice() {
       super.visitMethodInsn(
-          Opcodes.INVOKESTATIC, Type.getInternalName(Rollback.class), "using", "(Lbaton/Entity;)V", false);
+          Opcodes.INVOKESTATIC,
+          Type.getInternalName(Rollback.class),
+          "using",
+          "(Lbaton/Entity;)V",
+          false);
     }
   }
 }

@@ -31,7 +31,8 @@ public final class StateText {
   }
 
   /** Says where two whole states first differ, if they do. */
-  public static Optional<String> difference(Map<String, String> expected, Map<String, String> actual) {
+  public static Optional<String> difference(
+      Map<String, String> expected, Map<String, String> actual) {
     if (expected.equals(actual)) {
       return Optional.empty();
     }
@@ -40,7 +41,9 @@ public final class StateText {
     return names.stream()
         .filter(name -> !expected.getOrDefault(name, "").equals(actual.getOrDefault(name, "")))
         .findFirst()
-        .map(name -> name + "\n  expected " + expected.get(name) + "\n  but was  " + actual.get(name));
+        .map(
+            name ->
+                name + "\n  expected " + expected.get(name) + "\n  but was  " + actual.get(name));
   }
 
   private String text(Object value) {
@@ -50,7 +53,8 @@ public final class StateText {
       case Integer number -> number.toString();
       case Entity entity -> "&" + entity;
       case Enum<?> constant -> constant.getDeclaringClass().getSimpleName() + "." + constant.name();
-      case Number number when Fields.isJdk(number) -> number + ":" + number.getClass().getSimpleName();
+      case Number number when Fields.isJdk(number) ->
+          number + ":" + number.getClass().getSimpleName();
       default -> onPath(value);
     };
   }

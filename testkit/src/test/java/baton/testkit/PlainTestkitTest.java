@@ -1,0 +1,128 @@
+package baton.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import baton.compiler.application.ApplicationReader;
+import baton.testkit.plain.PlainApplication;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PlainTestkitTest {
+  private static final PlainApplication SHELVES =
+      new PlainApplication(
+          ApplicationReader.fromSources(
+              """
+              import baton.*;
+              import java.util.*;
+
+              public class Shelf extends Entity {
+                static class Item { int count; Item next; }
+                public record Summary(Shelf shelf, Entity any, Optional<String> note, double ratio) {}
+
+                final List<Item> items = new ArrayList<>();
+                final Map<String, Item> byName = new TreeMap<>();
+                final List<Item> readOnly = Collections.unmodifiableList(items);
+                final BitSet bits = new BitSet();
+                long[] totals = new long[2];
+
+                Shelf(String key) { super(key); }
+
+                @Workflow public static void open(String key) { new Shelf(key); }
+
+                @Workflow public int stock(List<String> names, boolean fail) {
+                  for (String name : names) {
+                    Item item = byName.computeIfAbsent(name, _ -> new Item());
+                    item.count++;
+                    item.next = item;
+                    items.add(item);
+                    bits.set(items.size());
+                    totals[1]++;
+                  }
+                  if (fail) {
+                    totals = null;
+                    new Shelf("spare");
+                    throw new IllegalStateException("no");
+                  }
+                  return readOnly.getFirst().count;
+                }
+
+                @Workflow public Summary summary(Shelf other) {
+                  return new Summary(other, this, Optional.empty(), 0.0 / 0);
+                }
+
+                @Workflow public static String facts() { return Request.id() + " " + Request.time(); }
+              }
+              """));
+
+  private final Testkit testkit = SHELVES.newTestkit();
+
+  @BeforeEach
+  void openShelf() {
+    testkit.run(Call.of("Shelf", "open", "a")).result();
+  }
+
+  private Reply stock(boolean fail, String... names) {
+    return testkit.run(Call.on("Shelf", "a", "stock", List.of(names), fail));
+  }
+
+  @Test
+  void anAbortUndoesEverythingAndKeepsAliases() {
+    stock(false, "tea");
+    Map<String, String> before = testkit.state();
+
+    Reply aborted = stock(true, "tea", "jam");
+
+    assertThat(aborted).isEqualTo(Reply.aborted("java.lang.IllegalStateException", "no"));
+    assertThat(testkit.state()).isEqualTo(before);
+    assertThat(stock(false, "tea").result().asInt()).isEqualTo(2);
+    assertThat(testkit.state()).isNotEqualTo(before).containsOnlyKeys("Shelf/a");
+  }
+
+  @Test
+  void stateShowsCyclesAndContents() {
+    stock(false, "tea");
+    assertThat(testkit.state().get("Shelf/a"))
+        .contains("byName=map[\"tea\": Shelf$Item{count=1, next=^1}]", "bits=<{1}>");
+  }
+
+  @Test
+  void resultsTakeTheContractsForms() {
+    assertThat(testkit.run(Call.parse("Shelf/a.summary {\"other\": \"a\"}")).json())
+        .isEqualTo("{\"shelf\":\"a\",\"any\":\"Shelf/a\",\"note\":null,\"ratio\":\"NaN\"}");
+  }
+
+  @Test
+  void aMissingTargetIsReportedBeforeAMissingArgument() {
+    assertThat(testkit.run(Call.on("Shelf", "x", "summary", "y")).errorMessage())
+        .isEqualTo("Shelf/x");
+    assertThat(testkit.run(Call.on("Shelf", "a", "summary", "y")).errorMessage())
+        .isEqualTo("Shelf/y");
+  }
+
+  @Test
+  void theIdAndTimeAreChosen() {
+    assertThat(
+            testkit
+                .run("r7", Instant.ofEpochSecond(60), Call.of("Shelf", "facts"))
+                .result()
+                .asText())
+        .isEqualTo("r7 1970-01-01T00:01:00Z");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> testkit.run("r8", Instant.EPOCH, Call.of("Shelf", "facts")));
+  }
+
+  @Test
+  void onlyWorkflowsCanBeCalled() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> testkit.run(Call.on("Shelf", "a", "key")));
+  }
+
+  @Test
+  void testkitsShareNothing() {
+    assertThat(SHELVES.newTestkit().state()).isEmpty();
+  }
+}
