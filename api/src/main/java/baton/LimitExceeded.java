@@ -1,0 +1,8 @@
+package baton;
+
+/** The request used too many calls, loop turns or bytes. Limits are counted, never timed. */
+public final class LimitExceeded extends Abort {
+  public LimitExceeded(String message) {
+    super(message);
+  }
+}
