@@ -1,0 +1,19 @@
+package baton.server.http;
+
+import baton.steps.Program;
+
+/** What the HTTP API needs from its worker. Network threads call it, so nothing here may block. */
+public interface Backend {
+  /** The deployed application, or null until it is known. */
+  Program program();
+
+  /** Whether transactions are being served. */
+  boolean isReady();
+
+  /** Takes all of the parcel, or returns false and takes none of it. */
+  boolean submit(Parcel parcel);
+
+  default Admin admin() {
+    return new Admin() {};
+  }
+}

@@ -1,0 +1,258 @@
+package baton.steps.calls;
+
+import baton.steps.bytes.ByteWriter;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Checks one call's JSON against the declared types, and writes its {@link CallBytes}. Each method
+ * starts on the first token of a value and ends on its last.
+ */
+final class ArgumentEncoder {
+  private final JsonParser json;
+  private final ByteWriter out = new ByteWriter(96);
+
+  private ArgumentEncoder(JsonParser json) {
+    this.json = json;
+  }
+
+  static byte[] encode(Endpoint endpoint, String key, JsonParser json) throws IOException {
+    ArgumentEncoder encoder = new ArgumentEncoder(json);
+    encoder.out.writeByte(key == null ? 0 : CallBytes.HAS_TARGET).writeString(endpoint.signature);
+    if (key != null) {
+      encoder.out.writeString(key);
+    }
+    if (json.currentToken() == JsonToken.START_ARRAY) {
+      encoder.byPosition(endpoint);
+    } else if (json.currentToken() == JsonToken.START_OBJECT) {
+      encoder.byName(endpoint.parameters, null);
+    } else {
+      throw BadCall.malformed("the arguments must be a JSON array or object");
+    }
+    return encoder.out.toByteArray();
+  }
+
+  private void byPosition(Endpoint endpoint) throws IOException {
+    for (Member parameter : endpoint.parameters) {
+      if (json.nextToken() == JsonToken.END_ARRAY) {
+        throw BadCall.malformed("too few arguments for " + endpoint);
+      }
+      member(parameter);
+    }
+    if (json.nextToken() != JsonToken.END_ARRAY) {
+      throw BadCall.malformed("too many arguments for " + endpoint);
+    }
+  }
+
+  /** The fields of {@code owner}, or the parameters of a workflow if that is null. */
+  private void byName(Member[] members, Shape owner) throws IOException {
+    int base = out.size();
+    int[] starts = new int[members.length];
+    int[] ends = new int[members.length];
+    boolean[] given = new boolean[members.length];
+    for (String name; (name = json.nextFieldName()) != null; ) {
+      int index = Member.indexOf(name, members);
+      if (index < 0 || given[index]) {
+        throw BadCall.malformed(unexpectedName(name, index, members));
+      }
+      given[index] = true;
+      Member member = members[index];
+      starts[member.rank] = out.size() - base;
+      boolean isNull = json.nextToken() == JsonToken.VALUE_NULL;
+      // To a record, a null field and a missing one are the same.
+      if (!(isNull && owner != null && owner.form == Form.RECORD && isNullable(member))) {
+        if (owner != null) {
+          out.writeByte(CallBytes.STRING).writeString(name);
+        }
+        member(member);
+      }
+      ends[member.rank] = out.size() - base;
+    }
+    for (int i = 0; i < members.length; i++) {
+      if (!given[i] && (owner == null || (owner.form == Form.RECORD && !isNullable(members[i])))) {
+        throw BadCall.malformed("'" + members[i].name() + "' is missing");
+      }
+    }
+    sortByRank(base, starts, ends);
+  }
+
+  private static boolean isNullable(Member member) {
+    return !member.shape().raw.isPrimitive();
+  }
+
+  private static String unexpectedName(String name, int index, Member[] members) {
+    List<String> names = Arrays.stream(members).map(Member::name).toList();
+    return BadCall.quote(name) + (index < 0 ? " is not one of " + names : " is given twice");
+  }
+
+  private void sortByRank(int base, int[] starts, int[] ends) {
+    byte[] unsorted = Arrays.copyOfRange(out.array(), base, out.size());
+    int at = base;
+    for (int rank = 0; rank < starts.length; rank++) {
+      System.arraycopy(unsorted, starts[rank], out.array(), at, ends[rank] - starts[rank]);
+      at += ends[rank] - starts[rank];
+    }
+  }
+
+  private void member(Member member) throws IOException {
+    try {
+      value(member.shape());
+    } catch (BadCall e) {
+      throw e.under("." + member.name());
+    }
+  }
+
+  private void value(Shape shape) throws IOException {
+    JsonToken token = json.currentToken();
+    if (shape.form == Form.OPTIONAL) {
+      value(shape.element());
+      return;
+    }
+    switch (token) {
+      case VALUE_NULL -> tag(CallBytes.NULL, !shape.raw.isPrimitive(), shape);
+      case VALUE_TRUE, VALUE_FALSE -> truth(token == JsonToken.VALUE_TRUE, shape);
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(readNumber(shape), shape);
+      case VALUE_STRING -> text(json.getText(), shape);
+      case START_ARRAY -> elements(shape);
+      case START_OBJECT -> object(shape);
+      default -> throw mismatch(shape);
+    }
+  }
+
+  private void truth(boolean value, Shape shape) throws IOException {
+    boolean fits = shape.boxed.isAssignableFrom(Boolean.class);
+    tag(value ? CallBytes.TRUE : CallBytes.FALSE, fits, shape);
+  }
+
+  private Object readNumber(Shape shape) throws IOException {
+    if (json.currentToken() == JsonToken.VALUE_NUMBER_INT
+        && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      return Scalars.integer(json.getLongValue(), shape);
+    }
+    return parseNumber(json.getText(), shape);
+  }
+
+  private static Object parseNumber(String text, Shape shape) {
+    try {
+      boolean isShort = text.length() <= Scalars.MAX_DIGITS;
+      return isShort ? Scalars.decimal(new BigDecimal(text), shape) : null;
+    } catch (NumberFormatException e) {
+      return null;
+    }
+  }
+
+  private void number(Object number, Shape shape) throws IOException {
+    if (number == null) {
+      throw mismatch(shape);
+    } else if (number instanceof Double || number instanceof Float) {
+      long bits = Double.doubleToLongBits(((Number) number).doubleValue());
+      out.writeByte(CallBytes.DOUBLE).writeLong(bits);
+    } else if (number instanceof BigDecimal || number instanceof BigInteger) {
+      out.writeByte(CallBytes.DECIMAL).writeString(number.toString());
+    } else {
+      out.writeByte(CallBytes.INTEGER).writeSigned(((Number) number).longValue());
+    }
+  }
+
+  private void text(String text, Shape shape) throws IOException {
+    String canonical =
+        switch (shape.form) {
+          case STRING, ENTITY -> text;
+          case ENUM -> shape.constants().contains(text) ? text : null;
+          case SOME_ENTITY -> Scalars.entityClass(text, shape) == null ? null : text;
+          default -> respell(text, shape);
+        };
+    tag(CallBytes.STRING, canonical != null, shape);
+    out.writeString(canonical);
+  }
+
+  /** One spelling for each value. A few values, such as the year 10000, cannot read their own. */
+  private static String respell(String text, Shape shape) {
+    Object value = Scalars.text(text, shape);
+    if (value == null) {
+      return null;
+    }
+    return value.equals(Scalars.text(value.toString(), shape)) ? value.toString() : text;
+  }
+
+  private void elements(Shape shape) throws IOException {
+    var kind = Containers.collectionFor(shape.raw);
+    boolean isSet = Set.class.isAssignableFrom(shape.raw);
+    tag(isSet ? CallBytes.SET : CallBytes.LIST, kind != null || shape.form == Form.ARRAY, shape);
+    for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
+      try {
+        if (json.currentToken() == JsonToken.VALUE_NULL && kind != null && !kind.allowsNull()) {
+          throw mismatch(shape.element());
+        }
+        value(shape.element());
+      } catch (BadCall e) {
+        throw e.under("[" + index + "]");
+      }
+    }
+    out.writeByte(CallBytes.END);
+  }
+
+  private void object(Shape shape) throws IOException {
+    if (shape.form == Form.RECORD || shape.form == Form.PLAIN) {
+      tag(CallBytes.OBJECT, !Modifier.isAbstract(shape.raw.getModifiers()), shape);
+      byName(shape.members(), shape);
+    } else {
+      tag(CallBytes.MAP, Containers.mapFor(shape.raw) != null, shape);
+      for (String name; (name = json.nextFieldName()) != null; ) {
+        try {
+          mapKey(name, shape.key());
+          json.nextToken();
+          value(shape.element());
+        } catch (BadCall e) {
+          throw e.under("[" + BadCall.quote(name) + "]");
+        }
+      }
+    }
+    out.writeByte(CallBytes.END);
+  }
+
+  private void mapKey(String name, Shape shape) throws IOException {
+    if (Number.class.isAssignableFrom(shape.boxed) && Scalars.text(name, shape) == null) {
+      number(parseNumber(name, shape), shape);
+    } else if (shape.form == Form.BOOLEAN && (name.equals("true") || name.equals("false"))) {
+      truth(name.equals("true"), shape);
+    } else {
+      text(name, shape);
+    }
+  }
+
+  private void tag(int tag, boolean fits, Shape shape) throws IOException {
+    if (!fits) {
+      throw mismatch(shape);
+    }
+    out.writeByte(tag);
+    if (tag == CallBytes.SET || tag == CallBytes.MAP) {
+      out.array()[0] |= CallBytes.HAS_SET_OR_MAP;
+    }
+  }
+
+  private BadCall mismatch(Shape shape) throws IOException {
+    String found =
+        switch (json.currentToken()) {
+          case START_ARRAY -> "an array";
+          case START_OBJECT -> "an object";
+          case VALUE_STRING -> "the string " + BadCall.quote(json.getText());
+          default -> BadCall.quote(json.getText());
+        };
+    String hint =
+        switch (shape.form) {
+          case ENUM -> ", one of " + shape.constants();
+          case ENTITY -> ", as its key";
+          case SOME_ENTITY -> ", as \"Class/key\"";
+          default -> "";
+        };
+    return BadCall.malformed("expected " + shape + hint + ", but got " + found);
+  }
+}

@@ -1,0 +1,113 @@
+package baton.steps.calls;
+
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The logged form of a call. It has names and no class or field numbers, so it outlives a deploy.
+ *
+ * <pre>
+ * call  = flags, signature, the target's key if there is one, a value for each parameter
+ * value = NULL | FALSE | TRUE | INTEGER signed | DECIMAL text | DOUBLE bits | STRING text
+ *       | LIST value* END | SET value* END | MAP (value value)* END | OBJECT (STRING text value)* END
+ * </pre>
+ *
+ * An object's fields are sorted by name. Sets and maps keep the client's order, which the workflow
+ * can see.
+ */
+public final class CallBytes {
+  static final int HAS_TARGET = 1;
+  static final int HAS_SET_OR_MAP = 2;
+
+  static final int END = 0;
+  static final int NULL = 1;
+  static final int FALSE = 2;
+  static final int TRUE = 3;
+  static final int INTEGER = 4;
+  static final int DECIMAL = 5;
+  static final int DOUBLE = 6;
+  static final int STRING = 7;
+  static final int LIST = 8;
+  static final int SET = 9;
+  static final int MAP = 10;
+  static final int OBJECT = 11;
+
+  private CallBytes() {}
+
+  /**
+   * What to fingerprint: equal for calls with equal targets, methods and values, even if a client
+   * listed a set or a map in another order. Mostly it is the very array that was passed in.
+   */
+  public static byte[] identity(byte[] call) {
+    if (call.length == 0 || (call[0] & HAS_SET_OR_MAP) == 0) {
+      return call;
+    }
+    try {
+      ByteReader in = new ByteReader(call);
+      boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
+      in.readString();
+      if (hasTarget) {
+        in.readString();
+      }
+      ByteWriter out = new ByteWriter(call.length).writeRaw(call, 0, in.position());
+      while (in.hasMore()) {
+        copySorted(in, out);
+      }
+      return out.toByteArray();
+    } catch (MalformedBytes e) {
+      return call; // It will abort when it runs.
+    }
+  }
+
+  static void skipValue(ByteReader in) {
+    int depth = 0;
+    do {
+      switch (in.readBelow(OBJECT + 1)) {
+        case END -> depth--;
+        case INTEGER -> in.readSigned();
+        case DOUBLE -> in.readLong();
+        case DECIMAL, STRING -> in.readString();
+        case LIST, SET, MAP, OBJECT -> depth++;
+        default -> {}
+      }
+    } while (depth > 0);
+  }
+
+  /** Moves past the end of a container, if that is what comes next. */
+  static boolean takeEnd(ByteReader in) {
+    if (in.hasMore() && in.array()[in.position()] != END) {
+      return false;
+    }
+    in.skip(1);
+    return true;
+  }
+
+  private static void copySorted(ByteReader in, ByteWriter out) {
+    int start = in.position();
+    if (!in.hasMore() || in.array()[start] < LIST) {
+      skipValue(in);
+      out.writeRaw(in.array(), start, in.position() - start);
+      return;
+    }
+    int tag = in.readByte();
+    List<byte[]> items = new ArrayList<>();
+    while (!takeEnd(in)) {
+      ByteWriter item = new ByteWriter(16);
+      copySorted(in, item);
+      if (tag == MAP) {
+        copySorted(in, item);
+      }
+      items.add(item.toByteArray());
+    }
+    if (tag == SET || tag == MAP) {
+      items.sort(Arrays::compare);
+    }
+    out.writeByte(tag);
+    items.forEach(item -> out.writeRaw(item, 0, item.length));
+    out.writeByte(END);
+  }
+}

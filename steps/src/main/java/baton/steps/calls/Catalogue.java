@@ -1,0 +1,190 @@
+package baton.steps.calls;
+
+import baton.Workflow;
+import baton.steps.EntityType;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.MalformedBytes;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The workflows of one program. Safe to share between threads. */
+public final class Catalogue {
+  /** Makes parsers for what clients send, with bounds on nesting and on the length of numbers. */
+  public static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(256)
+                  .maxNumberLength(Scalars.MAX_DIGITS)
+                  .build())
+          .build();
+
+  private record Name(String className, String methodName, boolean isStatic) {}
+
+  private final List<Endpoint> workflows = new ArrayList<>();
+  private final Map<String, Endpoint> bySignature = new HashMap<>();
+  private final Map<Name, List<Endpoint>> byName = new HashMap<>();
+
+  private Catalogue() {}
+
+  /** Finds the workflows among all of an application's classes, without initialising any. */
+  public static Catalogue of(Collection<? extends Class<?>> classes, List<EntityType> types) {
+    Catalogue catalogue = new Catalogue();
+    Shapes shapes = new Shapes(classes, types);
+    classes.stream()
+        .sorted(Comparator.comparing(Class::getName))
+        .filter(type -> !type.isAnonymousClass() && !type.isSynthetic())
+        .forEach(type -> catalogue.addWorkflows(type, type, shapes));
+    return catalogue;
+  }
+
+  /** The most derived declaration comes first, and hides the others. */
+  private void addWorkflows(Class<?> owner, Class<?> declaring, Shapes shapes) {
+    if (!shapes.isApplicationClass(declaring)) {
+      return;
+    }
+    Shapes.EntityClass entity = shapes.entityClass(owner.getSimpleName());
+    boolean hasInstances = entity != null && entity.javaClass() == owner;
+    Arrays.stream(declaring.getDeclaredMethods())
+        .filter(method -> method.isAnnotationPresent(Workflow.class) && !method.isSynthetic())
+        .filter(method -> Modifier.isPublic(method.getModifiers()))
+        .filter(method -> hasInstances || Modifier.isStatic(method.getModifiers()))
+        .sorted(Comparator.comparing(Method::getName).thenComparing(Method::toString))
+        .forEach(method -> add(owner, method, shapes));
+    addWorkflows(owner, declaring.getSuperclass(), shapes);
+    for (Class<?> parent : declaring.getInterfaces()) {
+      addWorkflows(owner, parent, shapes);
+    }
+  }
+
+  private void add(Class<?> owner, Method method, Shapes shapes) {
+    if (!bySignature.containsKey(Endpoint.signature(owner, method))) {
+      method.setAccessible(true);
+      Endpoint endpoint = new Endpoint(workflows.size(), owner, method, shapes);
+      workflows.add(endpoint);
+      bySignature.put(endpoint.signature, endpoint);
+      Name name = new Name(owner.getSimpleName(), method.getName(), endpoint.isStatic());
+      byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(endpoint);
+    }
+  }
+
+  /** Each at the index of its number. */
+  public List<Endpoint> workflows() {
+    return List.copyOf(workflows);
+  }
+
+  /**
+   * Checks a call and gives its bytes for the log. It runs none of the application's code.
+   *
+   * @param key the target's key, or null for a static workflow
+   * @throws BadCall if the call fits no workflow
+   */
+  public byte[] encode(String className, String key, String methodName, String argumentsJson) {
+    byte[] json = argumentsJson.getBytes(StandardCharsets.UTF_8);
+    return encode(className, key, methodName, json, 0, json.length);
+  }
+
+  /** The same, for arguments in UTF-8. */
+  public byte[] encode(
+      String className, String key, String methodName, byte[] json, int offset, int length) {
+    List<Endpoint> overloads = overloads(className, key, methodName);
+    try {
+      Endpoint endpoint =
+          overloads.size() == 1 ? overloads.getFirst() : byArity(overloads, json, offset, length);
+      try (JsonParser parser = JSON.createParser(json, offset, length)) {
+        parser.nextToken();
+        byte[] call = ArgumentEncoder.encode(endpoint, key, parser);
+        if (parser.nextToken() != null) {
+          throw BadCall.malformed("there is more text after the arguments");
+        }
+        return call;
+      }
+    } catch (IOException e) {
+      throw notJson(e);
+    }
+  }
+
+  /**
+   * The same in a single pass, for arguments that begin at the parser's current token. Returns
+   * null, and reads nothing, if the workflow is overloaded and so needs two passes.
+   */
+  public byte[] encodeInPlace(String className, String key, String methodName, JsonParser parser)
+      throws IOException {
+    List<Endpoint> overloads = overloads(className, key, methodName);
+    return overloads.size() == 1 ? ArgumentEncoder.encode(overloads.getFirst(), key, parser) : null;
+  }
+
+  /** The refusal for text that a parser could not read. */
+  public static BadCall notJson(IOException error) {
+    String reason =
+        error instanceof JsonProcessingException json ? json.getOriginalMessage() : "unreadable";
+    return BadCall.malformed("the body is not JSON: " + reason.split(" \\(|\\[Source|\n", 2)[0]);
+  }
+
+  /**
+   * Finds the workflow of a logged call.
+   *
+   * @throws StaleCall if a deploy has removed it
+   */
+  public OpenCall open(byte[] call) {
+    try {
+      ByteReader in = new ByteReader(call);
+      in.skip(1);
+      String signature = in.readString();
+      Endpoint endpoint = bySignature.get(signature);
+      if (endpoint == null) {
+        throw new StaleCall("there is no workflow " + signature);
+      }
+      return new OpenCall(endpoint, call, in.position());
+    } catch (MalformedBytes e) {
+      throw new StaleCall(e.getMessage());
+    }
+  }
+
+  private List<Endpoint> overloads(String className, String key, String methodName) {
+    List<Endpoint> found = byName.get(new Name(className, methodName, key == null));
+    if (found != null) {
+      return found;
+    }
+    String name = BadCall.quote(className + "." + methodName);
+    if (!byName.containsKey(new Name(className, methodName, key != null))) {
+      throw BadCall.unknown("there is no workflow " + name);
+    }
+    throw BadCall.unknown(
+        name + (key == null ? " needs the key of an entity" : " is static, and takes no key"));
+  }
+
+  private static Endpoint byArity(List<Endpoint> overloads, byte[] json, int offset, int length)
+      throws IOException {
+    int arity = 0;
+    try (JsonParser parser = JSON.createParser(json, offset, length)) {
+      parser.nextToken();
+      for (JsonToken token; (token = parser.nextToken()) != null && !token.isStructEnd(); ) {
+        arity += token == JsonToken.FIELD_NAME ? 0 : 1;
+        parser.skipChildren();
+      }
+    }
+    for (Endpoint endpoint : overloads) {
+      if (endpoint.parameters.length == arity) {
+        return endpoint;
+      }
+    }
+    throw BadCall.malformed(arity + " arguments fit none of " + overloads);
+  }
+}

@@ -1,0 +1,118 @@
+package baton.steps.calls;
+
+import baton.steps.EntityType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** A workflow as clients see it. An inherited method is an endpoint of each class that has it. */
+public final class Endpoint {
+  /** A generic class may mention ever larger types, so a search through fields needs an end. */
+  private static final int MAX_SHAPES_SEARCHED = 500;
+
+  private final int number;
+  private final Class<?> owner;
+  private final Method method;
+  private final EntityType targetType;
+  private final Shape result;
+
+  final Member[] parameters;
+
+  /** Its name in the log: "Checkout.pick/4" if it is static, else "Order#cancel/0". */
+  final String signature;
+
+  Endpoint(int number, Class<?> owner, Method method, Shapes shapes) {
+    this.number = number;
+    this.owner = owner;
+    this.method = method;
+    signature = signature(owner, method);
+    targetType = isStatic() ? null : shapes.entityClass(owner.getSimpleName()).type();
+    result = shapes.resolve(method.getGenericReturnType(), shapes.of(owner));
+    Parameter[] declared = method.getParameters();
+    parameters = new Member[declared.length];
+    for (int i = 0; i < declared.length; i++) {
+      Shape shape = shapes.resolve(declared[i].getParameterizedType(), shapes.of(owner));
+      parameters[i] = new Member(declared[i].getName(), shape, null, i);
+    }
+  }
+
+  static String signature(Class<?> owner, Method method) {
+    String joint = Modifier.isStatic(method.getModifiers()) ? "." : "#";
+    return owner.getSimpleName() + joint + method.getName() + "/" + method.getParameterCount();
+  }
+
+  /** Its index in {@link Catalogue#workflows}, which means something only within one program. */
+  public int number() {
+    return number;
+  }
+
+  /** The class that clients name. The method may be declared in one of its supertypes. */
+  public Class<?> owner() {
+    return owner;
+  }
+
+  public Method method() {
+    return method;
+  }
+
+  public boolean isStatic() {
+    return Modifier.isStatic(method.getModifiers());
+  }
+
+  /** Null if the workflow is static. */
+  public EntityType targetType() {
+    return targetType;
+  }
+
+  public List<Member> parameters() {
+    return List.of(parameters);
+  }
+
+  public Shape result() {
+    return result;
+  }
+
+  /** The application's constructors that building the arguments may run. */
+  public List<Constructor<?>> constructors() {
+    Set<Shape> reached = new LinkedHashSet<>();
+    Arrays.stream(parameters).forEach(parameter -> reach(parameter.shape(), reached));
+    return reached.stream()
+        .filter(shape -> shape.form == Form.RECORD || shape.form == Form.PLAIN)
+        .flatMap(shape -> shape.declaredConstructor().stream())
+        .distinct()
+        .toList();
+  }
+
+  private static void reach(Shape shape, Set<Shape> reached) {
+    if (reached.size() < MAX_SHAPES_SEARCHED && reached.add(shape)) {
+      switch (shape.form) {
+        case RECORD, PLAIN -> shape.fields().forEach(field -> reach(field.shape(), reached));
+        case OPTIONAL, ARRAY, COLLECTION, MAP -> reach(shape.element(), reached);
+        default -> {}
+      }
+    }
+  }
+
+  /**
+   * The JSON form of what the workflow returned, in UTF-8.
+   *
+   * @throws ResultTooLarge if it is over {@code maxBytes}, or has a cycle
+   */
+  public byte[] resultJson(Object value, int maxBytes) {
+    return ResultWriter.toJson(value, result, maxBytes);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.stream(parameters)
+        .map(parameter -> parameter.shape() + " " + parameter.name())
+        .collect(
+            Collectors.joining(", ", owner.getSimpleName() + "." + method.getName() + "(", ")"));
+  }
+}

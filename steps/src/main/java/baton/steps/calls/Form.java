@@ -1,0 +1,78 @@
+package baton.steps.calls;
+
+import baton.Entity;
+import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+
+/** How a Java class looks in JSON. */
+public enum Form {
+  VOID,
+  BOOLEAN,
+  BYTE,
+  SHORT,
+  INT,
+  LONG,
+  BIG_INTEGER,
+  BIG_DECIMAL,
+  FLOAT,
+  DOUBLE,
+  CHAR,
+  STRING,
+  UUID,
+  TIME,
+  ENUM,
+  OPTIONAL,
+  ARRAY,
+  COLLECTION,
+  MAP,
+  RECORD,
+  PLAIN,
+  /** A concrete entity class, written as its key. */
+  ENTITY,
+  /** An abstract class or an interface that entities may have, written as "Class/key". */
+  SOME_ENTITY,
+  /** Such as Object: any JSON whose natural Java value is an instance. */
+  OTHER;
+
+  private static final Map<Class<?>, Form> EXACT =
+      Map.ofEntries(
+          Map.entry(Void.class, VOID),
+          Map.entry(Boolean.class, BOOLEAN),
+          Map.entry(Byte.class, BYTE),
+          Map.entry(Short.class, SHORT),
+          Map.entry(Integer.class, INT),
+          Map.entry(Long.class, LONG),
+          Map.entry(BigInteger.class, BIG_INTEGER),
+          Map.entry(BigDecimal.class, BIG_DECIMAL),
+          Map.entry(Float.class, FLOAT),
+          Map.entry(Double.class, DOUBLE),
+          Map.entry(Character.class, CHAR),
+          Map.entry(String.class, STRING),
+          Map.entry(java.util.UUID.class, UUID),
+          Map.entry(Optional.class, OPTIONAL));
+
+  static Form of(Class<?> boxed, boolean isApplicationClass) {
+    if (EXACT.containsKey(boxed)) {
+      return EXACT.get(boxed);
+    } else if (boxed.isArray()) {
+      return ARRAY;
+    } else if (Enum.class.isAssignableFrom(boxed) && boxed != Enum.class) {
+      return ENUM;
+    } else if (Entity.class.isAssignableFrom(boxed)) {
+      return Modifier.isAbstract(boxed.getModifiers()) ? SOME_ENTITY : ENTITY;
+    } else if (Collection.class.isAssignableFrom(boxed) || boxed == Iterable.class) {
+      return COLLECTION;
+    } else if (Map.class.isAssignableFrom(boxed)) {
+      return MAP;
+    } else if (boxed.getPackageName().equals("java.time")) {
+      return TIME;
+    } else if (!isApplicationClass) {
+      return OTHER;
+    }
+    return boxed.isInterface() ? SOME_ENTITY : boxed.isRecord() ? RECORD : PLAIN;
+  }
+}

@@ -1,0 +1,164 @@
+package baton.steps.calls;
+
+import baton.Entity;
+import java.lang.reflect.Array;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/**
+ * Writes one result as JSON. A value's own class picks its form. The declared type only says
+ * whether an entity needs its class name.
+ */
+final class ResultWriter {
+  /** Counted, so that a cycle fails alike on every worker, and before any stack overflows. */
+  private static final int MAX_DEPTH = 1_000;
+
+  private final JsonWriter out;
+  private int depth;
+
+  private ResultWriter(int maxBytes) {
+    out = new JsonWriter(160, maxBytes);
+  }
+
+  static byte[] toJson(Object result, Shape declared, int maxBytes) {
+    ResultWriter writer = new ResultWriter(maxBytes);
+    writer.write(result, declared);
+    return writer.out.toByteArray();
+  }
+
+  private void write(Object value, Shape declared) {
+    if (value == null) {
+      out.ascii("null");
+      return;
+    }
+    if (++depth > MAX_DEPTH) {
+      throw new ResultTooLarge("the result has a cycle, or is nested over " + MAX_DEPTH + " deep");
+    }
+    Shape actual = shapeOf(value, declared);
+    switch (actual.form) {
+      case BYTE, SHORT, INT, LONG -> out.number(((Number) value).longValue());
+      case BOOLEAN, BIG_INTEGER, BIG_DECIMAL -> out.ascii(value.toString());
+      case FLOAT, DOUBLE -> fraction((Number) value);
+      case CHAR, STRING, UUID, TIME, ENUM, ENTITY -> out.string(text(value, declared));
+      case OPTIONAL -> write(((Optional<?>) value).orElse(null), declared.element());
+      case ARRAY -> array(value, declared.element());
+      case COLLECTION -> collection((Collection<?>) value, declared.element());
+      case MAP -> map((Map<?, ?>) value, declared);
+      case RECORD, PLAIN -> object(value, actual.members());
+      case VOID, SOME_ENTITY, OTHER -> other(value, declared.shapes.of(Object.class));
+    }
+    depth--;
+  }
+
+  private static Shape shapeOf(Object value, Shape declared) {
+    return value.getClass() == declared.boxed ? declared : declared.shapes.of(value.getClass());
+  }
+
+  private static String text(Object value, Shape declared) {
+    if (value instanceof Entity entity && declared.form == Form.ENTITY) {
+      return entity.key();
+    }
+    return value instanceof Enum<?> constant ? constant.name() : value.toString();
+  }
+
+  private void fraction(Number number) {
+    if (Double.isFinite(number.doubleValue())) {
+      out.ascii(number.toString());
+    } else {
+      out.string(number.toString());
+    }
+  }
+
+  private void array(Object array, Shape element) {
+    out.mark('[');
+    for (int i = 0, length = Array.getLength(array); i < length; i++) {
+      separate(i);
+      write(Array.get(array, i), element);
+    }
+    out.mark(']');
+  }
+
+  private void collection(Collection<?> values, Shape element) {
+    out.mark('[');
+    int index = 0;
+    for (Object value : values) {
+      separate(index++);
+      write(value, element);
+    }
+    out.mark(']');
+  }
+
+  private void map(Map<?, ?> map, Shape declared) {
+    boolean isObject = true;
+    for (Object key : map.keySet()) {
+      isObject &= key != null && canBeName(shapeOf(key, declared.key()).form);
+    }
+    out.mark(isObject ? '{' : '[');
+    int index = 0;
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      separate(index++);
+      if (isObject) {
+        out.string(text(entry.getKey(), declared.key())).mark(':');
+        write(entry.getValue(), declared.element());
+      } else {
+        entry(entry, declared.key(), declared.element());
+      }
+    }
+    out.mark(isObject ? '}' : ']');
+  }
+
+  private static boolean canBeName(Form form) {
+    return switch (form) {
+      case VOID, OPTIONAL, ARRAY, COLLECTION, MAP, RECORD, PLAIN, OTHER -> false;
+      default -> true;
+    };
+  }
+
+  private void entry(Map.Entry<?, ?> entry, Shape key, Shape value) {
+    out.ascii("{\"key\":");
+    write(entry.getKey(), key);
+    out.ascii(",\"value\":");
+    write(entry.getValue(), value);
+    out.mark('}');
+  }
+
+  private void object(Object value, Member[] members) {
+    out.mark('{');
+    try {
+      for (int i = 0; i < members.length; i++) {
+        separate(i);
+        out.raw(members[i].label);
+        write(members[i].field.get(value), members[i].shape());
+      }
+    } catch (IllegalAccessException e) {
+      throw new AssertionError("fields are made accessible when they are found", e);
+    }
+    out.mark('}');
+  }
+
+  /** The contract gives these no form. Those with no obvious one, such as lambdas, are null. */
+  private void other(Object value, Shape any) {
+    switch (value) {
+      case CharSequence text -> out.string(text.toString());
+      case Number number -> fraction(number);
+      case OptionalInt number -> write(number.isEmpty() ? null : number.getAsInt(), any);
+      case OptionalLong number -> write(number.isEmpty() ? null : number.getAsLong(), any);
+      case OptionalDouble number -> write(number.isEmpty() ? null : number.getAsDouble(), any);
+      case BitSet bits -> array(bits.stream().toArray(), any);
+      case Map.Entry<?, ?> entry -> entry(entry, any, any);
+      case Throwable error -> out.raw(Errors.json(error));
+      default -> out.ascii("null");
+    }
+  }
+
+  private void separate(int index) {
+    if (index > 0) {
+      out.mark(',');
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package baton.steps.calls;
+
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import sun.reflect.ReflectionFactory;
+
+/**
+ * A declared type with its type variables filled in. Equal types share one instance.
+ *
+ * <p>The parts are worked out on first use, since a generic class may refer to ever larger types.
+ * Threads that race to do so get equal answers. Nothing here initialises an application class.
+ */
+public final class Shape {
+  final Shapes shapes;
+  final Class<?> raw;
+  final Class<?> boxed;
+  final List<Shape> arguments;
+  final Form form;
+
+  private volatile Shape element;
+  private volatile Shape key;
+  private volatile Member[] members;
+  private volatile List<String> constants;
+  private volatile Constructor<?> constructor;
+
+  Shape(Shapes shapes, Class<?> raw, List<Shape> arguments) {
+    this.shapes = shapes;
+    this.raw = raw;
+    this.arguments = arguments;
+    boxed = MethodType.methodType(raw).wrap().returnType();
+    form = Form.of(boxed, shapes.isApplicationClass(raw));
+  }
+
+  public Class<?> raw() {
+    return raw;
+  }
+
+  public Form form() {
+    return form;
+  }
+
+  /** What an array, collection or optional holds, or a map's values. Object for anything else. */
+  public Shape element() {
+    if (element == null) {
+      element =
+          switch (form) {
+            case ARRAY -> arguments.getFirst();
+            case OPTIONAL -> shapes.argument(this, Optional.class, 0);
+            case MAP -> shapes.argument(this, Map.class, 1);
+            default -> shapes.argument(this, Iterable.class, 0);
+          };
+    }
+    return element;
+  }
+
+  Shape key() {
+    if (key == null) {
+      key = shapes.argument(this, Map.class, 0);
+    }
+    return key;
+  }
+
+  /** The fields of a record or plain class as declared, inherited ones first. */
+  public List<Member> fields() {
+    return List.of(members());
+  }
+
+  /** The names of an enum's constants. */
+  public List<String> constants() {
+    if (constants == null) {
+      constants =
+          Arrays.stream(raw.getDeclaredFields())
+              .filter(Field::isEnumConstant)
+              .map(Field::getName)
+              .toList();
+    }
+    return constants;
+  }
+
+  Member[] members() {
+    if (members == null) {
+      Map<String, Field> fields = new LinkedHashMap<>();
+      collectFields(raw, fields);
+      List<String> sortedNames = fields.keySet().stream().sorted().toList();
+      List<Member> found = new ArrayList<>();
+      fields.forEach(
+          (name, field) -> {
+            Shape shape = shapes.resolve(field.getGenericType(), this);
+            found.add(new Member(name, shape, field, sortedNames.indexOf(name)));
+          });
+      members = found.toArray(Member[]::new);
+    }
+    return members;
+  }
+
+  private void collectFields(Class<?> type, Map<String, Field> fields) {
+    if (!shapes.isApplicationClass(type)) {
+      return;
+    }
+    collectFields(type.getSuperclass(), fields);
+    for (Field field : type.getDeclaredFields()) {
+      if (!field.isSynthetic() && !Modifier.isStatic(field.getModifiers())) {
+        field.setAccessible(true);
+        fields.put(field.getName(), field);
+      }
+    }
+  }
+
+  /**
+   * A record's canonical constructor, or a class's without parameters, or one that does nothing.
+   */
+  Constructor<?> constructor() {
+    if (constructor == null) {
+      Constructor<?> found = declaredConstructor().orElseGet(this::blankConstructor);
+      found.setAccessible(true);
+      constructor = found;
+    }
+    return constructor;
+  }
+
+  Optional<Constructor<?>> declaredConstructor() {
+    Object[] wanted =
+        form == Form.RECORD
+            ? Arrays.stream(members()).map(member -> member.field.getType()).toArray()
+            : new Object[0];
+    return Arrays.stream(raw.getDeclaredConstructors())
+        .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), wanted))
+        .findFirst();
+  }
+
+  private Constructor<?> blankConstructor() {
+    return ReflectionFactory.getReflectionFactory()
+        .newConstructorForSerialization(raw, Object.class.getConstructors()[0]);
+  }
+
+  @Override
+  public String toString() {
+    if (form == Form.ARRAY || arguments.isEmpty()) {
+      return form == Form.ARRAY ? element() + "[]" : raw.getSimpleName();
+    }
+    List<String> names = arguments.stream().map(Shape::toString).toList();
+    return raw.getSimpleName() + "<" + String.join(", ", names) + ">";
+  }
+}

@@ -1,0 +1,123 @@
+package baton.steps.calls;
+
+import baton.steps.EntityType;
+import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Makes the {@link Shape}s of one application from Java's generic signatures. */
+final class Shapes {
+  record EntityClass(Class<?> javaClass, EntityType type) {}
+
+  private record Generic(Class<?> raw, List<Shape> arguments) {}
+
+  private final Set<Class<?>> applicationClasses;
+  private final Map<String, EntityClass> entityClasses = new HashMap<>();
+  private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
+  private final Map<Generic, Shape> generic = new ConcurrentHashMap<>();
+
+  Shapes(Collection<? extends Class<?>> classes, List<EntityType> types) {
+    applicationClasses = Set.copyOf(classes);
+    Map<String, EntityType> typesByName = new HashMap<>();
+    types.forEach(type -> typesByName.put(type.name(), type));
+    for (Class<?> candidate : classes) {
+      if (Form.of(candidate, true) == Form.ENTITY) {
+        String name = candidate.getSimpleName();
+        if (typesByName.containsKey(name)) {
+          entityClasses.put(name, new EntityClass(candidate, typesByName.get(name)));
+        }
+      }
+    }
+  }
+
+  boolean isApplicationClass(Class<?> type) {
+    return type != null && applicationClasses.contains(type);
+  }
+
+  /** The concrete entity class of that simple name, or null. */
+  EntityClass entityClass(String name) {
+    return entityClasses.get(name);
+  }
+
+  Shape of(Class<?> raw) {
+    Shape known = bare.get(raw);
+    if (known != null) {
+      return known;
+    }
+    List<Shape> arguments = raw.isArray() ? List.of(of(raw.componentType())) : List.of();
+    return bare.computeIfAbsent(raw, _ -> new Shape(this, raw, arguments));
+  }
+
+  /** What a type means where it is written inside {@code owner} or one of its supertypes. */
+  Shape resolve(Type type, Shape owner) {
+    return switch (type) {
+      case Class<?> raw -> of(raw);
+      case WildcardType wildcard -> resolve(wildcard.getUpperBounds()[0], owner);
+      case TypeVariable<?> variable -> resolveVariable(variable, owner);
+      case GenericArrayType array -> {
+        Shape element = resolve(array.getGenericComponentType(), owner);
+        yield intern(element.raw.arrayType(), List.of(element));
+      }
+      case ParameterizedType applied ->
+          intern(
+              (Class<?>) applied.getRawType(),
+              Arrays.stream(applied.getActualTypeArguments())
+                  .map(argument -> resolve(argument, owner))
+                  .toList());
+      default -> of(Object.class);
+    };
+  }
+
+  /** The type argument that a shape gives to a generic supertype, or Object if it gives none. */
+  Shape argument(Shape shape, Class<?> supertype, int index) {
+    if (shape.raw == supertype) {
+      return shape.arguments.isEmpty() ? of(Object.class) : shape.arguments.get(index);
+    }
+    List<Type> parents = new ArrayList<>(List.of(shape.raw.getGenericInterfaces()));
+    if (shape.raw.getGenericSuperclass() != null) {
+      parents.addFirst(shape.raw.getGenericSuperclass());
+    }
+    for (Type parent : parents) {
+      if (supertype.isAssignableFrom(erase(parent))) {
+        return argument(resolve(parent, shape), supertype, index);
+      }
+    }
+    return of(Object.class);
+  }
+
+  private Shape resolveVariable(TypeVariable<?> variable, Shape owner) {
+    Class<?> bound = erase(variable);
+    if (variable.getGenericDeclaration() instanceof Class<?> declaring) {
+      int index = List.of(declaring.getTypeParameters()).indexOf(variable);
+      Shape given = argument(owner, declaring, index);
+      if (bound.isAssignableFrom(given.raw)) {
+        return given;
+      }
+    }
+    return of(bound);
+  }
+
+  private Shape intern(Class<?> raw, List<Shape> arguments) {
+    return generic.computeIfAbsent(
+        new Generic(raw, arguments), _ -> new Shape(this, raw, arguments));
+  }
+
+  private static Class<?> erase(Type type) {
+    return switch (type) {
+      case Class<?> raw -> raw;
+      case ParameterizedType applied -> (Class<?>) applied.getRawType();
+      case TypeVariable<?> variable -> erase(variable.getBounds()[0]);
+      default -> Object.class;
+    };
+  }
+}
