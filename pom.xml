@@ -23,6 +23,11 @@
     <module>testkit</module>
     <module>cli</module>
     <module>examples/kestrel</module>
+    <module>examples/transfers</module>
+    <module>examples/tpcc</module>
+    <module>examples/chains</module>
+    <module>examples/loops</module>
+    <module>examples/workloads</module>
     <module>conformance</module>
     <module>benchmarks</module>
   </modules>

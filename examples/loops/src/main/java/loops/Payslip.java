@@ -1,0 +1,3 @@
+package loops;
+
+public record Payslip(String employee, long cents) {}

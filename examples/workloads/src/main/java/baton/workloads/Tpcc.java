@@ -1,0 +1,156 @@
+package baton.workloads;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * TPC-C's new-order and payment in the standard's proportion of 45 to 43, with its skew, remote
+ * shares and 1% of orders that roll back. Scale 1 is ten warehouses; below that, warehouses shrink
+ * instead of becoming fewer. Payments are the hot ones, since each writes its warehouse.
+ */
+final class Tpcc implements Workload {
+  sealed interface Transaction {}
+
+  record Line(int item, int warehouse, int quantity) {}
+
+  record NewOrder(int district, int customer, List<Line> lines) implements Transaction {}
+
+  record Payment(int district, int customerDistrict, int customer, int cents)
+      implements Transaction {}
+
+  /** Districts are numbered across the company here: those of warehouse 1 are 10 to 19. */
+  static final int DISTRICTS_EACH = 10;
+
+  final Plan plan;
+  final String itemPrefix;
+  final int warehouses;
+  final int items;
+  final int customersEach;
+  private final String warehousePrefix;
+
+  Tpcc(Plan plan) {
+    this.plan = plan;
+    itemPrefix = plan.tag() + "i";
+    warehousePrefix = plan.tag() + "w";
+    warehouses = plan.scaled(10, 10);
+    items = Math.min(100_000, plan.scaled(100_000, 100));
+    customersEach = Math.min(3_000, plan.scaled(3_000, 10));
+  }
+
+  @Override
+  public List<String> applications() {
+    return List.of("tpcc");
+  }
+
+  @Override
+  public List<Phase> setup() {
+    int bulk = plan.bulk();
+    int stockCalls = Math.ceilDiv(items, bulk);
+    int customerCalls = Math.ceilDiv(customersEach, bulk);
+    return List.of(
+        new Phase("warehouses", warehouses, n -> company("warehouse", warehouse(n))),
+        Phase.inBulk("items", items, bulk, (from, to) -> company("items", itemPrefix, from, to)),
+        new Phase(
+            "stock",
+            warehouses * stockCalls,
+            n -> {
+              int from = n % stockCalls * bulk;
+              int to = Math.min(items, from + bulk);
+              return company("stock", warehouse(n / stockCalls), itemPrefix, from, to);
+            }),
+        new Phase(
+            "customers",
+            warehouses * DISTRICTS_EACH * customerCalls,
+            n -> {
+              int from = n % customerCalls * bulk;
+              int to = Math.min(customersEach, from + bulk);
+              return company("customers", district(n / customerCalls), from, to);
+            }));
+  }
+
+  /** A setup or audit call, named after its arguments. */
+  static Call company(String method, Object... args) {
+    String json = Json.array(args);
+    return Call.of(method + json.replaceAll("[^\\w.]+", "-"), "Company", method, json);
+  }
+
+  @Override
+  public Call request(long index) {
+    String id = plan.requestId(index);
+    return switch (transaction(index)) {
+      case NewOrder(int district, int customer, List<Line> lines) -> {
+        List<Json.Raw> wishes = lines.stream().map(this::wish).toList();
+        String home = warehouse(district / DISTRICTS_EACH);
+        String args = Json.array(home, district % DISTRICTS_EACH, customer, wishes);
+        yield Call.of(id, "Sales", "newOrder", args);
+      }
+      case Payment(int district, int customerDistrict, int customer, int cents) -> {
+        String home = warehouse(district / DISTRICTS_EACH);
+        String customerId = district(customerDistrict) + ".c" + customer;
+        String args = Json.array(home, district % DISTRICTS_EACH, customerId, cents);
+        yield new Call(id, "Sales", null, "payment", args, true);
+      }
+    };
+  }
+
+  private Json.Raw wish(Line line) {
+    return new Json.Raw(
+        "{\"item\":\""
+            + itemPrefix
+            + line.item()
+            + "\",\"warehouse\":\""
+            + warehousePrefix
+            + line.warehouse()
+            + "\",\"quantity\":"
+            + line.quantity()
+            + "}");
+  }
+
+  Transaction transaction(long index) {
+    Dice dice = plan.dice(index);
+    int district = dice.below(warehouses * DISTRICTS_EACH);
+    int home = district / DISTRICTS_EACH;
+    int customer = skewed(dice, 1_023, customersEach);
+    if (dice.below(45 + 43) >= 45) {
+      int customerDistrict =
+          dice.percent(15)
+              ? otherThan(home, dice) * DISTRICTS_EACH + dice.below(DISTRICTS_EACH)
+              : district;
+      return new Payment(district, customerDistrict, customer, dice.between(100, 500_000));
+    }
+    List<Line> lines = new ArrayList<>();
+    for (int left = dice.between(5, 15); left > 0; left--) {
+      int item = left == 1 && dice.percent(1) ? items : skewed(dice, 8_191, items);
+      lines.add(
+          new Line(item, dice.percent(1) ? otherThan(home, dice) : home, dice.between(1, 10)));
+    }
+    return new NewOrder(district, customer, lines);
+  }
+
+  /** The standard's NURand. */
+  private static int skewed(Dice dice, int mask, int count) {
+    return (dice.between(0, mask) | dice.between(1, count)) % count;
+  }
+
+  private int otherThan(int warehouse, Dice dice) {
+    return (warehouse + dice.between(1, warehouses - 1)) % warehouses;
+  }
+
+  String warehouse(int number) {
+    return warehousePrefix + number;
+  }
+
+  String district(int number) {
+    return warehouse(number / DISTRICTS_EACH) + ".d" + number % DISTRICTS_EACH;
+  }
+
+  @Override
+  public String hottestKey(long index) {
+    return warehouse(0);
+  }
+
+  @Override
+  public Ledger newLedger(Share share) {
+    return new TpccLedger(this, share);
+  }
+}

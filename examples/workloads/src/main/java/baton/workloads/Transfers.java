@@ -1,0 +1,108 @@
+package baton.workloads;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * YCSB-T as Styx published it: 10,000 accounts at scale 1, any payer, and a payee drawn at Zipf
+ * 0.99. The payer can be drawn that way too. A transfer is hot if it touches one of the top ten.
+ */
+final class Transfers implements Workload {
+  private record Transfer(int from, int to, int amount) {}
+
+  private static final long OPENING_BALANCE = 1_000_000_000;
+  private static final int HOT_ACCOUNTS = 10;
+  private static final String EACH_BALANCE = "each account's balance (fingerprint)";
+
+  private final Plan plan;
+  private final String method;
+  private final boolean skewedPayers;
+  private final String prefix;
+  private final int accounts;
+  private final Zipf zipf;
+
+  Transfers(Plan plan, String method, boolean skewedPayers) {
+    this.plan = plan;
+    this.method = method;
+    this.skewedPayers = skewedPayers;
+    prefix = plan.tag() + "a";
+    accounts = plan.scaled(10_000, 20);
+    zipf = new Zipf(accounts, 0.99);
+  }
+
+  @Override
+  public List<String> applications() {
+    return List.of("transfers");
+  }
+
+  @Override
+  public List<Phase> setup() {
+    return List.of(Phase.inBulk("accounts", accounts, plan.bulk(), this::open));
+  }
+
+  private Call open(int from, int to) {
+    String args = Json.array(prefix, from, to, OPENING_BALANCE);
+    return Call.of("open-" + prefix + from, "Bank", "open", args);
+  }
+
+  @Override
+  public Call request(long index) {
+    Transfer transfer = transfer(index);
+    String args = Json.array(prefix + transfer.from(), prefix + transfer.to(), transfer.amount());
+    boolean hot = Math.min(transfer.from(), transfer.to()) < HOT_ACCOUNTS;
+    return new Call(plan.requestId(index), "Bank", null, method, args, hot);
+  }
+
+  private Transfer transfer(long index) {
+    Dice dice = plan.dice(index);
+    int to = zipf.draw(dice);
+    int from;
+    do {
+      from = skewedPayers ? zipf.draw(dice) : dice.below(accounts);
+    } while (from == to);
+    return new Transfer(from, to, dice.between(1, 100));
+  }
+
+  @Override
+  public String hottestKey(long index) {
+    return prefix + 0;
+  }
+
+  @Override
+  public Ledger newLedger(Share share) {
+    LongAdder moved = new LongAdder();
+    return new Ledger() {
+      @Override
+      public boolean committed(long index, Call call, JsonNode result) {
+        Transfer transfer = transfer(index);
+        moved.add(
+            transfer.amount() * (Books.weight(transfer.to()) - Books.weight(transfer.from())));
+        return true;
+      }
+
+      @Override
+      public Stream<Reading> audit(Books books, LongStream sent) {
+        books.promised(EACH_BALANCE, moved.sum());
+        return share.ranges(accounts, plan.bulk(), (from, to) -> balances(books, from, to));
+      }
+    };
+  }
+
+  private Ledger.Reading balances(Books books, int from, int to) {
+    String args = Json.array(IntStream.range(from, to).mapToObj(n -> prefix + n).toList());
+    books.promised("money", (to - from) * OPENING_BALANCE);
+    return new Ledger.Reading(
+        Call.of("audit-" + prefix + from, "Bank", "balances", args),
+        balances -> {
+          for (int number = from; number < to; number++) {
+            long balance = balances.get(number - from).longValue();
+            books.found("money", balance);
+            books.found(EACH_BALANCE, (balance - OPENING_BALANCE) * Books.weight(number));
+          }
+        });
+  }
+}

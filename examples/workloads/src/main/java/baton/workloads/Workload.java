@@ -1,0 +1,25 @@
+package baton.workloads;
+
+import java.util.List;
+
+/** The requests of one profile. Safe to use from many threads. */
+public interface Workload {
+  /** The folders under {@code examples/} whose sources make up the application. */
+  List<String> applications();
+
+  List<Phase> setup();
+
+  /** The same call whenever it is asked for, for any index below the plan's number of requests. */
+  Call request(long index);
+
+  /** The key of the busiest entity, at about the time of this request. */
+  String hottestKey(long index);
+
+  /** Starts keeping the receipts of one share of the requests. */
+  Ledger newLedger(Share share);
+
+  /** A call to send once a second beside the others, or null. It changes nothing. */
+  default Call companion(long second) {
+    return null;
+  }
+}
