@@ -1,0 +1,39 @@
+package baton.engine.cluster;
+
+import baton.engine.cluster.port.Member;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A worker's view at one moment, safe to hand to other threads.
+ *
+ * @param accepting false while a submission would be refused, so callers can skip parsing it
+ * @param generation -1 outside any
+ * @param members the leader first
+ * @param partitionCounts how many partitions each member owns
+ * @param codeHash empty until the code is known
+ * @param counters totals since the process began, by names fit for metrics
+ * @param gauges present levels, likewise
+ */
+public record Status(
+    Phase phase,
+    boolean accepting,
+    long generation,
+    List<Member> members,
+    List<Integer> partitionCounts,
+    String codeHash,
+    Map<String, Long> counters,
+    Map<String, Long> gauges) {
+  public enum Phase {
+    /** Looking for the leader, or warming up until the leader takes it in. */
+    JOINING,
+    /** Restoring, replaying, or waiting for the next generation. */
+    RECOVERING,
+    SERVING,
+    LEFT
+  }
+
+  public boolean ready() {
+    return phase == Phase.SERVING;
+  }
+}

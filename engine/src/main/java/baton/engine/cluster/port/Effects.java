@@ -1,0 +1,31 @@
+package baton.engine.cluster.port;
+
+import baton.steps.Program;
+
+/** What a worker asks of its process. Called on the worker's thread, and none of it may block. */
+public interface Effects {
+  /**
+   * Sends a frame to another worker, connecting first if need be. Frames to one address should keep
+   * their order. They may be lost, as when a connection breaks or its bounded queue is full: the
+   * workers notice, at the price of a recovery. They must not arrive damaged.
+   */
+  void send(String address, byte[] frame);
+
+  /** Runs the job at once on another thread. A worker has a dozen at most, in no order. */
+  void start(Job job);
+
+  /** For timeouts and metrics. */
+  long monotonicNanos();
+
+  /** For the time of a batch. It may jump either way. */
+  long wallMillis();
+
+  /** For the seeds of batches, so clients must not be able to predict it. */
+  long secretRandom();
+
+  /** The code that new calls will run. Comes before the worker is first ready, and on a deploy. */
+  void programChanged(Program program, byte[] code);
+
+  /** Something worth a line in the operator's log. Never called for a single batch or request. */
+  void notice(Notice notice, String detail);
+}

@@ -1,0 +1,35 @@
+package baton.engine.cluster.port;
+
+import java.util.List;
+
+/**
+ * The replicated log: {@link Streams#COUNT} streams, each with dense offsets from zero. Only jobs
+ * call it, several at once. Every method blocks, and throws {@link LogUnavailable} if it has not
+ * succeeded within about two seconds. Callers retry, and bring their own checksums.
+ */
+public interface Log {
+  int MAX_RECORD_BYTES = 900_000;
+
+  /** A record and its place in its stream. */
+  record Entry(long offset, byte[] bytes) {}
+
+  /**
+   * Returns the offset of each record once all are durable. After a failure, any of them may still
+   * appear, at any later time and more than once.
+   */
+  long[] append(int stream, List<byte[]> records);
+
+  /**
+   * The records at these ascending offsets, which were all acknowledged. Fails if one is trimmed.
+   */
+  List<byte[]> read(int stream, long[] offsets);
+
+  /**
+   * Every durable record from that offset, or from the first untrimmed one if that is later, to the
+   * present end. It does not wait for more. Used only on the control stream, which is short.
+   */
+  List<Entry> readFrom(int stream, long offset);
+
+  /** Allows the records before that offset to be dropped, oldest first. */
+  void trim(int stream, long beforeOffset);
+}

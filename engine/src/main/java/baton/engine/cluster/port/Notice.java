@@ -1,0 +1,27 @@
+package baton.engine.cluster.port;
+
+/** The rare turns that a worker's life takes. */
+public enum Notice {
+  KNOCKED,
+  CLAIM_WON,
+  CLAIM_LOST,
+  DEPOSED,
+  ENTERED_GENERATION,
+  LEFT_GENERATION,
+  SERVING,
+  SUSPECTED_SILENT,
+  SUSPECTED_SLOW,
+  LINK_BROKEN,
+  OUTNUMBERED,
+  EVICTED,
+  HANDED_OVER,
+  PLANNED_CHANGE,
+  REPLAYED,
+  RESTORED_FROM_DELTAS,
+  RESTORED_FROM_BASE,
+  WIPED_DISK,
+  BASE_COUNTED,
+  DEPLOYED,
+  LOG_TROUBLE,
+  BAD_FRAME
+}

@@ -1,0 +1,13 @@
+package baton.engine.cluster.port;
+
+import baton.steps.Program;
+import java.util.Optional;
+
+/** Turns the bytes of a compiled application into something that runs. Only jobs call it. */
+public interface Programs {
+  /** Throws, with a message for the operator, if this process cannot run that code. */
+  Program load(byte[] code);
+
+  /** Why the next code must not replace the present code, if it would strand stored data. */
+  Optional<String> refusal(byte[] presentCode, byte[] nextCode);
+}

@@ -1,0 +1,54 @@
+package baton.engine.cluster.port;
+
+import baton.steps.Limits;
+
+/** A worker's bounds and timeouts. Set them before making the worker, and then leave them. */
+public final class Settings {
+  /** How often the process calls {@code Worker.tick}. */
+  public static final int TICK_MILLIS = 25;
+
+  /** The limits of the batches that this worker opens while it leads. */
+  public Limits limits = Limits.DEFAULT;
+
+  /** A cluster that starts from cold waits a little longer while it has fewer workers than this. */
+  public int expectedWorkers = 1;
+
+  /** Submissions in one batch, from all workers together. */
+  public int maxBatchSize = 32_768;
+
+  /** Batches that may be open while their manifests are not yet durable. */
+  public int maxUndurableBatches = 3;
+
+  /** Submissions that one worker holds unanswered. */
+  public int maxHeldSubmissions = 100_000;
+
+  public long maxHeldBytes = 64 << 20;
+
+  /** A serving worker refuses new submissions while its oldest has queued for this long. */
+  public int maxQueueMillis = 400;
+
+  /** A submission that has found no batch for this long is handed back, to be retried. */
+  public int giveUpMillis = 8_000;
+
+  public int heartbeatMillis = 100;
+
+  /** A worker whose process answers no ping for this long is replaced. */
+  public int silenceMillis = 800;
+
+  /** A worker that is far slower than its peers for this long is replaced. */
+  public int slownessMillis = 10_000;
+
+  /** A worker that cannot use the log for this long steps aside. */
+  public int logPatienceMillis = 6_000;
+
+  /** Also bounds how much input a recovery must replay. */
+  public int snapshotMillis = 700;
+
+  /** No batch opens while this many submissions are in no counted snapshot. */
+  public int maxUnsnapshotted = 2_000_000;
+
+  /** Bases are rewritten when the deltas since the last have this size, and twice its size. */
+  public long minBytesBetweenBases = 256 << 20;
+
+  public int trimMillis = 5_000;
+}

@@ -1,0 +1,39 @@
+package baton.engine.cluster.port;
+
+/** What each stream of the log holds. There are few, since each syncs its appends separately. */
+public final class Streams {
+  /** Claims, rosters, manifests and snapshot records. */
+  public static final int CONTROL = 0;
+
+  /** Compiled applications. */
+  public static final int CODE = 1;
+
+  /** The lists of the parts that make up each delta and base. */
+  public static final int CATALOG = 2;
+
+  private static final int FIRST_INPUT = 3;
+  private static final int FIRST_STATE = 9;
+  public static final int COUNT = 12;
+
+  private Streams() {}
+
+  /** One of the streams for pieces of batches. */
+  public static int input(int choice) {
+    return FIRST_INPUT + Math.floorMod(choice, FIRST_STATE - FIRST_INPUT);
+  }
+
+  /** One of the streams for parts of deltas and bases. */
+  public static int state(int choice) {
+    return FIRST_STATE + Math.floorMod(choice, COUNT - FIRST_STATE);
+  }
+
+  /** Whether a snapshot makes the stream's earlier records needless. */
+  public static boolean isReplayed(int stream) {
+    return stream == CONTROL || (stream >= FIRST_INPUT && stream < FIRST_STATE);
+  }
+
+  /** Whether a base makes the stream's earlier records needless. */
+  public static boolean isRestored(int stream) {
+    return stream == CATALOG || stream >= FIRST_STATE;
+  }
+}
