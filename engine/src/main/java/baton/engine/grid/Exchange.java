@@ -1,0 +1,168 @@
+package baton.engine.grid;
+
+import baton.engine.grid.Packet.Leg;
+import baton.engine.grid.Packet.Parcel;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One worker's end of the lock-step rounds. Write messages, {@link #finishRound}, and {@link #poll}
+ * after each packet. No delivery is complete until every worker has finished that round.
+ */
+public final class Exchange {
+  /** Each packet must arrive exactly once, in any order. */
+  public interface Sender {
+    void send(int worker, byte[] packet);
+  }
+
+  /** The packets of one round. A neighbour can be one round ahead, but never two. */
+  private static final class Arrivals {
+    final List<Packet> alongRow = new ArrayList<>();
+    final List<Packet> downColumn = new ArrayList<>();
+    boolean isRelayed;
+  }
+
+  /** One huge round must not pin its buffers for good. */
+  private static final int KEPT_BUFFER_BYTES = 4 << 20;
+
+  private final Grid grid;
+  private final int self;
+  private final Sender sender;
+  private final int relayedCount;
+  private final int[][] columns;
+  private final ByteWriter[] outgoing;
+  private ByteWriter broadcasts = new ByteWriter();
+  private ByteWriter scratch = new ByteWriter();
+  private Arrivals present = new Arrivals();
+  private Arrivals next = new Arrivals();
+  private long round;
+
+  public Exchange(Grid grid, int self, Sender sender) {
+    this.grid = grid;
+    this.self = self;
+    this.sender = sender;
+    relayedCount = grid.relayedBy(self).length;
+    columns = IntStream.range(0, grid.columnCount()).mapToObj(grid::column).toArray(int[][]::new);
+    outgoing = new ByteWriter[grid.workerCount()];
+  }
+
+  /** Where to write a message to that worker, which may be this one. */
+  public ByteWriter to(int worker) {
+    if (outgoing[worker] == null) {
+      outgoing[worker] = new ByteWriter();
+    }
+    return outgoing[worker];
+  }
+
+  /** Where to write a message to every worker, this one included. */
+  public ByteWriter toEveryone() {
+    return broadcasts;
+  }
+
+  public void finishRound(Tally tally) {
+    for (int turn = 1; turn <= columns.length; turn++) {
+      int column = (grid.columnOf(self) + turn) % columns.length; // Staggered, with our own last.
+      post(grid.relay(self, column), new Packet(round, Leg.ROW, tally, parcelsFor(column)));
+    }
+    for (int worker = 0; worker < outgoing.length; worker++) {
+      if (outgoing[worker] != null) {
+        outgoing[worker] = emptied(outgoing[worker]);
+      }
+    }
+    broadcasts = emptied(broadcasts);
+    scratch = emptied(scratch);
+  }
+
+  public void receive(byte[] bytes) {
+    Packet packet = Packet.decode(bytes);
+    if (packet.round() != round && packet.round() != round + 1) {
+      throw new IllegalStateException("a packet of round " + packet.round() + " in round " + round);
+    }
+    Arrivals arrivals = packet.round() == round ? present : next;
+    (packet.leg() == Leg.ROW ? arrivals.alongRow : arrivals.downColumn).add(packet);
+  }
+
+  /** Returns the round's delivery and begins the next round, or null if packets are missing. */
+  public Delivery poll() {
+    int[] ownColumn = columns[grid.columnOf(self)];
+    if (!present.isRelayed && present.alongRow.size() == relayedCount) {
+      present.isRelayed = true;
+      relayDown(ownColumn);
+    }
+    if (!present.isRelayed || present.downColumn.size() < ownColumn.length - 1) {
+      return null;
+    }
+    List<Packet> packets = present.alongRow;
+    packets.addAll(present.downColumn);
+    present = next;
+    next = new Arrivals();
+    round++;
+    return deliver(packets);
+  }
+
+  private List<Parcel> parcelsFor(int column) {
+    List<Parcel> parcels = new ArrayList<>();
+    if (broadcasts.size() > 0) {
+      parcels.add(Parcel.of(Packet.EVERYONE, broadcasts));
+    }
+    for (int worker : columns[column]) {
+      if (outgoing[worker] != null && outgoing[worker].size() > 0) {
+        parcels.add(Parcel.of(worker, outgoing[worker]));
+      }
+    }
+    return parcels;
+  }
+
+  private void relayDown(int[] column) {
+    Tally tally = total(present.alongRow);
+    for (int turn = 1; turn < column.length; turn++) {
+      int worker = column[(grid.rowOf(self) + turn) % column.length];
+      List<Parcel> parcels = new ArrayList<>();
+      for (Packet packet : present.alongRow) {
+        for (Parcel parcel : packet.parcels()) {
+          if (parcel.addressee() == worker || parcel.addressee() == Packet.EVERYONE) {
+            parcels.add(parcel);
+          }
+        }
+      }
+      post(worker, new Packet(round, Leg.COLUMN, tally, parcels));
+    }
+  }
+
+  private Delivery deliver(List<Packet> packets) {
+    Delivery delivery = new Delivery(total(packets), new ArrayList<>(), new ArrayList<>());
+    for (Packet packet : packets) {
+      for (Parcel parcel : packet.parcels()) {
+        if (parcel.addressee() == self) {
+          delivery.messages().add(parcel.open());
+        } else if (parcel.addressee() == Packet.EVERYONE) {
+          delivery.broadcasts().add(parcel.open());
+        }
+      }
+    }
+    return delivery;
+  }
+
+  private void post(int worker, Packet packet) {
+    byte[] bytes = packet.encode(scratch);
+    if (worker == self) {
+      receive(bytes);
+    } else {
+      sender.send(worker, bytes);
+    }
+  }
+
+  private static Tally total(List<Packet> packets) {
+    Tally total = Tally.ZERO;
+    for (Packet packet : packets) {
+      total = total.plus(packet.tally());
+    }
+    return total;
+  }
+
+  private static ByteWriter emptied(ByteWriter buffer) {
+    return buffer.array().length > KEPT_BUFFER_BYTES ? new ByteWriter() : buffer.clear();
+  }
+}
