@@ -1,0 +1,22 @@
+package baton.engine.schedule;
+
+import baton.engine.grid.Tally;
+
+/** What any one worker can tell all the others in a round's tally. */
+enum Alarm {
+  /** An object is guessing, so the prefix cannot settle without a huddle. */
+  HOT,
+  /** An object was written although copies of it were lent. */
+  SPOILED,
+  OVERFULL,
+  /** Some replies cannot be given until the closing round has arrived. */
+  WAITING;
+
+  int bitIf(boolean isRaised) {
+    return isRaised ? 1 << ordinal() : 0;
+  }
+
+  boolean isRaisedIn(Tally tally) {
+    return (tally.alarmBits() & bitIf(true)) != 0;
+  }
+}

@@ -1,0 +1,39 @@
+package baton.engine.schedule;
+
+/** What one worker's scheduler counts. */
+public enum Counter {
+  BATCHES,
+  ROUNDS,
+  /** Transactions that ended on this worker. */
+  TRANSACTIONS,
+  VISITS,
+  /** Calls of entity methods and constructors, repeats included. */
+  CALLS,
+  /** Visits that ran again after a rewind, and transactions that started again in a huddle. */
+  REEXECUTIONS,
+  CONTINUATIONS_SENT,
+  CONTINUATION_BYTES_SENT,
+  /** Answers that came back to a frame parked here. */
+  RETURNS_RECEIVED,
+  PACKETS_SENT,
+  PACKET_BYTES_SENT,
+  RETRACTIONS,
+  REVIVED_ABORTS,
+  REWOUND_PARKED_FRAMES,
+  /** Times that the batch stopped guessing and formed huddles. */
+  HUDDLES,
+  SECOND_HUDDLES,
+  /** Prefixes that used up their huddles. */
+  HUDDLE_CAPS,
+  /** Calls that left a huddle, because the guess had not found their object. */
+  MISSES,
+  LOANS,
+  /** Copies lent of objects that the guess only read. */
+  COPIES,
+  /** Prefixes that started again because a copied object was written after all. */
+  SPOILED_PREFIXES,
+  OVERFULL_PREFIXES,
+  DUPLICATE_REQUESTS,
+  /** The work of the busiest worker, added up round by round. */
+  CRITICAL_PATH_WORK
+}

@@ -1,0 +1,148 @@
+package baton.engine.schedule;
+
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Which transactions start again, and on which worker. Each worker reports who shared its written
+ * objects, and all of them draw the same plan from those reports.
+ *
+ * <p>Transactions that are linked by such objects form a group. A group with a hot object becomes a
+ * huddle. No other transaction has seen its writes, so dropping it disturbs nobody.
+ */
+final class HuddlePlan {
+  static final int NO_HOST = -1;
+
+  /** How many bytes of an object weigh as much as one visitor, when choosing whose stays put. */
+  private static final int BYTES_PER_VISITOR = 64;
+
+  private static final class Group {
+    boolean isHot;
+    long anchorWeight = -1;
+    int host;
+    int transactionCount;
+  }
+
+  private record SharedObject(int holder, boolean isHot, long weight, int firstVisitor) {}
+
+  /** A union-find forest over transactions. */
+  private final int[] parents;
+
+  private final int[] hosts;
+
+  static byte[] report(List<Timeline> timelines) {
+    ByteWriter out = new ByteWriter();
+    for (Timeline timeline : timelines) {
+      int count = timeline.visitors.count();
+      if (timeline.isHot || (timeline.wasWritten && count > 1)) {
+        out.writeBoolean(timeline.isHot);
+        out.writeUnsigned(count + timeline.encodedBytes / BYTES_PER_VISITOR).writeUnsigned(count);
+        for (int i = 0; i < count; i++) {
+          out.writeUnsigned(timeline.visitors.get(i) - (i == 0 ? 0 : timeline.visitors.get(i - 1)));
+        }
+      }
+    }
+    return out.toByteArray();
+  }
+
+  HuddlePlan(SortedMap<Integer, byte[]> reports, int transactionCount, int workerCount) {
+    parents = new int[transactionCount];
+    Arrays.setAll(parents, transaction -> transaction);
+    List<SharedObject> objects = new ArrayList<>();
+    reports.forEach((holder, report) -> link(holder, new ByteReader(report), objects));
+    Group[] groupsByRoot = anchor(objects);
+    spread(countHuddles(groupsByRoot), workerCount);
+    hosts = new int[transactionCount];
+    for (int transaction = 0; transaction < transactionCount; transaction++) {
+      Group group = groupsByRoot[rootOf(transaction)];
+      hosts[transaction] = group != null && group.isHot ? group.host : NO_HOST;
+    }
+  }
+
+  int hostOf(int transaction) {
+    return hosts[transaction];
+  }
+
+  boolean isHuddled(int transaction) {
+    return hosts[transaction] != NO_HOST;
+  }
+
+  private void link(int holder, ByteReader report, List<SharedObject> objects) {
+    while (report.hasMore()) {
+      boolean isHot = report.readBoolean();
+      long weight = report.readUnsigned();
+      int count = report.readCount();
+      int visitor = report.readBelow(parents.length);
+      objects.add(new SharedObject(holder, isHot, weight, visitor));
+      int root = rootOf(visitor);
+      for (int i = 1; i < count; i++) {
+        visitor += report.readBelow(parents.length);
+        int otherRoot = rootOf(visitor);
+        parents[Math.max(root, otherRoot)] = Math.min(root, otherRoot);
+        root = Math.min(root, otherRoot);
+      }
+    }
+  }
+
+  /** Puts each group where its heaviest object is. */
+  private Group[] anchor(List<SharedObject> objects) {
+    Group[] groupsByRoot = new Group[parents.length];
+    for (SharedObject object : objects) {
+      int root = rootOf(object.firstVisitor);
+      if (groupsByRoot[root] == null) {
+        groupsByRoot[root] = new Group();
+      }
+      Group group = groupsByRoot[root];
+      group.isHot |= object.isHot;
+      if (object.weight > group.anchorWeight) {
+        group.anchorWeight = object.weight;
+        group.host = object.holder;
+      }
+    }
+    return groupsByRoot;
+  }
+
+  private List<Group> countHuddles(Group[] groupsByRoot) {
+    List<Group> huddles = new ArrayList<>();
+    for (int transaction = 0; transaction < parents.length; transaction++) {
+      Group group = groupsByRoot[rootOf(transaction)];
+      if (group != null && group.isHot && group.transactionCount++ == 0) {
+        huddles.add(group);
+      }
+    }
+    return huddles;
+  }
+
+  /** The round lasts as long as its busiest host, so smaller huddles make way for larger ones. */
+  private static void spread(List<Group> huddles, int workerCount) {
+    huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
+    long total = huddles.stream().mapToLong(huddle -> huddle.transactionCount).sum();
+    long fairShare = Math.ceilDiv(total, workerCount);
+    long limit = Math.max(huddles.getFirst().transactionCount, fairShare * 5 / 4);
+    long[] loads = new long[workerCount];
+    int spare = 0;
+    for (Group huddle : huddles) {
+      if (loads[huddle.host] + huddle.transactionCount > limit) {
+        do {
+          spare = (spare + 1) % workerCount;
+        } while (loads[spare] >= fairShare);
+        huddle.host = spare;
+      }
+      loads[huddle.host] += huddle.transactionCount;
+    }
+  }
+
+  private int rootOf(int transaction) {
+    int at = transaction;
+    while (parents[at] != at) {
+      parents[at] = parents[parents[at]];
+      at = parents[at];
+    }
+    return at;
+  }
+}

@@ -1,0 +1,109 @@
+package baton.engine.schedule;
+
+import baton.engine.grid.Delivery;
+import baton.engine.state.StateKey;
+import baton.steps.EntityType;
+import baton.steps.bytes.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Reads what {@link Outbox} wrote, and hands each message to the part that it is for. */
+final class Inbox {
+  private final Worksite site;
+  private final Speculation speculation;
+  private final Ledger ledger;
+  private final Lending lending;
+
+  /** Pairs of transaction and hop. Like visits, aborts must wait for the round's retractions. */
+  private final IntList aborts = new IntArrayList();
+
+  Inbox(Worksite site, Speculation speculation, Ledger ledger, Lending lending) {
+    this.site = site;
+    this.speculation = speculation;
+    this.ledger = ledger;
+    this.lending = lending;
+  }
+
+  /** Returns the reports for a huddle plan, by the worker that made them. */
+  SortedMap<Integer, byte[]> readBroadcasts(Delivery delivery) {
+    SortedMap<Integer, byte[]> reports = new TreeMap<>();
+    for (ByteReader in : delivery.broadcasts()) {
+      while (in.hasMore()) {
+        switch (Kind.readFrom(in)) {
+          case RETRACTION -> speculation.retract(readNumber(in), readNumber(in));
+          case DUPLICATE -> speculation.cancel(readNumber(in));
+          case ABORT -> {
+            aborts.add(readNumber(in));
+            aborts.add(readNumber(in));
+          }
+          case REPORT -> reports.put(readNumber(in), in.readBytes());
+          case Kind kind -> throw new IllegalStateException(kind + " was broadcast");
+        }
+      }
+    }
+    return reports;
+  }
+
+  /** Must follow {@link #readBroadcasts}. Returns how many there were. */
+  int readMessages(Delivery delivery) {
+    for (int i = 0; i < aborts.size(); i += 2) {
+      speculation.abort(aborts.getInt(i), aborts.getInt(i + 1));
+    }
+    aborts.clear();
+    int count = 0;
+    for (ByteReader in : delivery.messages()) {
+      for (; in.hasMore(); count++) {
+        readMessage(Kind.readFrom(in), in);
+      }
+    }
+    return count;
+  }
+
+  private void readMessage(Kind kind, ByteReader in) {
+    switch (kind) {
+      case START, CALL, RETURN -> readVisit(kind, in);
+      case CLAIM -> ledger.claim(readAsker(in), in.readString(), in.readLong());
+      case LOOKUP -> ledger.lookup(readAsker(in), in.readString());
+      case INSPECT -> {
+        Ledger.Asker asker = readAsker(in);
+        String key = in.readString();
+        ledger.inspect(asker, new StateKey(in.readString(), key));
+      }
+      case LOAN -> lending.borrow(readType(in), in.readString(), in.readBytes(), in.readBoolean());
+      case HOMECOMING -> {
+        StateKey name = new StateKey(readType(in).name(), in.readString());
+        site.timelines().replace(name, in.readBytes());
+      }
+      case RECORD -> ledger.record(readNumber(in), RequestRecord.readReply(in));
+      case REPLY -> ledger.reply(readNumber(in), RequestRecord.readReply(in));
+      default -> throw new IllegalStateException(kind + " was not broadcast");
+    }
+  }
+
+  private void readVisit(Kind kind, ByteReader in) {
+    int transaction = readNumber(in);
+    int hop = readNumber(in);
+    ReplyRoute route = new ReplyRoute(readNumber(in), readNumber(in));
+    Visit.Input input =
+        switch (kind) {
+          case START -> new Visit.Start(in.readString(), in.readBytes());
+          case CALL -> new Visit.Call(readType(in), in.readString(), in.readBytes());
+          default -> new Visit.Return(in.readBytes());
+        };
+    speculation.arrive(transaction, hop, route, input);
+  }
+
+  private EntityType readType(ByteReader in) {
+    return site.entityTypes().get(readNumber(in));
+  }
+
+  private static Ledger.Asker readAsker(ByteReader in) {
+    return new Ledger.Asker(readNumber(in), readNumber(in));
+  }
+
+  private static int readNumber(ByteReader in) {
+    return in.readBelow(Integer.MAX_VALUE);
+  }
+}

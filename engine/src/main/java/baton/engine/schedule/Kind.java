@@ -1,0 +1,30 @@
+package baton.engine.schedule;
+
+import baton.steps.bytes.ByteReader;
+
+/** The first byte of a message between schedulers. {@link Outbox} has the formats. */
+enum Kind {
+  // To one worker.
+  START,
+  CALL,
+  RETURN,
+  CLAIM,
+  LOOKUP,
+  INSPECT,
+  LOAN,
+  HOMECOMING,
+  RECORD,
+  REPLY,
+
+  // To everyone.
+  RETRACTION,
+  ABORT,
+  DUPLICATE,
+  REPORT;
+
+  private static final Kind[] ALL = values();
+
+  static Kind readFrom(ByteReader in) {
+    return ALL[in.readBelow(ALL.length)];
+  }
+}

@@ -1,0 +1,108 @@
+package baton.engine.schedule;
+
+import java.util.List;
+
+/**
+ * Picks the policy that recent batches found cheapest, and now and then tries another. It sees only
+ * tallies, so every worker picks the same one.
+ */
+final class PolicyChooser {
+  /** Below this, the rounds that any policy needs drown the differences between them. */
+  private static final int SMALLEST_TELLING_COUNT = 256;
+
+  /** Trials are slow batches, so they must be too rare to show at the 99th percentile. */
+  private static final int SHORTEST_TRIAL_GAP = 16;
+
+  private static final int LONGEST_TRIAL_GAP = 4096;
+  private static final double SMOOTHING = 0.25;
+  private static final double CLEAR_WIN = 0.9;
+
+  private static final class Candidate {
+    final Policy policy;
+    double rounds;
+    double workPerTransaction;
+    long trialGap = SHORTEST_TRIAL_GAP;
+    long nextTrial = SHORTEST_TRIAL_GAP;
+
+    /** What the favourite cost when this one lost. If that changes, so has the traffic. */
+    double rivalRounds;
+
+    double rivalWorkPerTransaction;
+
+    Candidate(Policy policy) {
+      this.policy = policy;
+    }
+  }
+
+  private final List<Candidate> candidates;
+  private final double workPerRound;
+  private Candidate favourite;
+  private Candidate running;
+  private long prefixNumber;
+
+  PolicyChooser(List<Policy> policies, int workerCount) {
+    candidates = policies.stream().map(Candidate::new).toList();
+    favourite = candidates.getFirst();
+    workPerRound = 100 * Math.sqrt(workerCount); // A round's packets grow with the grid's side.
+  }
+
+  Policy choose(int transactionCount) {
+    running = favourite;
+    if (transactionCount >= SMALLEST_TELLING_COUNT) {
+      for (Candidate candidate : candidates) {
+        if (candidate != favourite && isDue(candidate, transactionCount)) {
+          running = candidate;
+          break;
+        }
+      }
+    }
+    return running.policy;
+  }
+
+  /** {@code work} adds up, round by round, the work of the busiest worker. */
+  void learn(int transactionCount, int rounds, long work) {
+    if (transactionCount < SMALLEST_TELLING_COUNT) {
+      return;
+    }
+    prefixNumber++;
+    double weight = running == favourite && running.rounds > 0 ? SMOOTHING : 1;
+    running.rounds += weight * (rounds - running.rounds);
+    running.workPerTransaction +=
+        weight * ((double) work / transactionCount - running.workPerTransaction);
+    if (running != favourite) {
+      judgeTrial(transactionCount);
+    }
+  }
+
+  private void judgeTrial(int transactionCount) {
+    double ratio = cost(running, transactionCount) / cost(favourite, transactionCount);
+    Candidate loser = running;
+    if (ratio < CLEAR_WIN) {
+      loser = favourite;
+      favourite = running;
+      loser.trialGap = SHORTEST_TRIAL_GAP;
+    } else {
+      loser.trialGap = (long) Math.min(LONGEST_TRIAL_GAP, loser.trialGap * 4 * ratio * ratio);
+    }
+    loser.nextTrial = prefixNumber + loser.trialGap;
+    loser.rivalRounds = favourite.rounds;
+    loser.rivalWorkPerTransaction = favourite.workPerTransaction;
+  }
+
+  private boolean isDue(Candidate candidate, int transactionCount) {
+    double costThen =
+        cost(candidate.rivalRounds, candidate.rivalWorkPerTransaction, transactionCount);
+    boolean trafficGotHarder = cost(favourite, transactionCount) > 2 * costThen;
+    long lastTrial = candidate.nextTrial - candidate.trialGap;
+    return prefixNumber
+        >= (trafficGotHarder ? lastTrial + SHORTEST_TRIAL_GAP : candidate.nextTrial);
+  }
+
+  private double cost(Candidate candidate, int transactionCount) {
+    return cost(candidate.rounds, candidate.workPerTransaction, transactionCount);
+  }
+
+  private double cost(double rounds, double workPerTransaction, int transactionCount) {
+    return rounds * workPerRound + workPerTransaction * transactionCount;
+  }
+}

@@ -1,0 +1,140 @@
+package baton.engine.schedule;
+
+import baton.steps.Undo;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.function.Predicate;
+
+/**
+ * Keeps each object's writes in log order, by undoing those that ran too early. A stay is rewound
+ * whole, which can spread to its other objects, but only ever to later transactions.
+ */
+final class Rewinder {
+  private final Undo undo;
+  private final BitSet dueTransactions;
+  private final Predicate<Timeline> turnsHot;
+
+  /** Writes of rewound stays that are still to be undone, as the newest of each stay's chain. */
+  private final Deque<Touch> leftoverWrites = new ArrayDeque<>();
+
+  private boolean hasHotObject;
+  private boolean isSpoiled;
+
+  /** Sets a bit of {@code dueTransactions} for each stay that must run again. */
+  Rewinder(Undo undo, BitSet dueTransactions, Predicate<Timeline> turnsHot) {
+    this.undo = undo;
+    this.dueTransactions = dueTransactions;
+    this.turnsHot = turnsHot;
+  }
+
+  int alarmBits() {
+    return Alarm.HOT.bitIf(hasHotObject) | Alarm.SPOILED.bitIf(isSpoiled);
+  }
+
+  /** A huddle rolls back every hot object. */
+  void coolDown() {
+    hasHotObject = false;
+  }
+
+  void beforeTouch(Timeline timeline, int transaction) {
+    if (timeline.isWrittenAfter(transaction) && mayRewind(timeline)) {
+      rewindWriters(timeline, transaction);
+      undoLeftovers();
+    }
+  }
+
+  void afterWrite(Timeline timeline, int transaction) {
+    isSpoiled |= timeline.isCopied;
+    if (timeline.latestReader > transaction && mayRewind(timeline)) {
+      rewindReaders(timeline, transaction);
+      undoLeftovers();
+    }
+  }
+
+  void rewind(Stay stay) {
+    restart(stay);
+    undoLeftovers();
+  }
+
+  /** Takes back the stay's writes. It still depends on what it saw, since it may be revived. */
+  void undoAborted(Stay stay) {
+    for (Touch write = stay.lastWrite; write != null; write = write.earlierWriteOfStay) {
+      undoWrite(write);
+      write.timeline.addRead(stay);
+    }
+    stay.lastWrite = null;
+    stay.isUndone = true;
+    undoLeftovers();
+  }
+
+  private void undoLeftovers() {
+    while (!leftoverWrites.isEmpty()) {
+      for (Touch write = leftoverWrites.pop(); write != null; write = write.earlierWriteOfStay) {
+        undoWrite(write);
+      }
+    }
+  }
+
+  /** The write must be its stay's newest on that object. On a hot object it is left in place. */
+  private void undoWrite(Touch write) {
+    Timeline timeline = write.timeline;
+    if (write.isReverted || timeline.isHot) {
+      return;
+    }
+    int transaction = write.stay.transaction;
+    if (timeline.isWrittenAfter(transaction) || timeline.latestReader > transaction) {
+      if (!mayRewind(timeline)) {
+        return;
+      }
+      rewindWriters(timeline, transaction);
+      rewindReaders(timeline, transaction);
+    }
+    if (timeline.lastWrite != write) {
+      throw new IllegalStateException("the writes to " + timeline + " are out of order");
+    }
+    timeline.revertLastWrite(undo);
+  }
+
+  private void rewindWriters(Timeline timeline, int afterTransaction) {
+    int earliestWriter = Integer.MAX_VALUE;
+    while (timeline.isWrittenAfter(afterTransaction)) {
+      Stay writer = timeline.revertLastWrite(undo);
+      timeline.rerunCount += writer.transaction == earliestWriter ? 0 : 1;
+      earliestWriter = writer.transaction;
+      restart(writer);
+    }
+    rewindReaders(timeline, earliestWriter);
+  }
+
+  private void rewindReaders(Timeline timeline, int afterTransaction) {
+    if (timeline.latestReader <= afterTransaction) {
+      return;
+    }
+    for (Touch read = timeline.takeReads(), earlier; read != null; read = earlier) {
+      earlier = read.earlierOnTimeline;
+      if (read.isLive() && read.stay.transaction > afterTransaction) {
+        timeline.rerunCount++;
+        restart(read.stay);
+      } else if (read.isLive()) {
+        timeline.keepRead(read);
+      }
+    }
+  }
+
+  private void restart(Stay stay) {
+    if (stay.lastWrite != null) {
+      leftoverWrites.push(stay.lastWrite);
+    }
+    stay.restart();
+    dueTransactions.set(stay.transaction);
+  }
+
+  private boolean mayRewind(Timeline timeline) {
+    if (!timeline.isHot && turnsHot.test(timeline)) {
+      timeline.isHot = true;
+      hasHotObject = true;
+    }
+    return !timeline.isHot;
+  }
+}

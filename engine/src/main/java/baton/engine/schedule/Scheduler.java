@@ -1,0 +1,195 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.Piece;
+import baton.engine.batch.Reply;
+import baton.engine.grid.Delivery;
+import baton.engine.grid.Exchange;
+import baton.engine.grid.Grid;
+import baton.engine.state.Change;
+import baton.engine.state.Overlay;
+import baton.engine.state.Placement;
+import baton.engine.state.Store;
+import baton.steps.Program;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One worker's part in running batches, for one generation. It has no way to survive a lost packet
+ * or a lost worker: a new generation makes a new scheduler, and replays.
+ */
+public final class Scheduler {
+  public interface Effects {
+    /** Never to this worker. The packet must arrive exactly once, in any order. */
+    void send(int worker, byte[] packet);
+
+    /** The batch is probably within three rounds of its end: a good moment to seal the next. */
+    default void closing() {}
+
+    /** May call {@link #begin} and {@link #cut}. */
+    void settled(Settlement settlement);
+  }
+
+  private static final int PREFIXES_WITHOUT_COPIES = 64;
+
+  private final Tuning tuning;
+  private final Effects effects;
+  private final SchedulerCounters counters = new SchedulerCounters();
+  private final Exchange exchange;
+  private final Outbox outbox;
+  private final PolicyChooser chooser;
+  private Worksite site;
+  private int prefixesUntilCopies;
+  private boolean isAdvancing;
+
+  // The running batch. The prefix is null between batches.
+  private Prefix prefix;
+  private Window window;
+  private long digest;
+  private int roundCount;
+  private boolean isClosing;
+
+  public Scheduler(
+      Tuning tuning, Program program, Placement placement, int self, Store store, Effects effects) {
+    this.tuning = tuning;
+    this.effects = effects;
+    exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
+    outbox = new Outbox(exchange, self, counters);
+    chooser = new PolicyChooser(tuning.policies(), placement.workerCount());
+    site = Worksite.of(program, self, placement, new Overlay(store), counters);
+  }
+
+  /**
+   * Every worker begins the same batch, with whichever of its pieces it holds. With one worker, the
+   * batch has settled by the time this returns.
+   */
+  public void begin(Batch batch, List<Piece> pieces) {
+    requireBetweenBatches();
+    Reply[] replies = new Reply[Math.toIntExact(batch.endPosition() - batch.firstPosition())];
+    digest = 0;
+    roundCount = 0;
+    isClosing = false;
+    window = new Window(batch, pieces, replies, batch.firstPosition(), 0);
+    startPrefix(batch.firstPosition(), tuning.prefixCount());
+    advance();
+  }
+
+  /** The packet may be for a batch that has not begun here yet. */
+  public void receive(int fromWorker, byte[] packet) {
+    exchange.receive(packet);
+    advance();
+  }
+
+  /** Between batches: all that changed here since the last cut. Another thread may read it. */
+  public List<Change> cut() {
+    requireBetweenBatches();
+    site.timelines().flushAndEvictIdle();
+    return site.overlay().cut();
+  }
+
+  /** The store now has the oldest cut that it lacked, so memory can let go of it. */
+  public void stored() {
+    site.overlay().dropOldestCut();
+  }
+
+  /** Roughly the size of the next cut, leaving out busy entities that are held decoded. */
+  public long uncutBytes() {
+    return site.overlay().uncutBytes();
+  }
+
+  /** Between the same two batches on every worker. */
+  public void switchProgram(Program program) {
+    requireBetweenBatches();
+    site = site.runningInstead(program);
+  }
+
+  /** Frees what the running batch has parked. The scheduler cannot be used afterwards. */
+  public void discard() {
+    if (prefix != null) {
+      prefix.discard();
+      prefix = null;
+    }
+  }
+
+  public SchedulerCounters counters() {
+    return counters;
+  }
+
+  private void advance() {
+    if (isAdvancing) {
+      return; // The effects called back, and the loop below will carry on.
+    }
+    isAdvancing = true;
+    for (Delivery delivery; prefix != null && (delivery = exchange.poll()) != null; ) {
+      roundCount++;
+      counters.increment(Counter.ROUNDS);
+      react(prefix.advance(delivery));
+    }
+    isAdvancing = false;
+  }
+
+  private void react(Prefix.Progress progress) {
+    switch (progress) {
+      case RUNNING -> {}
+      case CLOSING -> {
+        if (window.endsBatch() && !isClosing) {
+          isClosing = true;
+          effects.closing();
+        }
+      }
+      case SPOILED -> {
+        counters.increment(Counter.SPOILED_PREFIXES);
+        prefixesUntilCopies = PREFIXES_WITHOUT_COPIES;
+        startPrefix(window.firstPosition(), window.count());
+      }
+      case OVERFULL -> {
+        counters.increment(Counter.OVERFULL_PREFIXES);
+        startPrefix(window.firstPosition(), window.count() / 2);
+      }
+      case SETTLED -> settlePrefix();
+    }
+  }
+
+  private void startPrefix(long position, int mostTransactions) {
+    window = window.startingAt(position, mostTransactions);
+    Policy policy = chooser.choose(window.count());
+    prefix = new Prefix(site, window, outbox, tuning, policy, prefixesUntilCopies == 0);
+    prefix.start();
+  }
+
+  private void settlePrefix() {
+    chooser.learn(window.count(), prefix.roundCount(), prefix.criticalPathWork());
+    counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
+    prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
+    digest += prefix.digest();
+    if (!window.endsBatch()) {
+      startPrefix(window.endPosition(), window.count());
+      return;
+    }
+    List<List<Reply>> replies = window.pieces().stream().map(this::repliesTo).toList();
+    Settlement settlement = new Settlement(window.batch(), replies, digest, roundCount);
+    prefix = null;
+    window = null;
+    counters.increment(Counter.BATCHES);
+    effects.settled(settlement);
+  }
+
+  /** {@link List#of} refuses nulls, so a missing reply stops the worker here. */
+  private List<Reply> repliesTo(Piece piece) {
+    int from = (int) (piece.firstPosition() - window.batch().firstPosition());
+    int to = from + piece.submissions().size();
+    return List.of(Arrays.copyOfRange(window.batchReplies(), from, to));
+  }
+
+  private void send(int worker, byte[] packet) {
+    counters.increment(Counter.PACKETS_SENT);
+    counters.add(Counter.PACKET_BYTES_SENT, packet.length);
+    effects.send(worker, packet);
+  }
+
+  private void requireBetweenBatches() {
+    if (prefix != null) {
+      throw new IllegalStateException("a batch is running");
+    }
+  }
+}

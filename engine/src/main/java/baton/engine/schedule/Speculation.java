@@ -1,0 +1,295 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Reply;
+import baton.steps.Facts;
+import baton.steps.Outcome;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Predicate;
+
+/**
+ * Runs this worker's visits, lowest position first, and tells the others only what changed.
+ *
+ * <p>A transaction is one chain of hops. If a visit runs again and sends a new message to the same
+ * worker, that replaces the old one in place. If it sends it elsewhere, the rest of the chain is
+ * retracted by a broadcast, which also voids whatever that chain sent in the same round. So a
+ * transaction never has two visits with one hop number.
+ */
+final class Speculation {
+  private static final int NEVER = Integer.MAX_VALUE;
+  private static final int BYTES_PER_VISIT = 200;
+  private static final int BYTES_PER_JOURNAL_ENTRY = 32;
+  private static final Outcome CONDEMNED =
+      new Outcome.Aborted(
+          "{\"type\":\"baton.LimitExceeded\",\"message\":\"aborted by an operator\"}"
+              .getBytes(StandardCharsets.UTF_8));
+
+  private final Worksite site;
+  private final Window window;
+  private final Outbox outbox;
+  private final long mostBytes;
+  private final Stay[] stays;
+  private final BitSet due = new BitSet();
+  private final BitSet cancelled = new BitSet();
+  private final BitSet huddledHere = new BitSet();
+  private final Int2IntMap abortHops = new Int2IntOpenHashMap();
+  private final Int2IntMap retractedThisRound = new Int2IntOpenHashMap();
+  private final BitSet droppedThisRound = new BitSet();
+  private final Rewinder rewinder;
+  private long visitBytes;
+
+  Speculation(
+      Worksite site, Window window, Outbox outbox, long mostBytes, Predicate<Timeline> turnsHot) {
+    this.site = site;
+    this.window = window;
+    this.outbox = outbox;
+    this.mostBytes = window.count() == 1 ? Long.MAX_VALUE : mostBytes;
+    stays = new Stay[window.count()];
+    rewinder = new Rewinder(site.runner().undo(), due, turnsHot);
+    retractedThisRound.defaultReturnValue(NEVER);
+  }
+
+  int alarmBits() {
+    return rewinder.alarmBits() | Alarm.OVERFULL.bitIf(isOverfull());
+  }
+
+  boolean isCancelled(int transaction) {
+    return cancelled.get(transaction);
+  }
+
+  void arrive(int transaction, int hop, ReplyRoute route, Visit.Input input) {
+    if (isVoid(transaction, hop)) {
+      return;
+    }
+    if (stays[transaction] == null) {
+      stays[transaction] = new Stay(transaction, route, site.runner().newParking());
+    }
+    stays[transaction].accept(hop, input);
+    due.set(transaction);
+    if (input instanceof Visit.Call call) {
+      site.timelines().expect(call.type(), call.key());
+    }
+  }
+
+  void abort(int transaction, int hop) {
+    if (!isVoid(transaction, hop)) {
+      abortHops.put(transaction, hop);
+      due.set(transaction);
+    }
+  }
+
+  void retract(int transaction, int hop) {
+    retractedThisRound.put(transaction, Math.min(hop, retractedThisRound.get(transaction)));
+    forgetAbort(transaction, hop);
+    Stay stay = stays[transaction];
+    if (stay != null) {
+      stay.isStale |= stay.truncate(hop);
+      due.set(transaction);
+    }
+  }
+
+  void cancel(int transaction) {
+    cancelled.set(transaction);
+    retract(transaction, 0);
+  }
+
+  /** Forgets the huddles' transactions without undoing them: their objects roll back whole. */
+  void dropHuddled(HuddlePlan plan) {
+    rewinder.coolDown();
+    for (int transaction = 0; transaction < stays.length; transaction++) {
+      if (plan.isHuddled(transaction)) {
+        drop(transaction);
+        droppedThisRound.set(transaction);
+        huddledHere.set(transaction, plan.hostOf(transaction) == site.self());
+      }
+    }
+    abortHops.keySet().removeIf(plan::isHuddled);
+  }
+
+  void dropAll() {
+    for (int transaction = 0; transaction < stays.length; transaction++) {
+      drop(transaction);
+    }
+  }
+
+  /** Rewinding only ever makes later transactions due, so one pass is enough. */
+  void runDue() {
+    retractedThisRound.clear();
+    droppedThisRound.clear();
+    site.timelines().readExpected();
+    for (int at = due.nextSetBit(0); at >= 0 && !isOverfull(); at = due.nextSetBit(at + 1)) {
+      if (stays[at] != null) {
+        run(stays[at]);
+      }
+    }
+    due.clear();
+  }
+
+  /** Sends off the outcomes of the transactions that ended here, and returns their digest. */
+  long sendOutcomes() {
+    long digest = 0;
+    for (Stay stay : stays) {
+      Reply reply = stay == null || stay.lastVisit == null ? null : replyOf(stay);
+      if (reply != null) {
+        outbox.record(stay.route.recordKeeper(), stay.transaction, reply);
+        outbox.reply(stay.route.origin(), stay.transaction, reply);
+        digest += Fingerprint.of(reply.position(), reply.body());
+        site.counters().increment(Counter.TRANSACTIONS);
+      }
+    }
+    return digest;
+  }
+
+  private Reply replyOf(Stay stay) {
+    return switch (stay.lastVisit.outcome) {
+      case Outcome.Committed(byte[] result) ->
+          window.replyOf(stay.transaction, Reply.Status.COMMITTED, result);
+      case Outcome.Aborted(byte[] error) ->
+          window.replyOf(stay.transaction, Reply.Status.ABORTED, error);
+      case Outcome.Call _, Outcome.Return _ -> null;
+      case Outcome.Stranded _ ->
+          throw new IllegalStateException("settled with " + stay.transaction + " stranded");
+    };
+  }
+
+  private void run(Stay stay) {
+    boolean isRevived = stay.isUndone && !isAborted(stay);
+    if (stay.isStale || isRevived || (stay.isUndone && stay.nextToRun != null)) {
+      rewinder.rewind(stay);
+    }
+    if (!stay.hasRun && stay.runNumber > 0) {
+      stay.parking.clear();
+    }
+    while (stay.nextToRun != null) {
+      Visit visit = stay.nextToRun;
+      stay.nextToRun = visit.next;
+      stay.hasRun = true;
+      publish(stay, visit, execute(stay, visit));
+    }
+    if (!stay.isUndone && isAborted(stay)) {
+      rewinder.undoAborted(stay);
+    }
+  }
+
+  private Outcome execute(Stay stay, Visit visit) {
+    count(visit);
+    Facts facts = window.factsOf(stay.transaction);
+    site.tracker().beginVisit(stay, rewinder);
+    Outcome outcome =
+        switch (visit.input) {
+          case Visit.Start _ when window.isCondemned(stay.transaction) -> CONDEMNED;
+          case Visit.Start(String requestId, byte[] call) ->
+              site.runner().start(stay.parking, facts, requestId, call);
+          case Visit.Call call when site.timelines().findHere(call.type(), call.key()) == null ->
+              new Outcome.Call(call.type(), call.key(), call.message());
+          case Visit.Call call -> site.runner().resume(stay.parking, facts, call.message());
+          case Visit.Return(byte[] message) -> site.runner().resume(stay.parking, facts, message);
+        };
+    site.tracker().endVisit();
+    return outcome;
+  }
+
+  private void publish(Stay stay, Visit visit, Outcome outcome) {
+    int addressee = addresseeOf(visit, outcome);
+    boolean isNews = addressee != visit.sentTo || !saysTheSame(visit.outcome, outcome);
+    if (visit.outcome instanceof Outcome.Aborted && !(outcome instanceof Outcome.Aborted)) {
+      site.counters().increment(Counter.REVIVED_ABORTS);
+    }
+    if (addressee != visit.sentTo && visit.sentTo != Visit.NOBODY) {
+      site.counters().increment(Counter.RETRACTIONS);
+      outbox.retraction(stay.transaction, visit.hop + 1);
+      stay.truncate(visit.hop + 1);
+      forgetAbort(stay.transaction, visit.hop + 1);
+    }
+    visit.outcome = outcome;
+    visit.sentTo = addressee;
+    if (isNews) {
+      send(stay, visit.hop + 1, addressee, outcome);
+    }
+  }
+
+  private void send(Stay stay, int hop, int addressee, Outcome outcome) {
+    if (outcome instanceof Outcome.Call call) {
+      site.counters().add(Counter.MISSES, huddledHere.get(stay.transaction) ? 1 : 0);
+      outbox.call(addressee, stay, hop, call);
+    } else if (outcome instanceof Outcome.Return answer) {
+      outbox.answer(stay, hop, answer);
+    } else if (addressee == Visit.EVERYONE) {
+      outbox.abort(stay.transaction, hop);
+    }
+    visitBytes += BYTES_PER_VISIT + 2L * bytesOf(outcome).length;
+  }
+
+  private int addresseeOf(Visit visit, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Call call -> site.timelines().whereIs(call.type(), call.key());
+      case Outcome.Return answer -> answer.worker();
+      case Outcome.Aborted _ -> visit.hop == 0 ? Visit.NOBODY : Visit.EVERYONE;
+      case Outcome.Committed _, Outcome.Stranded _ -> Visit.NOBODY;
+    };
+  }
+
+  private static boolean saysTheSame(Outcome before, Outcome now) {
+    if (before == null || before.getClass() != now.getClass()) {
+      return false;
+    }
+    if (before instanceof Outcome.Call old && now instanceof Outcome.Call call) {
+      if (old.type().number() != call.type().number() || !old.key().equals(call.key())) {
+        return false;
+      }
+    }
+    return now instanceof Outcome.Aborted || Arrays.equals(bytesOf(before), bytesOf(now));
+  }
+
+  private static byte[] bytesOf(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Call call -> call.message();
+      case Outcome.Return answer -> answer.message();
+      case Outcome.Committed committed -> committed.resultJson();
+      case Outcome.Aborted aborted -> aborted.errorJson();
+      case Outcome.Stranded _ -> Timeline.ABSENT;
+    };
+  }
+
+  private void count(Visit visit) {
+    SchedulerCounters counters = site.counters();
+    boolean isRepeat = visit.outcome != null;
+    counters.increment(Counter.VISITS);
+    counters.add(Counter.REEXECUTIONS, isRepeat ? 1 : 0);
+    if (visit.input instanceof Visit.Return) {
+      counters.increment(isRepeat ? Counter.REWOUND_PARKED_FRAMES : Counter.RETURNS_RECEIVED);
+    }
+  }
+
+  /** Whether a message was sent by a visit that has been withdrawn meanwhile. */
+  private boolean isVoid(int transaction, int hop) {
+    return droppedThisRound.get(transaction) || hop > retractedThisRound.get(transaction);
+  }
+
+  private boolean isAborted(Stay stay) {
+    return stay.endsInAbort() || abortHops.containsKey(stay.transaction);
+  }
+
+  private void forgetAbort(int transaction, int fromHop) {
+    if (abortHops.containsKey(transaction) && abortHops.get(transaction) >= fromHop) {
+      abortHops.remove(transaction);
+    }
+  }
+
+  private void drop(int transaction) {
+    Stay stay = stays[transaction];
+    if (stay != null) {
+      stays[transaction] = null;
+      stay.restart();
+      stay.parking.clear();
+    }
+  }
+
+  private boolean isOverfull() {
+    long journalBytes = (long) site.runner().undo().mark() * BYTES_PER_JOURNAL_ENTRY;
+    return visitBytes + journalBytes + site.timelines().prefixBytes() > mostBytes;
+  }
+}

@@ -1,0 +1,138 @@
+package baton.engine.schedule;
+
+import baton.engine.state.StateKey;
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Undo;
+
+/** One object on this worker, and what the running prefix has done to it. */
+final class Timeline extends Cell {
+  /** Stands for the encoding of an entity that does not exist. */
+  static final byte[] ABSENT = {};
+
+  static final int HERE = -1;
+  private static final int NOBODY = -1;
+  private static final int FREE_RERUNS = 16;
+
+  final StateKey name;
+
+  /** The settled state, or null if it has not been read, or is only held decoded. */
+  byte[] encoded;
+
+  int encodedBytes;
+  boolean isDecoded;
+
+  /** The settled state is newer than the overlay's. */
+  boolean isDirty;
+
+  boolean isUsedSinceCut;
+
+  // The rest lasts for one prefix.
+  boolean isInPrefix;
+  int lentTo = HERE;
+  boolean isBorrowed;
+
+  /** Several workers hold it, so nobody may write it. */
+  boolean isCopied;
+
+  /** It no longer rewinds, so its answers are guesses and its writes are in arrival order. */
+  boolean isHot;
+
+  /** Whether any visitor wrote it, even if that has been undone since. */
+  boolean wasWritten;
+
+  final Visitors visitors = new Visitors();
+  Touch lastWrite;
+  Touch lastRead;
+  int latestReader = NOBODY;
+  int rerunCount;
+  private int rerunAllowance = FREE_RERUNS;
+
+  Timeline(EntityType type, StateKey name) {
+    super(type, name.key());
+    this.name = name;
+  }
+
+  void setEncoded(byte[] state) {
+    encoded = state == null ? ABSENT : state;
+    encodedBytes = encoded.length;
+  }
+
+  void addWrite(Stay stay, int fromMark, int toMark) {
+    Touch write = new Touch(stay, this, fromMark, toMark);
+    write.earlierOnTimeline = lastWrite;
+    write.earlierWriteOfStay = stay.lastWrite;
+    lastWrite = write;
+    stay.lastWrite = write;
+    wasWritten = true;
+  }
+
+  void addRead(Stay stay) {
+    if (!isHot && !isLiveTouchOf(stay, lastWrite) && !isLiveTouchOf(stay, lastRead)) {
+      keepRead(new Touch(stay, this, 0, 0));
+    }
+  }
+
+  void keepRead(Touch read) {
+    read.earlierOnTimeline = lastRead;
+    lastRead = read;
+    latestReader = Math.max(latestReader, read.stay.transaction);
+  }
+
+  boolean isWrittenAfter(int transaction) {
+    return lastWrite != null && lastWrite.stay.transaction > transaction;
+  }
+
+  /** Undoes the newest write, and returns whose it was. */
+  Stay revertLastWrite(Undo undo) {
+    Touch write = lastWrite;
+    undo.revert(write.fromMark, write.toMark);
+    write.isReverted = true;
+    lastWrite = write.earlierOnTimeline;
+    return write.stay;
+  }
+
+  /** Returns the reads, linked newest first, and forgets them. */
+  Touch takeReads() {
+    Touch reads = lastRead;
+    lastRead = null;
+    latestReader = NOBODY;
+    return reads;
+  }
+
+  boolean isThrashing() {
+    if (rerunCount > rerunAllowance) { // Counting the visitors may sort them, so do it seldom.
+      rerunAllowance = 2 * visitors.count() + FREE_RERUNS;
+    }
+    return rerunCount > rerunAllowance;
+  }
+
+  /** Goes back to the settled state, as if nobody had visited. */
+  void rollBack(Undo undo) {
+    while (lastWrite != null) {
+      revertLastWrite(undo);
+    }
+    forgetVisits();
+  }
+
+  void leavePrefix() {
+    forgetVisits();
+    isInPrefix = false;
+    isCopied = false;
+    lentTo = HERE;
+  }
+
+  private void forgetVisits() {
+    takeReads();
+    lastWrite = null;
+    visitors.clear();
+    isHot = false;
+    wasWritten = false;
+    rerunCount = 0;
+    rerunAllowance = FREE_RERUNS;
+  }
+
+  private static boolean isLiveTouchOf(Stay stay, Touch touch) {
+    return touch != null && touch.stay == stay && touch.isLive();
+  }
+}

@@ -1,0 +1,202 @@
+package baton.engine.schedule;
+
+import baton.engine.schedule.SchedulerCounters.HotKey;
+import baton.engine.state.Overlay;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.steps.EntityType;
+import baton.steps.Runner;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The objects that this worker has at hand: those of the running prefix, and a cache. */
+final class Timelines {
+  /** A smaller object with one visitor is cheaper to decode again than to keep. */
+  private static final int WORTH_KEEPING_BYTES = 512;
+
+  private static final int OVERHEAD_BYTES = 200;
+  private static final int HOTTEST_KEY_COUNT = 5;
+
+  private final int self;
+  private final Placement placement;
+  private final Overlay overlay;
+  private final Runner runner;
+  private final Map<StateKey, Timeline> byName = new HashMap<>();
+  private final List<Timeline> inPrefix = new ArrayList<>();
+  private final List<Timeline> unread = new ArrayList<>();
+  private long prefixBytes;
+  private long cachedBytes;
+
+  Timelines(int self, Placement placement, Overlay overlay, Runner runner) {
+    this.self = self;
+    this.placement = placement;
+    this.overlay = overlay;
+    this.runner = runner;
+  }
+
+  /** Returns null if the object is on another worker now. */
+  Timeline findHere(EntityType type, String key) {
+    StateKey name = new StateKey(type.name(), key);
+    Timeline timeline = byName.get(name);
+    if (timeline == null) {
+      return placement.ownerOf(key) == self ? add(type, name) : null;
+    }
+    return timeline.lentTo == Timeline.HERE ? enlist(timeline) : null;
+  }
+
+  /** The next worker to ask for an object that is not here. Loans leave a trail to follow. */
+  int whereIs(EntityType type, String key) {
+    Timeline timeline = byName.get(new StateKey(type.name(), key));
+    return timeline == null ? placement.ownerOf(key) : timeline.lentTo;
+  }
+
+  /** Notes that a visit is coming, so that {@link #readExpected} can read its object in bulk. */
+  void expect(EntityType type, String key) {
+    int knownCount = byName.size();
+    Timeline timeline = findHere(type, key);
+    if (byName.size() > knownCount) {
+      unread.add(timeline);
+    }
+  }
+
+  void readExpected() {
+    byte[][] states = overlay.readAll(unread.stream().map(timeline -> timeline.name).toList());
+    for (int i = 0; i < states.length; i++) {
+      load(unread.get(i), states[i]);
+    }
+    unread.clear();
+  }
+
+  void decode(Timeline timeline) {
+    if (timeline.isDecoded) {
+      return;
+    }
+    byte[] state = encode(timeline);
+    timeline.entity = state.length == 0 ? null : runner.decode(timeline.type, timeline.key, state);
+    timeline.isDecoded = true;
+  }
+
+  /** The settled state. The timeline must have no writes. */
+  byte[] encode(Timeline timeline) {
+    if (timeline.encoded == null) {
+      load(timeline, timeline.isDecoded ? encodeLive(timeline) : overlay.read(timeline.name));
+    }
+    return timeline.encoded;
+  }
+
+  /** The state with all writes so far, or null if the entity does not exist. */
+  byte[] encodeLive(Timeline timeline) {
+    return timeline.entity == null ? null : runner.encode(timeline.entity);
+  }
+
+  /** If the object was here before, it still has the settled state, which is what is lent. */
+  Timeline borrow(EntityType type, String key, byte[] state) {
+    StateKey name = new StateKey(type.name(), key);
+    Timeline timeline = byName.get(name);
+    if (timeline == null) {
+      timeline = add(type, name);
+      timeline.isBorrowed = true;
+      load(timeline, state);
+    }
+    timeline.lentTo = Timeline.HERE;
+    return timeline;
+  }
+
+  /** A lent object has come home changed. */
+  void replace(StateKey name, byte[] state) {
+    byName.remove(name);
+    overlay.write(name, state);
+  }
+
+  /** Between prefixes. Returns null if there is no such entity. */
+  byte[] inspect(StateKey name) {
+    Timeline timeline = byName.get(name);
+    return timeline != null && timeline.isDirty ? encode(timeline) : overlay.read(name);
+  }
+
+  List<Timeline> inPrefix() {
+    return inPrefix;
+  }
+
+  long prefixBytes() {
+    return prefixBytes;
+  }
+
+  List<HotKey> hottestKeys() {
+    return inPrefix.stream()
+        .filter(timeline -> timeline.visitors.count() > 1)
+        .sorted(Comparator.comparingInt(timeline -> -timeline.visitors.count()))
+        .limit(HOTTEST_KEY_COUNT)
+        .map(timeline -> new HotKey(timeline.toString(), timeline.visitors.count()))
+        .toList();
+  }
+
+  /** Makes the prefix's writes the settled state. Borrowed objects must have been sent home. */
+  void commit(long cacheBytes) {
+    for (Timeline timeline : inPrefix) {
+      if (timeline.lastWrite != null && !timeline.isBorrowed) {
+        timeline.encoded = null;
+        timeline.isDirty = true;
+      }
+      boolean isWorthKeeping =
+          timeline.visitors.count() > 1 || timeline.encodedBytes >= WORTH_KEEPING_BYTES;
+      if (timeline.isBorrowed || !isWorthKeeping) {
+        flush(timeline);
+        byName.remove(timeline.name);
+      } else if (!timeline.isUsedSinceCut) {
+        timeline.isUsedSinceCut = true;
+        cachedBytes += timeline.encodedBytes + OVERHEAD_BYTES;
+      }
+      timeline.leavePrefix();
+    }
+    inPrefix.clear();
+    prefixBytes = 0;
+    runner.undo().clear();
+    if (cachedBytes > cacheBytes) {
+      flushAndEvictIdle();
+    }
+  }
+
+  void rollBack() {
+    inPrefix.forEach(timeline -> timeline.rollBack(runner.undo()));
+  }
+
+  /** Puts every change into the overlay, and forgets what was not used since the last time. */
+  void flushAndEvictIdle() {
+    byName.values().forEach(this::flush);
+    byName.values().removeIf(timeline -> !timeline.isUsedSinceCut);
+    byName.values().forEach(timeline -> timeline.isUsedSinceCut = false);
+    cachedBytes = 0;
+  }
+
+  private void flush(Timeline timeline) {
+    if (timeline.isDirty) {
+      timeline.isDirty = false;
+      if (encode(timeline) != Timeline.ABSENT) {
+        overlay.write(timeline.name, timeline.encoded);
+      }
+    }
+  }
+
+  private Timeline add(EntityType type, StateKey name) {
+    Timeline timeline = new Timeline(type, name);
+    byName.put(name, timeline);
+    return enlist(timeline);
+  }
+
+  private Timeline enlist(Timeline timeline) {
+    if (!timeline.isInPrefix) {
+      timeline.isInPrefix = true;
+      inPrefix.add(timeline);
+    }
+    return timeline;
+  }
+
+  private void load(Timeline timeline, byte[] state) {
+    timeline.setEncoded(state);
+    prefixBytes += timeline.isInPrefix ? timeline.encodedBytes + OVERHEAD_BYTES : 0;
+  }
+}

@@ -1,0 +1,83 @@
+package baton.engine.schedule;
+
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Host;
+import baton.steps.Undo;
+
+/** Follows a running visit from object to object, and shows it each as of its place in the log. */
+final class Tracker implements Host {
+  private final int self;
+  private Timelines timelines;
+  private Undo undo;
+  private Rewinder rewinder;
+  private Stay stay;
+  private Timeline current;
+  private int fromMark;
+
+  Tracker(int self) {
+    this.self = self;
+  }
+
+  /** These need the runner, which needs its host first. */
+  void attach(Timelines timelines, Undo undo) {
+    this.timelines = timelines;
+    this.undo = undo;
+  }
+
+  void beginVisit(Stay stay, Rewinder rewinder) {
+    this.stay = stay;
+    this.rewinder = rewinder;
+  }
+
+  void endVisit() {
+    leave();
+    stay = null;
+  }
+
+  @Override
+  public int worker() {
+    return self;
+  }
+
+  @Override
+  public Cell enter(EntityType type, String key) {
+    Timeline timeline = timelines.findHere(type, key);
+    reenterIfPresent(timeline);
+    return timeline;
+  }
+
+  @Override
+  public void reenter(Cell cell) {
+    if (cell == null) {
+      leave();
+    }
+    reenterIfPresent((Timeline) cell);
+  }
+
+  private void reenterIfPresent(Timeline timeline) {
+    if (timeline == null || timeline == current) {
+      return;
+    }
+    leave();
+    rewinder.beforeTouch(timeline, stay.transaction);
+    timelines.decode(timeline);
+    timeline.visitors.add(stay.transaction);
+    current = timeline;
+    fromMark = undo.mark();
+  }
+
+  private void leave() {
+    if (current == null) {
+      return;
+    }
+    int toMark = undo.mark();
+    if (toMark == fromMark) {
+      current.addRead(stay);
+    } else {
+      current.addWrite(stay, fromMark, toMark);
+      rewinder.afterWrite(current, stay.transaction);
+    }
+    current = null;
+  }
+}

@@ -1,0 +1,35 @@
+package baton.engine.schedule;
+
+import baton.engine.state.Overlay;
+import baton.engine.state.Placement;
+import baton.steps.EntityType;
+import baton.steps.Program;
+import baton.steps.Runner;
+import java.util.List;
+
+/** The parts of a worker that outlast a batch, for one version of the program. */
+record Worksite(
+    int self,
+    Placement placement,
+    List<EntityType> entityTypes,
+    Runner runner,
+    Tracker tracker,
+    Timelines timelines,
+    Overlay overlay,
+    SchedulerCounters counters) {
+
+  static Worksite of(
+      Program program, int self, Placement placement, Overlay overlay, SchedulerCounters counters) {
+    Tracker tracker = new Tracker(self);
+    Runner runner = program.newRunner(tracker);
+    Timelines timelines = new Timelines(self, placement, overlay, runner);
+    tracker.attach(timelines, runner.undo());
+    return new Worksite(
+        self, placement, program.entityTypes(), runner, tracker, timelines, overlay, counters);
+  }
+
+  Worksite runningInstead(Program program) {
+    timelines.flushAndEvictIdle();
+    return of(program, self, placement, overlay, counters);
+  }
+}
