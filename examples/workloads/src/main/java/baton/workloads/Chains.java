@@ -32,8 +32,8 @@ final class Chains implements Workload {
   }
 
   @Override
-  public List<String> applications() {
-    return List.of("chains");
+  public String application() {
+    return "chains";
   }
 
   @Override
@@ -64,6 +64,11 @@ final class Chains implements Workload {
       route[dice.between(1, HOPS - 2)] = dice.below(HUBS);
     }
     return new Parcel(dice.between(1, 30), route, hot);
+  }
+
+  @Override
+  public Call nothing(String id) {
+    return Call.of(id, "Network", "books", "[[]]");
   }
 
   @Override

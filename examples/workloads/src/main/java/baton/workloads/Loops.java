@@ -30,8 +30,8 @@ final class Loops implements Workload {
   }
 
   @Override
-  public List<String> applications() {
-    return List.of("loops");
+  public String application() {
+    return "loops";
   }
 
   @Override
@@ -56,6 +56,11 @@ final class Loops implements Workload {
     int size = dice.between(smallestTeam, largestTeam);
     int from = dice.between(0, employees - size);
     return new Team(from, from + size, dice.between(1, 40));
+  }
+
+  @Override
+  public Call nothing(String id) {
+    return call("paid", 0, 0).withId(id);
   }
 
   @Override

@@ -38,8 +38,8 @@ final class Tpcc implements Workload {
   }
 
   @Override
-  public List<String> applications() {
-    return List.of("tpcc");
+  public String application() {
+    return "tpcc";
   }
 
   @Override
@@ -142,6 +142,11 @@ final class Tpcc implements Workload {
 
   String district(int number) {
     return warehouse(number / DISTRICTS_EACH) + ".d" + number % DISTRICTS_EACH;
+  }
+
+  @Override
+  public Call nothing(String id) {
+    return company("centsPaid", district(0), 0, 0).withId(id);
   }
 
   @Override

@@ -35,8 +35,8 @@ final class Transfers implements Workload {
   }
 
   @Override
-  public List<String> applications() {
-    return List.of("transfers");
+  public String application() {
+    return "transfers";
   }
 
   @Override
@@ -65,6 +65,11 @@ final class Transfers implements Workload {
       from = skewedPayers ? zipf.draw(dice) : dice.below(accounts);
     } while (from == to);
     return new Transfer(from, to, dice.between(1, 100));
+  }
+
+  @Override
+  public Call nothing(String id) {
+    return Call.of(id, "Bank", "balances", "[[]]");
   }
 
   @Override

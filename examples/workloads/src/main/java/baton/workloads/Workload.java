@@ -4,13 +4,16 @@ import java.util.List;
 
 /** The requests of one profile. Safe to use from many threads. */
 public interface Workload {
-  /** The folders under {@code examples/} whose sources make up the application. */
-  List<String> applications();
+  /** The folder under {@code examples/} that holds the application. */
+  String application();
 
   List<Phase> setup();
 
   /** The same call whenever it is asked for, for any index below the plan's number of requests. */
   Call request(long index);
+
+  /** A call that commits at any time and changes nothing. */
+  Call nothing(String id);
 
   /** The key of the busiest entity, at about the time of this request. */
   String hottestKey(long index);

@@ -59,8 +59,8 @@ public final class Tickets implements Workload {
   }
 
   @Override
-  public List<String> applications() {
-    return List.of("kestrel");
+  public String application() {
+    return "kestrel";
   }
 
   @Override
@@ -140,6 +140,11 @@ public final class Tickets implements Workload {
             .mapToObj(_ -> buyers.walletKey(dice.below(buyers.count()) * Buyers.MOST_WALLETS))
             .toList();
     return Call.of("long-" + plan.tag() + second, "Audit", "balances", Json.array(wallets));
+  }
+
+  @Override
+  public Call nothing(String id) {
+    return Call.of(id, "Audit", "balances", "[[]]");
   }
 
   @Override
