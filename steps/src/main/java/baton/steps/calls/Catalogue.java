@@ -100,9 +100,12 @@ public final class Catalogue {
     return encode(className, key, methodName, json, 0, json.length);
   }
 
-  /** The same, for arguments in UTF-8. */
+  /** The same, for arguments in UTF-8. No text at all means no arguments. */
   public byte[] encode(
       String className, String key, String methodName, byte[] json, int offset, int length) {
+    if (length == 0) {
+      return encode(className, key, methodName, "[]");
+    }
     List<Endpoint> overloads = overloads(className, key, methodName);
     try {
       Endpoint endpoint =

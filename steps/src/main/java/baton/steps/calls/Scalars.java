@@ -25,6 +25,9 @@ final class Scalars {
   /** Keeps a short text such as 1e999999999 from costing gigabytes. */
   static final int MAX_DIGITS = 10_000;
 
+  /** An integer is logged with all its digits, which must not be many more than were sent. */
+  private static final int MAX_IMPLIED_ZEROS = 40;
+
   private static final Map<Class<?>, Function<String, Object>> PARSERS =
       Map.ofEntries(
           Map.entry(UUID.class, UUID::fromString),
@@ -63,7 +66,7 @@ final class Scalars {
     try {
       return switch (shape.form) {
         case BYTE, SHORT, INT, LONG -> integer(value.longValueExact(), shape);
-        case BIG_INTEGER -> value.toBigIntegerExact();
+        case BIG_INTEGER -> value.scale() < -MAX_IMPLIED_ZEROS ? null : value.toBigIntegerExact();
         case FLOAT -> Float.isFinite(value.floatValue()) ? (Object) value.floatValue() : null;
         case DOUBLE -> Double.isFinite(value.doubleValue()) ? (Object) value.doubleValue() : null;
         default -> shape.raw.isInstance(value) ? value : null;

@@ -1,0 +1,171 @@
+package baton.server.http;
+
+import baton.engine.batch.Submission;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads the body of a batch. A bad entry is refused alone, but broken JSON refuses them all.
+ *
+ * <p>Arguments are encoded as they stream by if the workflow was named before them, as it nearly
+ * always is. Otherwise they are read a second time once the entry is complete.
+ */
+final class BatchReader {
+  static final int MAX_ENTRIES = 10_000;
+
+  /** Either a call or a refusal. The ID of a refused entry may be null. */
+  record Entry(String id, Submission.Call call, Refusal refusal) {}
+
+  private static final Refusal TOO_LARGE =
+      new Refusal(Refusal.Kind.TOO_LARGE, "the arguments or the key are over 1 MB");
+
+  private final Catalogue catalogue;
+  private final byte[] body;
+  private final JsonParser json;
+
+  private BatchReader(Catalogue catalogue, byte[] body, JsonParser json) {
+    this.catalogue = catalogue;
+    this.body = body;
+    this.json = json;
+  }
+
+  static List<Entry> read(Catalogue catalogue, byte[] body, int length) {
+    try (JsonParser json = Catalogue.JSON.createParser(body, 0, length)) {
+      return new BatchReader(catalogue, body, json).entries();
+    } catch (IOException e) {
+      throw Refusal.of(Catalogue.notJson(e));
+    }
+  }
+
+  private List<Entry> entries() throws IOException {
+    if (json.nextToken() != JsonToken.START_ARRAY) {
+      throw Refusal.malformed("a batch must be a JSON array");
+    }
+    List<Entry> entries = new ArrayList<>();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      if (entries.size() == MAX_ENTRIES) {
+        throw new Refusal(Refusal.Kind.TOO_LARGE, "a batch has at most 10,000 entries");
+      }
+      entries.add(entry());
+    }
+    if (json.nextToken() != null) {
+      throw Refusal.malformed("there is more text after the batch");
+    }
+    return entries;
+  }
+
+  private Entry entry() throws IOException {
+    if (json.currentToken() != JsonToken.START_OBJECT) {
+      json.skipChildren();
+      return new Entry(null, null, Refusal.malformed("an entry must be a JSON object"));
+    }
+    Draft draft = new Draft();
+    for (String field; (field = json.nextFieldName()) != null; ) {
+      json.nextToken();
+      switch (field) {
+        case "id" -> draft.id = text(field, draft);
+        case "class" -> draft.className = naming(field, draft);
+        case "key" -> draft.key = naming(field, draft);
+        case "method" -> draft.method = naming(field, draft);
+        case "args" -> arguments(draft);
+        default -> json.skipChildren();
+      }
+    }
+    try {
+      return new Entry(draft.id, finish(draft), null);
+    } catch (BadCall e) {
+      return refuse(draft, Refusal.of(e));
+    } catch (Refusal e) {
+      return refuse(draft, e);
+    }
+  }
+
+  private static Entry refuse(Draft draft, Refusal refusal) {
+    return new Entry(RequestIds.isValid(draft.id) ? draft.id : null, null, refusal);
+  }
+
+  /** A field that helps to name the workflow spoils whatever was encoded before it. */
+  private String naming(String field, Draft draft) throws IOException {
+    draft.call = null;
+    return text(field, draft);
+  }
+
+  private String text(String field, Draft draft) throws IOException {
+    if (json.currentToken() == JsonToken.VALUE_STRING) {
+      return json.getText();
+    }
+    if (json.currentToken() != JsonToken.VALUE_NULL) {
+      draft.fault = Refusal.malformed("'" + field + "' must be a string");
+      json.skipChildren();
+    }
+    return null;
+  }
+
+  private void arguments(Draft draft) throws IOException {
+    if (!json.currentToken().isStructStart()) {
+      draft.fault = Refusal.malformed("'args' must be a JSON array or object");
+      return;
+    }
+    JsonStreamContext entry = json.getParsingContext().getParent();
+    draft.argumentsStart = offset();
+    draft.call = null;
+    try {
+      if (draft.className != null && draft.method != null) {
+        draft.call = catalogue.encodeInPlace(draft.className, draft.key, draft.method, json);
+      }
+    } catch (BadCall e) {
+      draft.call = null; // A key may still follow. If none does, the second reading fails alike.
+    }
+    while (json.getParsingContext() != entry) {
+      json.nextToken();
+    }
+    draft.argumentsLength = offset() + 1 - draft.argumentsStart;
+  }
+
+  private int offset() {
+    return (int) json.currentTokenLocation().getByteOffset();
+  }
+
+  private Submission.Call finish(Draft draft) {
+    if (draft.fault != null) {
+      throw draft.fault;
+    } else if (!RequestIds.isValid(draft.id)) {
+      throw RequestIds.INVALID;
+    } else if (draft.className == null || draft.method == null) {
+      throw Refusal.malformed("an entry needs a 'class' and a 'method'");
+    } else if (draft.argumentsLength > CallRoutes.MAX_CALL_BYTES
+        || (draft.key != null && draft.key.length() > CallRoutes.MAX_CALL_BYTES)) {
+      throw TOO_LARGE;
+    }
+    byte[] call = draft.call;
+    if (call == null) {
+      call =
+          catalogue.encode(
+              draft.className,
+              draft.key,
+              draft.method,
+              body,
+              draft.argumentsStart,
+              draft.argumentsLength);
+    }
+    return new Submission.Call(draft.id, call);
+  }
+
+  /** What is known of an entry so far. */
+  private static final class Draft {
+    String id;
+    String className;
+    String key;
+    String method;
+    int argumentsStart;
+    int argumentsLength;
+    byte[] call;
+    Refusal fault;
+  }
+}

@@ -1,0 +1,166 @@
+package baton.server.http;
+
+import baton.steps.calls.BadCall;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request, from its first line to its response. It belongs to its connection's thread. */
+final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final byte[] NO_BODY = {};
+
+  /** So that a client cannot tie up memory just by announcing a large body. */
+  private static final int MAX_FIRST_BUFFER_BYTES = 32 << 10;
+
+  final HttpRequest head;
+
+  /** The request ID for a refusal to name, if there is one. */
+  String id;
+
+  /** What to do if the worker takes too long to answer. */
+  Runnable onTimeout = () -> {};
+
+  private final Executor thread;
+  private final MemoryBudget budget;
+  private final Consumer<Exchange> onResponse;
+  private Route route;
+  private byte[] body = NO_BODY;
+  private int bodyLength;
+  private long heldBytes;
+  private long arrivedNanos;
+  private Response response;
+
+  Exchange(HttpRequest head, Executor thread, MemoryBudget budget, Consumer<Exchange> onResponse) {
+    this.head = head;
+    this.thread = thread;
+    this.budget = budget;
+    this.onResponse = onResponse;
+  }
+
+  void begin(Router router) {
+    try {
+      route = router.admit(this);
+      checkLength(HttpUtil.getContentLength(head, 0L));
+    } catch (RuntimeException e) {
+      refuse(e);
+    }
+  }
+
+  /** Once there is a response, the rest of the body is read only to be dropped. */
+  void append(ByteBuf chunk) {
+    if (response != null) {
+      return;
+    }
+    try {
+      int length = bodyLength + chunk.readableBytes();
+      checkLength(length);
+      if (length > body.length) {
+        long announced = HttpUtil.getContentLength(head, (long) route.maxBodyBytes());
+        long roomy = Math.max(MAX_FIRST_BUFFER_BYTES, 2L * length);
+        int capacity = (int) Math.max(length, Math.min(announced, roomy));
+        hold(capacity - body.length);
+        body = Arrays.copyOf(body, capacity);
+      }
+      chunk.readBytes(body, bodyLength, chunk.readableBytes());
+      bodyLength = length;
+    } catch (Refusal e) {
+      refuse(e);
+    }
+  }
+
+  /** The body has all arrived. */
+  void run() {
+    arrivedNanos = System.nanoTime();
+    try {
+      if (response == null) {
+        route.handler().accept(this);
+      }
+    } catch (RuntimeException e) {
+      refuse(e);
+    }
+    body = NO_BODY;
+  }
+
+  /** Good up to {@link #bodyLength}, and only until the handler returns. */
+  byte[] body() {
+    return body;
+  }
+
+  int bodyLength() {
+    return bodyLength;
+  }
+
+  long arrivedNanos() {
+    return arrivedNanos;
+  }
+
+  /** Charges memory to this request until it is answered, or throws a 503. */
+  void hold(long bytes) {
+    heldBytes += bytes;
+    if (!budget.take(bytes)) {
+      throw Refusal.unavailable("this worker is overloaded");
+    }
+  }
+
+  /** Null until there is one. */
+  Response response() {
+    return response;
+  }
+
+  /** Only the first response counts. */
+  void respond(Response first) {
+    if (response == null) {
+      response = first;
+      body = NO_BODY;
+      budget.giveBack(heldBytes);
+      onResponse.accept(this);
+    }
+  }
+
+  /** Any thread may call this. The response is made on the connection's. */
+  void respondLater(Supplier<Response> maker) {
+    try {
+      thread.execute(() -> respondWith(maker));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("A reply came after the HTTP server had closed.");
+    }
+  }
+
+  private void respondWith(Supplier<Response> maker) {
+    try {
+      if (response == null) {
+        respond(maker.get());
+      }
+    } catch (RuntimeException e) {
+      refuse(e);
+    }
+  }
+
+  void refuse(RuntimeException reason) {
+    Refusal refusal =
+        switch (reason) {
+          case Refusal known -> known;
+          case BadCall call -> Refusal.of(call);
+          default -> {
+            LOG.error("Failed to handle an HTTP request.", reason);
+            yield Refusal.unavailable("this worker failed");
+          }
+        };
+    respond(Response.refusing(id, refusal));
+  }
+
+  private void checkLength(long bytes) {
+    if (bytes > route.maxBodyBytes()) {
+      throw new Refusal(
+          Refusal.Kind.TOO_LARGE, "the body is over " + route.maxBodyBytes() + " bytes");
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package baton.server.http;
+
+import java.time.Duration;
+
+/**
+ * The bounds that are ours to choose. Those on a single request are the contract's.
+ *
+ * @param memoryBytes for all requests that are arriving or running, and all replies that are leaving
+ * @param patience how long a client may take to send a request or to read a reply; a large one gets
+ *     more, at a modest rate for each byte
+ * @param answerTimeout how long a request may go unanswered before its client is told to retry
+ */
+public record HttpLimits(
+    int threads, int connections, long memoryBytes, Duration patience, Duration answerTimeout) {
+
+  public static HttpLimits forThisMachine() {
+    Runtime machine = Runtime.getRuntime();
+    return new HttpLimits(
+        Math.clamp(machine.availableProcessors() / 2, 1, 4),
+        16_384,
+        Math.clamp(machine.maxMemory() / 8, 64 << 20, 2L << 30),
+        Duration.ofSeconds(10),
+        Duration.ofSeconds(30));
+  }
+}

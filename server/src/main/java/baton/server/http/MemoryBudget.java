@@ -1,0 +1,26 @@
+package baton.server.http;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts the bytes that all connections hold, so that overload ends in a 503 and not in a crash. */
+final class MemoryBudget {
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Always takes the bytes, and says whether the total is still within the limit. */
+  boolean take(long bytes) {
+    return usedBytes.addAndGet(bytes) <= limitBytes;
+  }
+
+  void giveBack(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+
+  long usedBytes() {
+    return usedBytes.get();
+  }
+}
