@@ -1,5 +1,6 @@
 package baton.steps;
 
+import baton.steps.calls.Catalogue;
 import java.util.List;
 
 /** A compiled application, loaded and ready to run. Safe to share between threads. */
@@ -8,4 +9,14 @@ public interface Program {
   List<EntityType> entityTypes();
 
   Runner newRunner(Host host);
+
+  /** The workflows that clients may call. A program written by hand for a test has none. */
+  default Catalogue catalogue() {
+    return Catalogue.of(List.of(), List.of());
+  }
+
+  /** The bytes of an entry of the compiled jar, or null if there is none. */
+  default byte[] resource(String name) {
+    return null;
+  }
 }

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * The bounds that are ours to choose. Those on a single request are the contract's.
  *
- * @param memoryBytes for all requests that are arriving or running, and all replies that are leaving
+ * @param memoryBytes for all requests that are arriving or running, and all replies that are
+ *     leaving
  * @param patience how long a client may take to send a request or to read a reply; a large one gets
  *     more, at a modest rate for each byte
  * @param answerTimeout how long a request may go unanswered before its client is told to retry

@@ -2,7 +2,9 @@ package baton.server.http;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts the bytes that all connections hold, so that overload ends in a 503 and not in a crash. */
+/**
+ * Counts the bytes that all connections hold, so that overload ends in a 503 and not in a crash.
+ */
 final class MemoryBudget {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();

@@ -5,7 +5,9 @@ import baton.steps.calls.Errors;
 import baton.steps.calls.JsonWriter;
 import java.util.Locale;
 
-/** Writes the reply objects of the contract. Each method returns the HTTP status that goes with it. */
+/**
+ * Writes the reply objects of the contract. Each method returns the HTTP status that goes with it.
+ */
 final class ReplyJson {
   /** About what a reply takes besides its ID and its result. */
   static final int ENVELOPE_BYTES = 96;
