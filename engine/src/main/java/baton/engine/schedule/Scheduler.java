@@ -38,7 +38,7 @@ public final class Scheduler {
   private final Exchange exchange;
   private final Outbox outbox;
   private final PolicyChooser chooser;
-  private Worksite site;
+  private final Worksite site;
   private int prefixesUntilCopies;
   private boolean isAdvancing;
 
@@ -95,12 +95,6 @@ public final class Scheduler {
   /** Roughly the size of the next cut, leaving out busy entities that are held decoded. */
   public long uncutBytes() {
     return site.overlay().uncutBytes();
-  }
-
-  /** Between the same two batches on every worker. */
-  public void switchProgram(Program program) {
-    requireBetweenBatches();
-    site = site.runningInstead(program);
   }
 
   /** Frees what the running batch has parked. The scheduler cannot be used afterwards. */

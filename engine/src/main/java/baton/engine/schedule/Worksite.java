@@ -7,7 +7,7 @@ import baton.steps.Program;
 import baton.steps.Runner;
 import java.util.List;
 
-/** The parts of a worker that outlast a batch, for one version of the program. */
+/** The parts of a worker that outlast a batch. */
 record Worksite(
     int self,
     Placement placement,
@@ -26,10 +26,5 @@ record Worksite(
     tracker.attach(timelines, runner.undo());
     return new Worksite(
         self, placement, program.entityTypes(), runner, tracker, timelines, overlay, counters);
-  }
-
-  Worksite runningInstead(Program program) {
-    timelines.flushAndEvictIdle();
-    return of(program, self, placement, overlay, counters);
   }
 }

@@ -1,0 +1,86 @@
+package baton.engine.grid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.steps.bytes.ByteReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExchangeTest {
+  private static final int ROUNDS = 3;
+
+  private final List<Runnable> pending = new ArrayList<>();
+  private final List<Exchange> exchanges = new ArrayList<>();
+  private int[] roundsDone;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 24, 25, 26, 31, 128, 1000})
+  void everyoneHearsFromEveryoneThroughFewNeighbours(int workerCount) {
+    roundsDone = new int[workerCount];
+    List<Set<Integer>> neighbours = new ArrayList<>();
+    for (int worker = 0; worker < workerCount; worker++) {
+      int self = worker;
+      neighbours.add(new HashSet<>());
+      Exchange.Sender sender =
+          (to, packet) -> {
+            neighbours.get(self).add(to);
+            pending.add(() -> receive(to, packet));
+          };
+      exchanges.add(new Exchange(Grid.of(workerCount), self, sender));
+      pending.add(() -> speakAndListen(self));
+    }
+    for (Random random = new Random(workerCount); !pending.isEmpty(); ) {
+      Collections.swap(pending, random.nextInt(pending.size()), pending.size() - 1);
+      pending.removeLast().run();
+    }
+    assertThat(roundsDone).containsOnly(ROUNDS);
+    assertThat(neighbours)
+        .allMatch(peers -> peers.size() <= Math.max(23, 2 * Math.sqrt(workerCount)));
+  }
+
+  private void receive(int worker, byte[] packet) {
+    exchanges.get(worker).receive(packet);
+    listen(worker);
+  }
+
+  private void speakAndListen(int worker) {
+    Exchange exchange = exchanges.get(worker);
+    for (int to = 0; to < exchanges.size(); to++) {
+      exchange.to(to).writeInt(worker).writeInt(to + roundsDone[worker]);
+    }
+    exchange.toEveryone().writeInt(worker).writeInt(roundsDone[worker]);
+    exchange.finishRound(new Tally(1, 1 << (worker % 2), worker, -1));
+    listen(worker);
+  }
+
+  private void listen(int worker) {
+    Delivery delivery = exchanges.get(worker).poll();
+    if (delivery == null) {
+      return;
+    }
+    int count = exchanges.size();
+    assertThat(delivery.tally()).isEqualTo(new Tally(count, count > 1 ? 3 : 1, count - 1, -count));
+    assertOneFromEach(delivery.messages(), worker + roundsDone[worker]);
+    assertOneFromEach(delivery.broadcasts(), roundsDone[worker]);
+    if (++roundsDone[worker] < ROUNDS) {
+      pending.add(() -> speakAndListen(worker));
+    }
+  }
+
+  private void assertOneFromEach(List<ByteReader> readers, int content) {
+    IntStream.Builder senders = IntStream.builder();
+    for (ByteReader in : readers) {
+      int sender = in.readInt();
+      senders.add(in.readInt() == content && !in.hasMore() ? sender : -1);
+    }
+    assertThat(senders.build().sorted().toArray())
+        .isEqualTo(IntStream.range(0, exchanges.size()).toArray());
+  }
+}
