@@ -1,6 +1,7 @@
 package baton.steps;
 
 import baton.Entity;
+import baton.steps.meter.Meter;
 import java.util.List;
 
 /**
@@ -9,6 +10,8 @@ import java.util.List;
  */
 public class Context {
   private static final ThreadLocal<Context> OF_OTHER_THREADS = new ThreadLocal<>();
+
+  public final Meter meter = new Meter();
 
   private final EntityType[] entityTypes;
   private final Shells shells;

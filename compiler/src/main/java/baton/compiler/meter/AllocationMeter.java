@@ -1,0 +1,101 @@
+package baton.compiler.meter;
+
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.LCONST_1;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.NEWARRAY;
+import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.T_BOOLEAN;
+
+import baton.compiler.application.Hierarchy;
+import baton.compiler.meter.Site.Scratch;
+import java.util.Collections;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MultiANewArrayInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** Charges for {@code new} beforehand, by sizes that no JVM's layout can change. */
+final class AllocationMeter {
+  private static final int HEADER_BYTES = 12;
+  private static final int LIBRARY_OBJECT_BYTES = 24;
+  private static final int STACK_TRACE_BYTES = 200;
+
+  /** The element types of NEWARRAY, from T_BOOLEAN up. */
+  private static final String PRIMITIVES = "ZCFDBSIJ";
+
+  private static final Charge BYTES = Charge.named("Allocation.bytes", 1);
+  private static final Charge ARRAY = Charge.named("Allocation.array", 2);
+  private static final Charge DIMENSION = Charge.named("Allocation.dimension", 3);
+
+  private final Hierarchy hierarchy;
+
+  AllocationMeter(Hierarchy hierarchy) {
+    this.hierarchy = hierarchy;
+  }
+
+  void meter(Site site, AbstractInsnNode instruction) {
+    switch (instruction) {
+      case TypeInsnNode type when type.getOpcode() == NEW -> object(site, type.desc);
+      case TypeInsnNode type when type.getOpcode() == ANEWARRAY -> array(site, 'L');
+      case IntInsnNode type when type.getOpcode() == NEWARRAY ->
+          array(site, PRIMITIVES.charAt(type.operand - T_BOOLEAN));
+      case MultiANewArrayInsnNode arrays -> dimensions(site, arrays);
+      default -> {}
+    }
+  }
+
+  private void object(Site site, String type) {
+    long fieldBytes =
+        hierarchy.superclasses(type).stream()
+            .filter(each -> !isLibrary(each.name))
+            .flatMap(each -> each.fields.stream())
+            .filter(field -> (field.access & ACC_STATIC) == 0)
+            .mapToInt(field -> bytesOf(field.desc.charAt(0)))
+            .sum();
+    boolean isConstantLambda = fieldBytes == 0 && hierarchy.isSubtype(type, "baton/steps/Lambda");
+    if (!isConstantLambda) {
+      long trace = hierarchy.isSubtype(type, "java/lang/Throwable") ? STACK_TRACE_BYTES : 0;
+      long base = isLibrary(type) ? LIBRARY_OBJECT_BYTES : HEADER_BYTES;
+      site.before(new LdcInsnNode(base + fieldBytes + trace));
+      site.before(BYTES.call());
+    }
+  }
+
+  private static void array(Site site, char elementType) {
+    site.before(new InsnNode(DUP));
+    site.before(new LdcInsnNode(bytesOf(elementType)));
+    site.before(ARRAY.call());
+  }
+
+  private static void dimensions(Site site, MultiANewArrayInsnNode arrays) {
+    List<Scratch> lengths = site.spill(Collections.nCopies(arrays.dims, Type.INT_TYPE));
+    site.before(new InsnNode(LCONST_1));
+    for (int level = 0; level < arrays.dims; level++) {
+      site.before(lengths.get(level).load());
+      site.before(new LdcInsnNode(bytesOf(arrays.desc.charAt(level + 1))));
+      site.before(DIMENSION.call());
+    }
+    site.before(new InsnNode(POP2));
+    site.reload(lengths);
+  }
+
+  private static boolean isLibrary(String type) {
+    return type.startsWith("java/") || type.startsWith("baton/");
+  }
+
+  private static int bytesOf(char descriptor) {
+    return switch (descriptor) {
+      case 'Z', 'B' -> 1;
+      case 'C', 'S' -> 2;
+      case 'J', 'D' -> 8;
+      default -> 4;
+    };
+  }
+}

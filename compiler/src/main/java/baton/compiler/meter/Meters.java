@@ -1,0 +1,108 @@
+package baton.compiler.meter;
+
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GOTO;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
+import java.util.HashMap;
+import java.util.Map;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+
+/**
+ * The metering pass. It runs once lambdas are classes, so that every call into the JDK is an
+ * instruction, and before anything renames those calls.
+ */
+public final class Meters {
+  private final Application application;
+  private final AllocationMeter allocations;
+  private final CallMeter calls;
+
+  private Meters(Application application) {
+    this.application = application;
+    this.allocations = new AllocationMeter(application.hierarchy());
+    this.calls = new CallMeter(application);
+  }
+
+  public static void insert(Application application) {
+    Meters meters = new Meters(application);
+    application.methods().stream()
+        .filter(method -> method.node().instructions.size() > 0)
+        .forEach(meters::meter);
+  }
+
+  private void meter(Method method) {
+    MethodNode code = method.node();
+    boolean paysOnEntry = paysOnEntry(method);
+    LoopMeter.insert(code);
+    int firstScratchSlot = code.maxLocals;
+    for (AbstractInsnNode instruction : code.instructions.toArray()) {
+      Site site = new Site(code, instruction, firstScratchSlot);
+      switch (instruction) {
+        case MethodInsnNode call -> calls.meter(site, call);
+        case InvokeDynamicInsnNode call -> calls.meter(site, call);
+        default -> allocations.meter(site, instruction);
+      }
+    }
+    guardHandlers(code);
+    if (paysOnEntry) {
+      code.instructions.insert(Charge.FLOW_ENTER_METHOD.call());
+    }
+    code.maxStack += Charge.MOST_STACK_SLOTS;
+  }
+
+  /** Every tree of calls passes through such methods, or constructors, which pay in bytes. */
+  private boolean paysOnEntry(Method method) {
+    if (method.node().name.startsWith("<")) {
+      return false;
+    }
+    for (AbstractInsnNode instruction : method.node().instructions) {
+      if (instruction instanceof MethodInsnNode call
+          && application.contains(call.owner)
+          && !call.name.equals("<init>")) {
+        return true;
+      }
+    }
+    return isCalledByLibrary(method);
+  }
+
+  private boolean isCalledByLibrary(Method method) {
+    return !method.is(ACC_STATIC | ACC_PRIVATE)
+        && application.hierarchy().supertypes(method.owner().name).stream()
+            .filter(type -> !application.contains(type))
+            .anyMatch(
+                type ->
+                    application
+                            .hierarchy()
+                            .resolveMethod(type, method.node().name, method.node().desc)
+                        != null);
+  }
+
+  /** Guards go after all the code: javac lets a finally block's range cover its own handler. */
+  private static void guardHandlers(MethodNode code) {
+    Map<LabelNode, LabelNode> guards = new HashMap<>();
+    for (TryCatchBlockNode block : code.tryCatchBlocks) {
+      block.handler = guards.computeIfAbsent(block.handler, handler -> guard(code, handler));
+    }
+  }
+
+  private static LabelNode guard(MethodNode code, LabelNode handler) {
+    LabelNode start = new LabelNode();
+    InsnList guard = code.instructions;
+    guard.add(start);
+    guard.add(new InsnNode(DUP));
+    guard.add(Charge.FLOW_CAUGHT.call());
+    guard.add(new JumpInsnNode(GOTO, handler));
+    return start;
+  }
+}

@@ -1,0 +1,198 @@
+package baton.steps.meter;
+
+import baton.Entity;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Walks a value before the JDK does, for equals, hashCode and toString. Collections may contain
+ * themselves, or double at every level, and their elements may have only an identity to show.
+ * Application classes are not entered, since their own methods are metered.
+ */
+public final class Nesting {
+  private enum Purpose {
+    COMPARE,
+    HASH,
+    PRINT
+  }
+
+  private static final int TICKS_PER_ELEMENT = 2;
+
+  private static final ClassValue<Boolean> HASHES_IDENTITY = inheritsFromObject("hashCode");
+  private static final ClassValue<Boolean> PRINTS_HASH = inheritsFromObject("toString");
+
+  private static final ClassValue<List<Field>> HASHED_COMPONENTS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          if (!type.isRecord() || !hasImplicitHashCode(type)) {
+            return List.of();
+          }
+          return Arrays.stream(type.getDeclaredFields())
+              .filter(field -> !Modifier.isStatic(field.getModifiers()) && !field.isSynthetic())
+              .filter(field -> !field.getType().isPrimitive() && field.trySetAccessible())
+              .toList();
+        }
+      };
+
+  private final Meter meter;
+  private final Purpose purpose;
+  private final boolean entersArrays;
+  private long characters;
+
+  private Nesting(Meter meter, Purpose purpose, boolean entersArrays) {
+    this.meter = meter;
+    this.purpose = purpose;
+    this.entersArrays = entersArrays;
+  }
+
+  /** Before a value is compared, or hashed for a table. */
+  public static void deep(Object value, Meter meter) {
+    if (!isFlat(value)) {
+      new Nesting(meter, Purpose.COMPARE, false).walk(value, null, 0);
+    }
+  }
+
+  /** Before the application sees a value's hash. */
+  public static void hashed(Object value, Meter meter) {
+    if (!isFlat(value)) {
+      new Nesting(meter, Purpose.HASH, false).walk(value, null, 0);
+    }
+  }
+
+  /** Before a value is turned into text. */
+  public static void printed(Object value, Meter meter) {
+    if (!isFlat(value) && !(value instanceof CharSequence)) {
+      new Nesting(meter, Purpose.PRINT, false).walk(value, null, 0);
+    }
+  }
+
+  public static void deepElements(Object array, Meter meter) {
+    new Nesting(meter, Purpose.COMPARE, true).walk(array, null, 0);
+  }
+
+  public static void hashedElements(Object array, Meter meter) {
+    new Nesting(meter, Purpose.HASH, false).elements(array, 0);
+  }
+
+  public static void printedElements(Object array, Meter meter) {
+    new Nesting(meter, Purpose.PRINT, false).elements(array, 0);
+  }
+
+  public static void deeplyHashedElements(Object array, Meter meter) {
+    new Nesting(meter, Purpose.HASH, true).elements(array, 0);
+  }
+
+  public static void deeplyPrintedElements(Object array, Meter meter) {
+    new Nesting(meter, Purpose.PRINT, true).elements(array, 0);
+  }
+
+  private static boolean isFlat(Object value) {
+    return value == null
+        || value instanceof String
+        || value instanceof Integer
+        || value instanceof Long
+        || value instanceof Entity
+        || value instanceof Enum;
+  }
+
+  private void walk(Object value, Object parent, int depth) {
+    meter.spendTicks(TICKS_PER_ELEMENT);
+    if (purpose == Purpose.PRINT) {
+      characters += value instanceof CharSequence ? Sizes.count(value) + 1 : 2;
+      meter.requireRoom(characters);
+    }
+    // The JDK prints "(this Collection)" for an element that is its own container.
+    if (isFlat(value) || (value == parent && purpose != Purpose.HASH)) {
+      return;
+    }
+    if (depth > meter.limits().depth()) {
+      throw meter.tooDeep();
+    }
+    if (entersArrays && value.getClass().isArray()) {
+      elements(value, depth);
+    } else {
+      refuseIdentity(value.getClass());
+      parts(value).forEach(part -> walk(part, value, depth + 1));
+    }
+  }
+
+  private void elements(Object array, int depth) {
+    if (array instanceof Object[] references) {
+      for (Object element : references) {
+        walk(element, array, depth + 1);
+      }
+    } else if (array != null) {
+      meter.spendTicks(Array.getLength(array));
+      characters += purpose == Purpose.PRINT ? 3L * Array.getLength(array) : 0;
+      meter.requireRoom(characters);
+    }
+  }
+
+  private Iterable<?> parts(Object value) {
+    if (!Sizes.isLibrary(value)) {
+      return purpose == Purpose.HASH ? componentsOf(value) : List.of();
+    }
+    return switch (value) {
+      case Collection<?> elements -> elements;
+      case Map<?, ?> map -> map.entrySet();
+      case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
+      case Optional<?> optional -> optional.isPresent() ? List.of(optional.get()) : List.of();
+      default -> List.of();
+    };
+  }
+
+  private void refuseIdentity(Class<?> type) {
+    boolean showsHash =
+        purpose == Purpose.HASH || (purpose == Purpose.PRINT && PRINTS_HASH.get(type));
+    if (showsHash && HASHES_IDENTITY.get(type)) {
+      String method = purpose == Purpose.HASH ? "hashCode" : "toString";
+      throw meter.unsupported(
+          "the default "
+              + method
+              + " of an object shows its identity, which differs on every worker");
+    }
+  }
+
+  private static List<Object> componentsOf(Object value) {
+    List<Field> fields = HASHED_COMPONENTS.get(value.getClass());
+    Object[] components = new Object[fields.size()];
+    try {
+      for (int index = 0; index < components.length; index++) {
+        components[index] = fields.get(index).get(value);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("a component was made accessible", e);
+    }
+    return Arrays.asList(components);
+  }
+
+  /** javac makes the method final when it writes it itself. */
+  private static boolean hasImplicitHashCode(Class<?> recordType) {
+    return Modifier.isFinal(methodOfObject(recordType, "hashCode").getModifiers());
+  }
+
+  private static ClassValue<Boolean> inheritsFromObject(String method) {
+    return new ClassValue<>() {
+      @Override
+      protected Boolean computeValue(Class<?> type) {
+        return methodOfObject(type, method).getDeclaringClass() == Object.class;
+      }
+    };
+  }
+
+  private static Method methodOfObject(Class<?> type, String name) {
+    try {
+      return type.getMethod(name);
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException("every class has " + name, e);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package baton.steps.meter;
+
+import java.lang.reflect.Array;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Map;
+
+/** How large the JDK's objects are, found without running any of the application's code. */
+final class Sizes {
+  static final int HEADER_BYTES = 16;
+  static final int REFERENCE_BYTES = 4;
+  static final int STRING_BYTES = 24;
+
+  /** A place in a list, and the box that is usually in it. */
+  static final int ELEMENT_BYTES = 16;
+
+  /** A node of a set or a map. */
+  static final int ENTRY_BYTES = 40;
+
+  private Sizes() {}
+
+  /** The number of elements, characters or words. The application's own classes have none. */
+  static long count(Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String text -> text.length();
+      case StringBuilder text -> text.length();
+      case Object _ when value.getClass().isArray() -> Array.getLength(value);
+      case Object _ when !isLibrary(value) -> 0;
+      case Collection<?> elements -> elements.size();
+      case Map<?, ?> entries -> entries.size();
+      case CharSequence text -> text.length();
+      case BitSet bits -> bits.length() / Long.SIZE + 1;
+      default -> 0;
+    };
+  }
+
+  static int bytesPerElement(Object array) {
+    Class<?> type = array.getClass();
+    if (type == byte[].class || type == boolean[].class) {
+      return 1;
+    }
+    if (type == char[].class || type == short[].class) {
+      return 2;
+    }
+    return type == long[].class || type == double[].class ? 8 : 4;
+  }
+
+  /** Whether it is of a class of the JDK, or one of Baton's stand-ins for them. */
+  static boolean isLibrary(Object value) {
+    ClassLoader loader = value.getClass().getClassLoader();
+    return loader == null || loader == Sizes.class.getClassLoader();
+  }
+
+  /** A product that stops growing at {@link Meter#HUGE}. Negative amounts count as nothing. */
+  static long times(long first, long second) {
+    return first <= 0 || second <= 0 ? 0 : (long) Math.min((double) first * second, Meter.HUGE);
+  }
+}

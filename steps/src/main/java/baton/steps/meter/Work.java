@@ -1,0 +1,96 @@
+package baton.steps.meter;
+
+import static baton.steps.meter.Sizes.count;
+import static baton.steps.meter.Sizes.times;
+
+import java.util.LinkedList;
+import java.util.Map;
+import java.util.Set;
+
+/** Charges for the loops inside the JDK. A tick is about one element looked at. */
+public final class Work {
+  /** Moving or comparing a block of memory takes much less for each element. */
+  private static final int BLOCK_ELEMENTS_PER_TICK = 16;
+
+  private static final int TICKS_PER_COMPARISON = 2;
+
+  private Work() {}
+
+  public static void each(Object container, Meter meter) {
+    meter.spendTicks(count(container));
+  }
+
+  public static void block(Object container, Meter meter) {
+    meter.spendTicks(count(container) / BLOCK_ELEMENTS_PER_TICK);
+  }
+
+  public static void span(long length, Meter meter) {
+    meter.spendTicks(Math.max(length, 0) / BLOCK_ELEMENTS_PER_TICK);
+  }
+
+  public static void span(long from, long to, Meter meter) {
+    span(to - from, meter);
+  }
+
+  /** Comparing two strings ends with the shorter. */
+  public static void shorter(Object first, Object second, Meter meter) {
+    if (first instanceof String one && second instanceof String other) {
+      span(Math.min(one.length(), other.length()), meter);
+    }
+  }
+
+  /** A forward search that has ended at {@code found}, or found nothing. */
+  public static void searched(Object text, long from, long found, Meter meter) {
+    span(Math.max(from, 0), found < 0 ? count(text) : found, meter);
+  }
+
+  public static void searched(Object text, long found, Meter meter) {
+    searched(text, 0, found, meter);
+  }
+
+  /** The worst case of looking for a long text in another. Short ones are paid for by distance. */
+  public static void overlaps(Object text, Object part, Meter meter) {
+    long rounds = count(part) / (BLOCK_ELEMENTS_PER_TICK * BLOCK_ELEMENTS_PER_TICK);
+    meter.spendTicks(times(count(text) - count(part), rounds));
+  }
+
+  /** Looking for one element, which a set or a map does at once. */
+  public static void search(Object container, Object element, Meter meter) {
+    if (!(container instanceof Set || container instanceof Map)) {
+      each(container, meter);
+    }
+    Nesting.deep(element, meter);
+  }
+
+  /** Looking for each element of one collection in the other, whichever way round. */
+  public static void pairs(Object first, Object second, Meter meter) {
+    boolean eitherIsSet = first instanceof Set || second instanceof Set;
+    meter.spendTicks(
+        eitherIsSet ? count(first) + count(second) : times(count(first), count(second)));
+  }
+
+  /** Going to an index, which only a linked list is slow at. */
+  public static void seek(Object list, long index, Meter meter) {
+    if (list instanceof LinkedList) {
+      meter.spendTicks(Math.max(0, Math.min(index, count(list) - index)));
+    }
+  }
+
+  /** Opening or closing a gap at an index. */
+  public static void shift(Object list, long index, Meter meter) {
+    if (list instanceof LinkedList) {
+      seek(list, index, meter);
+    } else {
+      span((count(list) - Math.max(index, 0)) / BLOCK_ELEMENTS_PER_TICK, meter);
+    }
+  }
+
+  public static void sort(Object container, Meter meter) {
+    sort(0, count(container), meter);
+  }
+
+  public static void sort(long from, long to, Meter meter) {
+    int levels = Long.SIZE - Long.numberOfLeadingZeros(to - from);
+    meter.spendTicks(times(to - from, levels * TICKS_PER_COMPARISON));
+  }
+}
