@@ -1,0 +1,54 @@
+package baton.benchmarks;
+
+import baton.benchmarks.bench.BenchCommand;
+import baton.benchmarks.bench.DemoCommand;
+import baton.cli.Mistake;
+import baton.workloads.Profile;
+import baton.workloads.Share;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The part of the baton command that knows the examples. */
+@Command(
+    name = "baton",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {BenchCommand.class, DemoCommand.class})
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .registerConverter(Profile.class, Profile::named)
+        .registerConverter(Share.class, Main::share)
+        .setExecutionExceptionHandler(Main::failed);
+  }
+
+  private static Share share(String text) {
+    if (!text.matches("\\d+/\\d+")) {
+      throw new IllegalArgumentException("a share is i/n, as in 0/4");
+    }
+    String[] parts = text.split("/");
+    return new Share(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
+  }
+
+  private static int failed(Exception problem, CommandLine command, ParseResult parsed)
+      throws Exception {
+    String sentence =
+        switch (problem) {
+          case NoSuchFileException missing -> missing.getFile() + " does not exist.";
+          case Mistake _, IOException _ -> problem.getMessage();
+          default -> throw problem;
+        };
+    command.getErr().println("baton: " + sentence);
+    return 1;
+  }
+}

@@ -1,0 +1,45 @@
+package baton.benchmarks.bench;
+
+import baton.cli.Mistake;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The one fault of a measured run, and its second. A fault from outside has no victim. */
+record Fault(Harm harm, Victim victim, int second) {
+  enum Harm {
+    /** The process dies, and its disk with it. */
+    KILL,
+    FREEZE,
+    /** Somebody else causes it, as on other hosts. Only the recovery is measured. */
+    OUTSIDE
+  }
+
+  enum Victim {
+    /** The worker that owns the hottest key. */
+    HOT,
+    LEADER,
+    WORKER,
+    LOG
+  }
+
+  private static final Pattern FORM =
+      Pattern.compile("(?:(KILL|FREEZE):(HOT|LEADER|WORKER|LOG)|OUTSIDE)@(\\d{1,6})");
+
+  /** Takes null for no fault. */
+  static Optional<Fault> parse(String text) {
+    if (text == null) {
+      return Optional.empty();
+    }
+    Matcher parts = FORM.matcher(text.toUpperCase(Locale.ROOT));
+    if (!parts.matches()) {
+      throw new Mistake("A fault looks like kill:hot@20, freeze:log@20 or outside@20.");
+    }
+    int second = Integer.parseInt(parts.group(3));
+    return Optional.of(
+        parts.group(1) == null
+            ? new Fault(Harm.OUTSIDE, null, second)
+            : new Fault(Harm.valueOf(parts.group(1)), Victim.valueOf(parts.group(2)), second));
+  }
+}

@@ -1,0 +1,106 @@
+package baton.benchmarks.bench;
+
+import baton.benchmarks.cluster.Cluster;
+import baton.benchmarks.cluster.Folders;
+import baton.benchmarks.cluster.LocalCluster;
+import baton.benchmarks.cluster.Metrics;
+import baton.benchmarks.cluster.Node;
+import baton.benchmarks.cluster.Probes;
+import baton.cli.Mistake;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Causes one run's fault, and leaves it in force until the run is over. */
+final class Saboteur {
+  private static final Duration RETURN_PATIENCE = Duration.ofMinutes(5);
+
+  private final Cluster cluster;
+  private final Progress progress;
+  private Node victim;
+
+  Saboteur(Cluster cluster, Progress progress) {
+    this.cluster = cluster;
+    this.progress = progress;
+  }
+
+  /** Returns the moment of the fault. */
+  long strike(Fault fault, String hottestKey) throws IOException, InterruptedException {
+    if (fault.harm() == Fault.Harm.OUTSIDE) {
+      progress.alarm("The fault from outside is due now.");
+      return System.nanoTime();
+    }
+    if (!(cluster instanceof LocalCluster)) {
+      throw new Mistake("Only a cluster on this host can be harmed. Use --fault outside@S.");
+    }
+    victim = choose(fault.victim(), hottestKey);
+    long nanos = System.nanoTime();
+    if (fault.harm() == Fault.Harm.KILL) {
+      victim.kill();
+      Folders.empty(victim.folder());
+      progress.alarm("Killed " + describe(fault.victim()) + ", and emptied its disk.");
+    } else {
+      victim.freeze();
+      progress.alarm("Froze " + describe(fault.victim()) + ".");
+    }
+    return nanos;
+  }
+
+  void thaw() throws IOException, InterruptedException {
+    if (victim != null) {
+      victim.thaw();
+    }
+  }
+
+  /** Makes the cluster whole again, for the next run. */
+  void mend() throws IOException, InterruptedException {
+    if (victim != null && cluster instanceof LocalCluster local) {
+      thaw();
+      local.start(victim);
+      Probes.awaitReady(cluster.urls(), RETURN_PATIENCE);
+      progress.note(victim.name() + " is back.");
+    }
+  }
+
+  private Node choose(Fault.Victim whom, String hottestKey) throws IOException {
+    return switch (whom) {
+      case HOT ->
+          at(whom, Metrics.scrape(cluster.urls()).highest(series -> names(series, hottestKey)));
+      case LEADER ->
+          at(
+              whom,
+              Metrics.scrape(cluster.urls())
+                  .highest(series -> series.matches("baton_leader(\\{.*)?")));
+      case WORKER, LOG -> {
+        List<Node> kind =
+            cluster.nodes().stream()
+                .filter(node -> node.isWorker() == (whom == Fault.Victim.WORKER))
+                .toList();
+        yield kind.get(ThreadLocalRandom.current().nextInt(kind.size()));
+      }
+    };
+  }
+
+  private static boolean names(String series, String key) {
+    return series.contains("\"" + key + "\"") || series.contains("/" + key + "\"");
+  }
+
+  private Node at(Fault.Victim whom, Optional<URI> url) throws IOException {
+    return cluster.nodes().stream()
+        .filter(node -> url.isPresent() && url.get().equals(node.http()))
+        .findFirst()
+        .orElseThrow(() -> new Mistake("No worker's /metrics shows it to be " + whom + "."));
+  }
+
+  private String describe(Fault.Victim whom) {
+    return victim.name()
+        + switch (whom) {
+          case HOT -> ", which held the hottest object";
+          case LEADER -> ", the leader";
+          case WORKER, LOG -> "";
+        };
+  }
+}

@@ -1,0 +1,89 @@
+package baton.benchmarks.bench;
+
+import baton.benchmarks.report.Settings;
+import baton.workloads.Plan;
+import baton.workloads.Share;
+import baton.workloads.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Which requests of the workload each stretch of traffic uses. Every share works out the same. */
+final class Schedule {
+  /**
+   * Traffic at one rate. It begins {@code leadInSeconds} before its measured seconds, so that those
+   * find the cluster already busy. Its requests have the indexes from {@code first} to {@code end}.
+   */
+  record Stage(int rate, int leadInSeconds, int seconds, long first, long end) {
+    LongStream indexes() {
+      return LongStream.range(first, end);
+    }
+  }
+
+  private static final int WARM_UP_STAGE_SECONDS = 5;
+  private static final int LEAD_IN_SECONDS = 2;
+  private static final int SPARE_DEVIATIONS = 8;
+
+  private final Settings settings;
+  private final Share share;
+  private final List<Stage> warmUps = new ArrayList<>();
+  private final List<Stage> runs = new ArrayList<>();
+  private final Plan plan;
+  private final Workload workload;
+  private long nextIndex;
+
+  Schedule(Settings settings, Share share) {
+    this.settings = settings;
+    this.share = share;
+    // A cold JVM cannot take the full rate, and a sweep's highest may be beyond a warm one.
+    int rate = Collections.min(settings.rates());
+    for (int left = settings.warmUpSeconds(); left > 0; left -= WARM_UP_STAGE_SECONDS) {
+      int eased = warmUps.isEmpty() && left > WARM_UP_STAGE_SECONDS ? Math.ceilDiv(rate, 3) : rate;
+      warmUps.add(stage(eased, 0, Math.min(left, WARM_UP_STAGE_SECONDS)));
+    }
+    long warmUpRequests = nextIndex;
+    settings.rates().forEach(each -> runs.add(stage(each, LEAD_IN_SECONDS, settings.seconds())));
+    plan =
+        new Plan(
+            settings.seed(),
+            settings.scale(),
+            warmUpRequests,
+            nextIndex,
+            settings.hotPercent(),
+            settings.driver().bulk());
+    workload = settings.profile().workload(plan);
+  }
+
+  private Stage stage(int rate, int leadInSeconds, int seconds) {
+    double expectedEach = (double) rate * (leadInSeconds + seconds) / share.count();
+    long mostEach = (long) (expectedEach + SPARE_DEVIATIONS * (Math.sqrt(expectedEach) + 1));
+    long first = nextIndex;
+    nextIndex += mostEach * share.count();
+    return new Stage(rate, leadInSeconds, seconds, first, nextIndex);
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  Share share() {
+    return share;
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  Workload workload() {
+    return workload;
+  }
+
+  List<Stage> warmUps() {
+    return warmUps;
+  }
+
+  List<Stage> runs() {
+    return runs;
+  }
+}

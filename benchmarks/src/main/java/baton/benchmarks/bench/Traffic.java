@@ -1,0 +1,229 @@
+package baton.benchmarks.bench;
+
+import baton.benchmarks.bench.Schedule.Stage;
+import baton.benchmarks.drive.Driver;
+import baton.benchmarks.drive.Errand;
+import baton.benchmarks.drive.Pace;
+import baton.benchmarks.drive.Source;
+import baton.benchmarks.drive.Wire;
+import baton.benchmarks.report.Tally;
+import baton.workloads.Call;
+import baton.workloads.Ledger;
+import baton.workloads.Share;
+import baton.workloads.Workload;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+
+/**
+ * One stage of open-loop traffic, under way. Every request has its time of arrival whatever the
+ * cluster does, and waits from then, even if the driver is unable to send it yet.
+ */
+final class Traffic {
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What has not even been sent this long after the end never is, and waits for ever. */
+  private static final long GRACE_NANOS = 3 * SECOND_NANOS;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final int RATE_FOR_EACH_LANE = 60_000;
+
+  // At low rates calls are cheap, and waiting for company would be most of the wait.
+  private static final int LINGER_FROM_RATE = 10_000;
+  private static final Duration LINGER = Duration.ofMillis(2);
+
+  private final Workload workload;
+  private final Share share;
+  private final Stage stage;
+  private final Ledger ledger;
+  private final long zeroNanos;
+  private final long endNanos;
+  private final AtomicLong nextIndex;
+  private final List<Arrivals> lanes;
+  private final CompletableFuture<Long> abandoned;
+  private final AtomicReference<String> wrongAnswer = new AtomicReference<>();
+
+  Traffic(Driver driver, Schedule schedule, Stage stage, Ledger ledger) {
+    this.stage = stage;
+    this.ledger = ledger;
+    workload = schedule.workload();
+    share = schedule.share();
+    zeroNanos = System.nanoTime() + stage.leadInSeconds() * SECOND_NANOS;
+    endNanos = zeroNanos + stage.seconds() * SECOND_NANOS;
+    nextIndex = new AtomicLong(stage.first() + share.index());
+
+    int batchSize = schedule.settings().batchSize();
+    double rate = (double) stage.rate() / share.count();
+    int wanted = batchSize == 1 ? driver.laneCount() : (int) Math.ceil(rate / RATE_FOR_EACH_LANE);
+    int laneCount = Math.min(wanted, driver.laneCount());
+    lanes =
+        IntStream.range(0, laneCount)
+            .mapToObj(lane -> new Arrivals(rate / laneCount, lane == 0 && share.index() == 0))
+            .toList();
+    Duration linger = rate >= LINGER_FROM_RATE ? LINGER : Duration.ZERO;
+    abandoned =
+        driver.start(
+            lanes, new Pace(batchSize, linger, schedule.settings().driver().inFlight(), PATIENCE));
+  }
+
+  /** When the measured seconds begin. */
+  long zeroNanos() {
+    return zeroNanos;
+  }
+
+  long currentIndex() {
+    return Math.min(nextIndex.get(), stage.end() - 1);
+  }
+
+  Tally.Second second(int number) {
+    Tally.Second sum = new Tally.Second();
+    lanes.forEach(lane -> lane.tally.addSecondTo(number, sum));
+    return sum;
+  }
+
+  /** Waits for the last answers. */
+  Tally finish() {
+    abandoned.join();
+    lanes.forEach(Arrivals::abandonUnsent);
+    return lanes.stream().map(lane -> lane.tally).reduce(Tally::plus).orElseThrow();
+  }
+
+  /** What leaves the run without a result. Ask after {@link #finish}. */
+  List<String> problems() {
+    List<String> problems = new ArrayList<>();
+    if (abandoned.join() > 0) {
+      problems.add("%,d requests were sent and never answered.".formatted(abandoned.join()));
+    }
+    if (wrongAnswer.get() != null) {
+      problems.add("A request was answered with " + wrongAnswer.get());
+    }
+    return problems;
+  }
+
+  /** One lane's Poisson process. Together, the lanes' make another. */
+  private final class Arrivals implements Source {
+    private final Tally tally = new Tally(stage.seconds());
+    private final SplittableRandom random = new SplittableRandom();
+    private final double meanGapNanos;
+    private long dueNanos = zeroNanos - stage.leadInSeconds() * SECOND_NANOS;
+    private long companionDueNanos;
+
+    Arrivals(double rate, boolean sendsCompanions) {
+      meanGapNanos = SECOND_NANOS / rate;
+      companionDueNanos = sendsCompanions ? dueNanos + SECOND_NANOS / 2 : endNanos;
+      advance();
+    }
+
+    @Override
+    public Errand next(long now) {
+      if (companionDueNanos - endNanos < 0 && now - companionDueNanos >= 0) {
+        long due = companionDueNanos;
+        companionDueNanos += SECOND_NANOS;
+        Call call = workload.companion(stage.first() + (endNanos - due) / SECOND_NANOS);
+        if (call != null) {
+          return new Companion(call, due - zeroNanos, tally);
+        }
+      }
+      return now - dueNanos < 0 || isExhausted(now) ? null : take();
+    }
+
+    @Override
+    public boolean isExhausted(long now) {
+      return dueNanos - endNanos >= 0 || now - endNanos > GRACE_NANOS;
+    }
+
+    void abandonUnsent() {
+      while (dueNanos - endNanos < 0) {
+        take().abandoned();
+      }
+    }
+
+    private Arrival take() {
+      long index = nextIndex.getAndAdd(share.count());
+      if (index >= stage.end()) {
+        throw new IllegalStateException("chance brought more arrivals than the stage has requests");
+      }
+      Arrival arrival = new Arrival(index, workload.request(index), dueNanos - zeroNanos, tally);
+      advance();
+      return arrival;
+    }
+
+    private void advance() {
+      dueNanos += Math.round(random.nextExponential() * meanGapNanos);
+    }
+  }
+
+  /** Times given to the tally are counted from the first measured second. */
+  private class Arrival implements Errand {
+    private final long index;
+    private final Call call;
+    final long dueNanos;
+    final Tally tally;
+
+    Arrival(long index, Call call, long dueNanos, Tally tally) {
+      this.index = index;
+      this.call = call;
+      this.dueNanos = dueNanos;
+      this.tally = tally;
+    }
+
+    @Override
+    public Call call() {
+      return call;
+    }
+
+    @Override
+    public void answered(JsonNode reply, long now) {
+      boolean committed = Wire.isCommitted(reply);
+      boolean sold = committed && ledger.committed(index, call, reply.get("result"));
+      if (!call.id().equals(reply.path("id").textValue())
+          || !(committed || isExpectedAbort(reply))) {
+        wrongAnswer.compareAndSet(null, reply.toString());
+      }
+      tally.answered(call.hot(), committed, sold, dueNanos, now - zeroNanos);
+    }
+
+    @Override
+    public void retried(long now) {
+      tally.retried(now - zeroNanos);
+    }
+
+    @Override
+    public void abandoned() {
+      tally.unanswered(call.hot(), dueNanos);
+    }
+
+    /** The examples break no rule and no limit, so only their own exceptions may abort them. */
+    private static boolean isExpectedAbort(JsonNode reply) {
+      String type = reply.path("error").path("type").asText();
+      return Wire.isAborted(reply)
+          && !type.equals("baton.Unsupported")
+          && !type.equals("baton.LimitExceeded");
+    }
+  }
+
+  /** Timed apart from the requests whose waits it may lengthen. */
+  private final class Companion extends Arrival {
+    Companion(Call call, long dueNanos, Tally tally) {
+      super(-1, call, dueNanos, tally);
+    }
+
+    @Override
+    public void answered(JsonNode reply, long now) {
+      if (!Wire.isCommitted(reply)) {
+        wrongAnswer.compareAndSet(null, reply.toString());
+      }
+      tally.companionAnswered(dueNanos, now - zeroNanos);
+    }
+
+    @Override
+    public void abandoned() {}
+  }
+}

@@ -1,0 +1,64 @@
+package baton.benchmarks.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Which cluster a command drives. */
+public final class ClusterOptions {
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Start a cluster of N workers and three log nodes on this host (default: 4).")
+  int workers = 4;
+
+  @Option(names = "--dev", description = "Start the single process of `baton dev` instead.")
+  boolean dev;
+
+  @Option(
+      names = "--urls",
+      split = ",",
+      paramLabel = "URL",
+      description = "Drive these workers instead. They must run the application.")
+  List<URI> urls = List.of();
+
+  @Option(
+      names = "--running",
+      paramLabel = "DIR",
+      description = "Drive the cluster that `baton cluster up` started in DIR instead.")
+  Path running;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "An empty folder for what is started, kept afterwards (default: a temporary one).")
+  Path folder;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Use ports from P on (default: a free thousand).")
+  int port;
+
+  @Option(
+      names = "--up-flag",
+      paramLabel = "FLAG",
+      description = "Hand this to `baton cluster up`, as in --up-flag=--heap=2g. Repeatable.")
+  List<String> upFlags = List.of();
+
+  public Cluster open(Path app) throws IOException, InterruptedException {
+    if (!urls.isEmpty()) {
+      return new Cluster.Remote(urls);
+    }
+    if (running != null) {
+      return LocalCluster.runningIn(running);
+    }
+    int firstPort = port > 0 ? port : Ports.freeBlock();
+    return dev
+        ? DevServer.start(app, folder, firstPort)
+        : LocalCluster.up(app, workers, folder, firstPort, upFlags);
+  }
+}

@@ -1,0 +1,80 @@
+package baton.benchmarks.cluster;
+
+import baton.benchmarks.drive.Wire;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Real worker and log processes on this host, from {@code bin/baton cluster up}. */
+public final class LocalCluster implements Cluster {
+  private final Path folder;
+  private final Closeable stop;
+
+  private LocalCluster(Path folder, Closeable stop) {
+    this.folder = folder;
+    this.stop = stop;
+  }
+
+  /** Starts a fresh cluster, in a temporary folder if {@code folder} is null. */
+  public static LocalCluster up(Path app, int workers, Path folder, int port, List<String> flags)
+      throws IOException {
+    Scratch scratch = new Scratch(folder);
+    LocalCluster cluster = new LocalCluster(scratch.folder(), scratch);
+    scratch.stopWith(cluster::down);
+    List<String> words = new ArrayList<>(List.of("cluster", "up", app.toString()));
+    words.addAll(
+        List.of("--workers", "" + workers, "--dir", "" + cluster.folder, "--port", "" + port));
+    words.addAll(flags);
+    try {
+      Baton.run(words);
+    } catch (IOException failure) {
+      scratch.close();
+      throw failure;
+    }
+    return cluster;
+  }
+
+  /** A cluster that is running already, and stays so. */
+  public static LocalCluster runningIn(Path folder) {
+    return new LocalCluster(folder.toAbsolutePath(), () -> {});
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  @Override
+  public List<Node> nodes() throws IOException {
+    var listed = Wire.JSON.readTree(Files.readAllBytes(listing())).get("nodes");
+    return List.of(Wire.JSON.treeToValue(listed, Node[].class));
+  }
+
+  @Override
+  public List<URI> urls() throws IOException {
+    return nodes().stream().filter(Node::isWorker).map(Node::http).toList();
+  }
+
+  /** Starts the node if it is not running, on whatever its folder holds. */
+  public void start(Node node) throws IOException {
+    Baton.run(List.of("cluster", "start", node.name(), "--dir", folder.toString()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    stop.close();
+  }
+
+  private void down() throws IOException {
+    if (Files.exists(listing())) {
+      Baton.run(List.of("cluster", "down", "--dir", folder.toString()));
+    }
+  }
+
+  private Path listing() {
+    return folder.resolve("cluster.json");
+  }
+}

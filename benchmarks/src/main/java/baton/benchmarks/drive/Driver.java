@@ -1,0 +1,48 @@
+package baton.benchmarks.drive;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A few lanes that send to the same workers. It does one job at a time. */
+public final class Driver implements AutoCloseable {
+  private static final int MOST_CONNECTIONS = 4_096;
+
+  private final EventLoopGroup loops;
+  private final List<Lane> lanes = new ArrayList<>();
+
+  public Driver(List<URI> workers, int threads) {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    var daemons = new DefaultThreadFactory("lane", true);
+    loops = new MultiThreadIoEventLoopGroup(threads, daemons, NioIoHandler.newFactory());
+    loops.forEach(
+        loop -> lanes.add(new Lane((EventLoop) loop, workers, MOST_CONNECTIONS / threads)));
+  }
+
+  public int laneCount() {
+    return lanes.size();
+  }
+
+  /** Gives each source a lane. The result is how many requests were abandoned without an answer. */
+  public CompletableFuture<Long> start(List<? extends Source> sources, Pace pace) {
+    CompletableFuture<Long> abandoned = CompletableFuture.completedFuture(0L);
+    for (int i = 0; i < sources.size(); i++) {
+      var lane = lanes.get(i).start(sources.get(i), pace.sharedBy(sources.size()));
+      abandoned = abandoned.thenCombine(lane, Long::sum);
+    }
+    return abandoned;
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

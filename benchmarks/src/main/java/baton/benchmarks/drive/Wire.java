@@ -1,0 +1,119 @@
+package baton.benchmarks.drive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import baton.workloads.Call;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.Collections;
+import java.util.List;
+
+/** The bytes of HTTP requests, and the replies in the bytes of responses. */
+public final class Wire {
+  /** Keeps decimals exactly as they were sent. */
+  public static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private static final JsonNode RETRY = JSON.createObjectNode().put("status", "retry");
+
+  private Wire() {}
+
+  public static boolean isCommitted(JsonNode reply) {
+    return "committed".equals(reply.path("status").textValue());
+  }
+
+  public static boolean isAborted(JsonNode reply) {
+    return "aborted".equals(reply.path("status").textValue());
+  }
+
+  static boolean isRetry(JsonNode reply) {
+    return "retry".equals(reply.path("status").textValue());
+  }
+
+  static ByteBuf readiness(URI worker) {
+    return bytes(
+        "GET /readyz HTTP/1.1\r\nHost: " + worker.getAuthority() + "\r\n\r\n", new byte[0]);
+  }
+
+  static ByteBuf request(URI worker, Parcel parcel) {
+    if (parcel.single()) {
+      Call call = parcel.errands().getFirst().call();
+      String key = call.key() == null ? "" : segment(call.key());
+      String path = "/v1/call" + segment(call.type()) + key + segment(call.method());
+      return post(worker, path, "Idempotency-Key: " + call.id() + "\r\n", call.args());
+    }
+    StringBuilder body = new StringBuilder(128 * parcel.errands().size());
+    for (Errand errand : parcel.errands()) {
+      appendEntry(body.append(body.isEmpty() ? '[' : ','), errand.call());
+    }
+    return post(worker, "/v1/batch", "", body.append(']').toString());
+  }
+
+  /** Writes a call as an entry of {@code /v1/batch}. */
+  public static StringBuilder appendEntry(StringBuilder text, Call call) {
+    JsonStringEncoder.getInstance().quoteAsString(call.id(), text.append("{\"id\":\""));
+    if (call.key() != null) {
+      JsonStringEncoder.getInstance().quoteAsString(call.key(), text.append("\",\"key\":\""));
+    }
+    text.append("\",\"class\":\"").append(call.type());
+    text.append("\",\"method\":\"").append(call.method());
+    return text.append("\",\"args\":").append(call.args()).append('}');
+  }
+
+  private static String segment(String text) {
+    return "/" + URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  private static ByteBuf post(URI worker, String path, String headers, String body) {
+    byte[] content = body.getBytes(UTF_8);
+    String head = "POST " + path + " HTTP/1.1\r\nHost: " + worker.getAuthority() + "\r\n" + headers;
+    return bytes(
+        head + "Content-Type: application/json\r\nContent-Length: " + content.length + "\r\n\r\n",
+        content);
+  }
+
+  private static ByteBuf bytes(String head, byte[] content) {
+    ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer(head.length() + content.length);
+    ByteBufUtil.writeAscii(buffer, head);
+    return buffer.writeBytes(content);
+  }
+
+  /** Returns one reply for each errand, and throws if the response breaks the API. */
+  static List<JsonNode> replies(Parcel parcel, int status, ByteBuf body) {
+    int count = parcel.errands().size();
+    if (status >= 502 && status <= 504) {
+      return Collections.nCopies(count, RETRY);
+    }
+    JsonNode json;
+    try {
+      json = JSON.readTree(ByteBufUtil.getBytes(body));
+    } catch (IOException malformed) {
+      throw unexpected(status, body);
+    }
+    if (parcel.single() && json.has("status")) {
+      return List.of(json);
+    }
+    if (status != 200 || !json.isArray() || json.size() != count) {
+      throw unexpected(status, body);
+    }
+    return json.valueStream().toList();
+  }
+
+  private static RuntimeException unexpected(int status, ByteBuf body) {
+    String start = body.toString(body.readerIndex(), Math.min(300, body.readableBytes()), UTF_8);
+    return new IllegalStateException("A worker answered HTTP " + status + " with " + start);
+  }
+}

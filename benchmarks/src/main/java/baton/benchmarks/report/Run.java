@@ -1,0 +1,20 @@
+package baton.benchmarks.report;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+
+/** The measured seconds at one rate. {@code faultSecond} is null if there was no fault. */
+@JsonIgnoreProperties(value = "summary", allowGetters = true)
+@JsonPropertyOrder({"rate", "startEpochMillis", "faultSecond", "summary"})
+public record Run(int rate, long startEpochMillis, Double faultSecond, Tally tally, Usage usage) {
+  @JsonProperty
+  public Summary summary() {
+    return Summary.of(this);
+  }
+
+  Run plus(Run other) {
+    return new Run(
+        rate, startEpochMillis, faultSecond, tally.plus(other.tally), usage.plus(other.usage));
+  }
+}

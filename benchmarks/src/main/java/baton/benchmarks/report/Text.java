@@ -1,0 +1,150 @@
+package baton.benchmarks.report;
+
+import baton.benchmarks.report.Summary.Percentiles;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** A report in words. Its last line is the result, in a form that scripts may rely on. */
+public final class Text {
+  private Text() {}
+
+  public static String of(Report report) {
+    List<String> lines = new ArrayList<>();
+    if (report.audit() == Report.Audit.FAILED) {
+      lines.addAll(report.problems());
+      lines.add("NO RESULT: the audit failed.");
+      return String.join("\n", lines);
+    }
+    Settings settings = report.settings();
+    Hardware host = report.hardware();
+    lines.add(
+        format(
+            "%s, scale %s, seed %d, %d workers, loaded in %.1f s",
+            settings.profile(),
+            settings.scale(),
+            settings.seed(),
+            report.workers(),
+            report.loadSeconds()));
+    lines.add(
+        format(
+            "driver's host: %d cores of %s, %.0f GB, Java %s",
+            host.cores(), host.processor(), host.memoryBytes() / 1e9, host.java()));
+    report.runs().forEach(run -> lines.addAll(describe(run)));
+    lines.add(
+        report.audit() == Report.Audit.PASSED
+            ? "audit passed: " + String.join("; ", report.books().keySet())
+            : "PARTIAL: shares "
+                + report.shares()
+                + " of "
+                + settings.shares()
+                + ". Only --merge completes the audit.");
+    lines.add(headline(report));
+    return String.join("\n", lines);
+  }
+
+  private static List<String> describe(Run run) {
+    Summary summary = run.summary();
+    Usage usage = run.usage();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        format(
+            "offered %d/s: sold %.0f/s (%.1f%% hot); %d aborted, %d retried, %d unanswered",
+            run.rate(),
+            summary.soldPerSecond(),
+            summary.hotPercent(),
+            summary.aborted(),
+            summary.retried(),
+            summary.unanswered()));
+    lines.add("  hot " + waits(summary.hot()) + "; cold " + waits(summary.cold()));
+    if (summary.companions().count() > 0) {
+      lines.add("  long workflows " + waits(summary.companions()));
+    }
+    lines.add(
+        format(
+            "  worst second: %d sold, p99 %s",
+            summary.worstSecondSold(), wait(summary.worstSecondP99Millis())));
+    lines.add(
+        format(
+            "  %s; driver %.1f us a request; memory %.1f GB",
+            cpu(summary), summary.driverCpuMicrosPerRequest(), usage.memoryBytes() / 1e9));
+    lines.add(
+        format(
+            "  %.0f batches, each with %.1f rounds and %.1f re-executions",
+            usage.batches(), usage.roundsPerBatch(), usage.reexecutionsPerBatch()));
+    if (summary.recovery() != null) {
+      lines.add("  " + recovery(summary.recovery()));
+    }
+    return lines;
+  }
+
+  private static String cpu(Summary summary) {
+    double workers = summary.workerCpuMicrosPerSale();
+    Double log = summary.logCpuMicrosPerSale();
+    return log == null
+        ? format("CPU %.1f us a sale, without the log", workers)
+        : format("CPU %.1f us a sale, %.1f of it the log's", workers + log, log);
+  }
+
+  /** The median run of the rate that sold most. */
+  private static String headline(Report report) {
+    Comparator<Summary> bySales = Comparator.comparingDouble(Summary::soldPerSecond);
+    List<Summary> repeats =
+        report.settings().rates().stream()
+            .map(
+                rate ->
+                    report.runs().stream()
+                        .filter(run -> run.rate() == rate)
+                        .map(Run::summary)
+                        .sorted(bySales)
+                        .toList())
+            .max(Comparator.comparing(Text::median, bySales))
+            .orElseThrow();
+    String result =
+        format(
+            "%.0f sold/s, p99 %s",
+            median(repeats).soldPerSecond(), wait(median(repeats).all().p99Millis()));
+    if (repeats.size() == 1) {
+      return result;
+    }
+    double worstP99 =
+        repeats.stream().mapToDouble(each -> each.all().p99Millis()).max().orElseThrow();
+    return format(
+        "worst of %d: %.0f a second, and %s; median: %s",
+        repeats.size(), repeats.getFirst().soldPerSecond(), wait(worstP99), result);
+  }
+
+  private static Summary median(List<Summary> sorted) {
+    return sorted.get((sorted.size() - 1) / 2);
+  }
+
+  public static String recovery(Recovery recovery) {
+    return format(
+        "After the fault, hot sales resumed %s (a stall of %.2f s), and p99 was back near %s %s",
+        after(recovery.resumedAfterSeconds()),
+        recovery.stallSeconds(),
+        wait(recovery.p99BeforeMillis()),
+        after(recovery.normalAfterSeconds()));
+  }
+
+  public static String waits(Percentiles waits) {
+    return waits.count() == 0
+        ? "none"
+        : format(
+            "p50 %s, p99 %s, p99.9 %s",
+            wait(waits.p50Millis()), wait(waits.p99Millis()), wait(waits.p999Millis()));
+  }
+
+  public static String wait(double millis) {
+    return Double.isInfinite(millis) ? "for ever" : format("%.1f ms", millis);
+  }
+
+  private static String after(double seconds) {
+    return Double.isInfinite(seconds) ? "not within the run" : format("in %.2f s", seconds);
+  }
+
+  static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}

@@ -1,0 +1,35 @@
+package baton.benchmarks.report;
+
+import java.util.Map;
+
+/**
+ * What the measured seconds cost.
+ *
+ * @param logCpuSeconds null if the log is on other hosts, where the driver cannot see it
+ * @param memoryBytes the peak resident size of all nodes, or else what the workers' JVMs committed
+ * @param counters how far each counter of each worker rose
+ */
+public record Usage(
+    double workerCpuSeconds,
+    Double logCpuSeconds,
+    double driverCpuSeconds,
+    long memoryBytes,
+    double batches,
+    double roundsPerBatch,
+    double reexecutionsPerBatch,
+    Map<String, Map<String, Double>> counters) {
+
+  /** Only one share watches the cluster, but each knows its own cost. */
+  Usage plus(Usage other) {
+    Usage watcher = counters.isEmpty() ? other : this;
+    return new Usage(
+        watcher.workerCpuSeconds,
+        watcher.logCpuSeconds,
+        driverCpuSeconds + other.driverCpuSeconds,
+        watcher.memoryBytes,
+        watcher.batches,
+        watcher.roundsPerBatch,
+        watcher.reexecutionsPerBatch,
+        watcher.counters);
+  }
+}
