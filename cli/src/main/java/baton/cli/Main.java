@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      LogCommand.class,
       HelpCommand.class,
     })
 public final class Main {

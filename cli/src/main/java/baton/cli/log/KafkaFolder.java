@@ -1,0 +1,144 @@
+package baton.cli.log;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
+
+/** What we read and write in Kafka's data folder, behind Kafka's back. */
+final class KafkaFolder {
+  private static final String METADATA = "__cluster_metadata-0";
+
+  private final Path folder;
+  private final Path joining;
+  private final Path brokerEpoch;
+
+  KafkaFolder(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    joining = folder.resolve("baton-joining");
+    brokerEpoch = folder.resolve("baton-broker-epoch");
+  }
+
+  /** Empty if the folder is not formatted. */
+  String clusterId() throws IOException {
+    Path file = folder.resolve("meta.properties");
+    Properties properties = new Properties();
+    if (Files.exists(file)) {
+      try (Reader reader = Files.newBufferedReader(file)) {
+        properties.load(reader);
+      }
+    }
+    return properties.getProperty("cluster.id", "");
+  }
+
+  boolean isVoting() throws IOException {
+    return !clusterId().isEmpty() && !Files.exists(joining);
+  }
+
+  void markJoining() throws IOException {
+    Files.writeString(joining, "");
+  }
+
+  void markVoting() throws IOException {
+    Files.deleteIfExists(joining);
+  }
+
+  /** The end of the last whole batch in the controller's log, or else of its last snapshot. */
+  Progress progress() throws IOException {
+    Progress progress = Progress.NONE;
+    for (Path segment : newestFirst(folder.resolve(METADATA), ".log")) {
+      progress = endOf(segment);
+      if (!progress.equals(Progress.NONE)) {
+        break;
+      }
+    }
+    for (Path snapshot : newestFirst(folder.resolve(METADATA), ".checkpoint")) {
+      String[] offsetAndEpoch = snapshot.getFileName().toString().split("[-.]");
+      Progress end =
+          new Progress(Integer.parseInt(offsetAndEpoch[1]), Long.parseLong(offsetAndEpoch[0]));
+      progress = end.reaches(progress) ? end : progress;
+    }
+    return progress;
+  }
+
+  void rememberBrokerEpoch(long epoch) throws IOException {
+    Path draft = folder.resolve("baton-broker-epoch.draft");
+    Files.writeString(draft, Long.toString(epoch));
+    sync(draft);
+    Files.move(draft, brokerEpoch, StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+  }
+
+  /**
+   * Tells Kafka that this broker lost nothing, which holds after a crash because every append is
+   * synced. Otherwise a blackout makes all replicas equally suspect, and Kafka elects the last
+   * leader even if that is the one with the old disk.
+   */
+  void vouchForBroker() throws Exception {
+    if (!Files.exists(brokerEpoch)) {
+      return;
+    }
+    // A clean broker checks only segments that lack an index, and the last may have a torn end.
+    for (Path partition : newestFirst(folder, "")) {
+      if (!partition.endsWith(METADATA)) {
+        for (Path index : newestFirst(partition, ".index").stream().limit(2).toList()) {
+          Files.delete(index);
+          sync(partition);
+        }
+      }
+    }
+    long epoch = Long.parseLong(Files.readString(brokerEpoch));
+    new CleanShutdownFileHandler(folder.toString()).write(epoch);
+  }
+
+  /** Makes the controller take this broker out of every in-sync set until it has caught up. */
+  void distrustBroker() throws Exception {
+    Files.deleteIfExists(brokerEpoch);
+    new CleanShutdownFileHandler(folder.toString()).delete();
+    sync(folder);
+  }
+
+  private static Progress endOf(Path segment) throws IOException {
+    Progress end = Progress.NONE;
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
+    try {
+      for (RecordBatch batch : MemoryRecords.readableRecords(bytes).batches()) {
+        batch.ensureValid();
+        end = new Progress(batch.partitionLeaderEpoch(), batch.nextOffset());
+      }
+      return end;
+    } catch (KafkaException torn) {
+      return end;
+    }
+  }
+
+  private static List<Path> newestFirst(Path parent, String suffix) throws IOException {
+    if (!Files.isDirectory(parent)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(parent)) {
+      return children
+          .filter(child -> child.toString().endsWith(suffix))
+          .sorted(Comparator.reverseOrder())
+          .toList();
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package baton.cli.log;
+
+/**
+ * What a log node says about itself.
+ *
+ * @param clusterId empty if its disk is
+ * @param running whether Kafka has been started on it
+ * @param voting false from the loss of its disk until it has a vote again
+ * @param serving whether it votes, and its broker takes requests
+ */
+record Testimony(String clusterId, Progress progress, boolean running, boolean voting, boolean serving) {}
