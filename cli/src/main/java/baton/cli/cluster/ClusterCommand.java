@@ -1,0 +1,75 @@
+package baton.cli.cluster;
+
+import baton.cli.Mistake;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton cluster}, and its commands for a cluster that exists. */
+@Command(
+    name = "cluster",
+    description = "Runs a cluster on this host, each node as its own process.",
+    subcommands = UpCommand.class)
+public final class ClusterCommand {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  @Command(name = "start", description = "Starts one node again, on whatever its folder holds.")
+  void start(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--dir", required = true, paramLabel = "DIR") Path path)
+      throws IOException, InterruptedException {
+    ClusterFolder folder = ClusterFolder.existing(path);
+    Processes processes = new Processes(folder);
+    List<Node> nodes;
+    Node node;
+    try (Closeable _ = folder.lock()) {
+      nodes = new ArrayList<>(folder.nodes());
+      int index = nodes.stream().map(Node::name).toList().indexOf(name);
+      if (index < 0) {
+        throw new Mistake("There is no node " + name + " in " + path.resolve("cluster.json") + ".");
+      }
+      if (nodes.get(index).process().isEmpty()) {
+        nodes.set(index, processes.start(nodes.get(index), List.of()));
+        folder.list(nodes);
+      }
+      node = nodes.get(index);
+    }
+    // With other nodes down it may be unable to serve, and the caller may be about to start them.
+    boolean othersRun = nodes.stream().allMatch(n -> n == node || n.process().isPresent());
+    boolean serves = processes.awaitServing(List.of(node), othersRun ? PATIENCE : Duration.ZERO);
+    System.out.printf("%s %s, as pid %d%n", name, serves ? "serves" : "is starting", node.pid());
+  }
+
+  @Command(name = "down", description = "Stops every node. The data stays.")
+  void down(@Option(names = "--dir", required = true, paramLabel = "DIR") Path path)
+      throws IOException, InterruptedException {
+    ClusterFolder folder = ClusterFolder.existing(path);
+    try (Closeable _ = folder.lock()) {
+      new Processes(folder).kill(folder.nodes());
+    }
+  }
+
+  @Command(name = "status", description = "Lists the nodes, and fails unless they all serve.")
+  int status(@Option(names = "--dir", required = true, paramLabel = "DIR") Path path)
+      throws IOException {
+    boolean allServe = true;
+    for (Node node : ClusterFolder.existing(path).nodes()) {
+      boolean runs = node.process().isPresent();
+      boolean serves = runs && Processes.isServing(node);
+      allServe &= serves;
+      System.out.printf(
+          "%-12s %-9s %-8s %s%n",
+          node.name(),
+          serves ? "serving" : runs ? "starting" : "stopped",
+          runs ? node.pid() : "-",
+          node.http() == null ? node.address() : node.http());
+    }
+    return allServe ? 0 : 1;
+  }
+}

@@ -1,0 +1,69 @@
+package baton.cli.cluster;
+
+import baton.cli.Mistake;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** A cluster's folder: {@code cluster.json}, and each node's data and output. */
+record ClusterFolder(Path path) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  record Listing(List<Node> nodes) {}
+
+  static ClusterFolder create(Path path) throws IOException {
+    Files.createDirectories(path.resolve("output"));
+    return new ClusterFolder(path.toRealPath());
+  }
+
+  static ClusterFolder existing(Path path) throws IOException {
+    if (!Files.exists(path.resolve("cluster.json"))) {
+      throw new Mistake(path + " has no cluster.json; `baton cluster up` makes a cluster there.");
+    }
+    return create(path);
+  }
+
+  Path dataOf(String name) {
+    return path.resolve(name);
+  }
+
+  /** Outside the data folder, so that it tells what happened even after that is wiped. */
+  Path outputOf(Node node) {
+    return path.resolve("output").resolve(node.name() + ".log");
+  }
+
+  /** Keeps other commands from changing the listing until it is closed. */
+  Closeable lock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  List<Node> nodes() throws IOException {
+    Path file = path.resolve("cluster.json");
+    try {
+      return Files.exists(file) ? JSON.readValue(file.toFile(), Listing.class).nodes() : List.of();
+    } catch (JacksonException damaged) {
+      throw new Mistake(file + " is damaged; stop the nodes, delete it and run `cluster up`.");
+    }
+  }
+
+  /** Readers see the old listing or the new one, also after a loss of power. */
+  void list(List<Node> nodes) throws IOException {
+    Path draft = path.resolve("cluster.json.draft");
+    Files.write(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(new Listing(nodes)));
+    try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
+    Files.move(draft, path.resolve("cluster.json"), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,50 @@
+package baton.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Shares this host among the nodes. A node sizes its threads and caches by the cores and the heap
+ * that its JVM reports, so those two are all that it needs to be told.
+ */
+record Machine(int cores, long memoryMegabytes) {
+  static final int LEAST_WORKER_MEGABYTES = 256;
+  private static final int MOST_WORKER_MEGABYTES = 12_288;
+  private static final int SMALL_WORKER_MEGABYTES = 512;
+
+  static Machine thisOne() {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return new Machine(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+  }
+
+  /** Two fifths of the memory stay free for the log nodes and the page cache. */
+  int megabytesForEachOf(int workerCount) {
+    return Math.clamp(
+        memoryMegabytes * 3 / 5 / workerCount, LEAST_WORKER_MEGABYTES, MOST_WORKER_MEGABYTES);
+  }
+
+  List<String> workerOptions(int workerCount, int megabytesEach) {
+    List<String> options = new ArrayList<>();
+    // Workers are busy at different moments, so each may use twice its share of the cores.
+    options.add("-XX:ActiveProcessorCount=" + Math.clamp(2L * cores / workerCount, 1, cores));
+    if (megabytesEach < SMALL_WORKER_MEGABYTES) {
+      options.add("-Xmx" + (megabytesEach - 160) + "m");
+      options.add("-XX:ReservedCodeCacheSize=32m");
+      options.add("-XX:-UseTransparentHugePages");
+    } else {
+      options.add("-Xmx" + megabytesEach * 3 / 5 + "m");
+    }
+    if (megabytesEach < SMALL_WORKER_MEGABYTES || workerCount > 4 * cores) {
+      // The optimising compiler would do the same work in every one of them.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    return options;
+  }
+
+  List<String> logOptions() {
+    String heap = "-Xmx" + Math.clamp(memoryMegabytes / 32, 320, 1_024) + "m";
+    return cores <= 2 ? List.of(heap, "-XX:TieredStopAtLevel=1") : List.of(heap);
+  }
+}

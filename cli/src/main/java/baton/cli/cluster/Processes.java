@@ -1,0 +1,124 @@
+package baton.cli.cluster;
+
+import baton.cli.Main;
+import baton.cli.Mistake;
+import baton.cli.log.LogNode;
+import baton.server.net.Address;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Starts, watches and stops the nodes' processes. */
+record Processes(ClusterFolder folder) {
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final Duration REAPING = Duration.ofSeconds(5);
+  private static final int POLL_MILLIS = 50;
+  private static final int PROBE_MILLIS = 2_000;
+
+  /** Returns the node with its new pid. The process outlives this one and its terminal. */
+  Node start(Node node, List<String> moreArguments) throws IOException {
+    Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(node.marker());
+    command.add("-Dbaton.home=" + System.getProperty("baton.home"));
+    command.add("@" + options.resolve("common.options"));
+    command.add("@" + options.resolve(node.role() + ".options"));
+    command.addAll(node.javaOptions());
+    command.addAll(optionsFromEnvironment(node));
+    command.add(Main.class.getName());
+    command.addAll(node.arguments());
+    command.addAll(moreArguments);
+    Files.createDirectories(Path.of(node.data()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(folder.outputOf(node).toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    return node.withPid(builder.start().pid());
+  }
+
+  private static List<String> optionsFromEnvironment(Node node) {
+    String name = "BATON_" + node.role().toUpperCase(Locale.ROOT) + "_JAVA_OPTS";
+    String options = System.getenv().getOrDefault(name, "");
+    return Stream.of(options.split("\\s+")).filter(option -> !option.isEmpty()).toList();
+  }
+
+  /**
+   * Kills outright. All that was acknowledged is synced, so an orderly end would only cost time, in
+   * handing work to nodes that are about to stop too.
+   */
+  void kill(List<Node> nodes) throws InterruptedException {
+    List<ProcessHandle> victims = nodes.stream().flatMap(node -> node.process().stream()).toList();
+    victims.forEach(ProcessHandle::destroyForcibly);
+    Instant deadline = Instant.now().plus(REAPING); // A container may have nobody to reap them.
+    while (victims.stream().anyMatch(ProcessHandle::isAlive) && Instant.now().isBefore(deadline)) {
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  /** Returns false if they do not all serve in time. Fails as soon as one has ended. */
+  boolean awaitServing(List<Node> nodes, Duration patience)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(patience);
+    List<Node> waiting = new ArrayList<>(nodes);
+    while (!waiting.isEmpty() && Instant.now().isBefore(deadline)) {
+      if (isServing(waiting.getFirst())) {
+        waiting.removeFirst();
+        continue;
+      }
+      for (Node node : waiting) {
+        if (ProcessHandle.of(node.pid()).isEmpty()) {
+          throw new Mistake(
+              "%s has stopped: %s (see %s)"
+                  .formatted(node.name(), lastWords(node), folder.outputOf(node)));
+        }
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    return waiting.isEmpty();
+  }
+
+  static boolean isServing(Node node) {
+    if (node.hasRole(Node.LOG)) {
+      return LogNode.isServing(Address.parse(node.address()));
+    }
+    try {
+      var probe = (HttpURLConnection) URI.create(node.http() + "/readyz").toURL().openConnection();
+      AnyCertificate.accept(probe);
+      probe.setConnectTimeout(PROBE_MILLIS);
+      probe.setReadTimeout(PROBE_MILLIS);
+      try {
+        return probe.getResponseCode() == HttpURLConnection.HTTP_OK;
+      } finally {
+        probe.disconnect();
+      }
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private String lastWords(Node node) throws IOException {
+    return new String(Files.readAllBytes(folder.outputOf(node)), StandardCharsets.UTF_8)
+        .lines()
+        .filter(line -> !line.isBlank() && !Character.isWhitespace(line.charAt(0)))
+        .reduce("it gave no reason.", (earlier, later) -> later)
+        .replaceFirst("^baton: ", "");
+  }
+}

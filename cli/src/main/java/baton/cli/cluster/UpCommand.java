@@ -1,0 +1,238 @@
+package baton.cli.cluster;
+
+import baton.cli.CompiledApplication;
+import baton.cli.Flags;
+import baton.cli.Mistake;
+import baton.cli.log.LogNodeSettings;
+import baton.server.net.Address;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton cluster up}. */
+@Command(
+    name = "up",
+    showDefaultValues = true,
+    description = "Starts every node, and returns when they serve. On a used folder it resumes.")
+final class UpCommand implements Callable<Integer> {
+  private static final int LOG_NODE_COUNT = 3;
+  private static final int MOST_WORKERS = 4_096;
+
+  @Parameters(index = "0", paramLabel = "APP", description = "Sources, classes or a jar.")
+  Path application;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "WORKER_FLAG",
+      description = "After --, flags for every `baton worker`.")
+  List<String> workerFlags = new ArrayList<>();
+
+  @Option(names = "--workers", paramLabel = "N", description = "Workers on this host.")
+  int workerCount = 3;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "All nodes' data.")
+  Path path;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      converter = Flags.PortConverter.class,
+      description = "The first of 1,000 ports. Worker i serves HTTP on P+i.")
+  int port = 8080;
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "MB",
+      description = "All that one worker may use; by default its share of this host.")
+  Integer megabytesEach;
+
+  @Option(
+      names = "--log",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = Flags.AddressConverter.class,
+      description = "Use these log nodes, or this Kafka, and start only workers.")
+  List<Address> remoteLog;
+
+  @Option(names = "--host", description = "The name by which other hosts reach this one.")
+  String host = "127.0.0.1";
+
+  @Option(names = "--open", description = "Allow a --host that other hosts can reach.")
+  boolean open;
+
+  @Option(
+      names = "--first-worker",
+      paramLabel = "I",
+      description = "Name the workers from worker-I on, so that hosts do not clash.")
+  int firstWorker;
+
+  @Option(
+      names = "--total-workers",
+      paramLabel = "N",
+      description = "Workers on all hosts together; by default those on this one.")
+  Integer totalWorkerCount;
+
+  @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait.")
+  int timeoutSeconds = 570;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkFlags();
+    ClusterFolder folder = ClusterFolder.create(path);
+    Processes processes = new Processes(folder);
+    List<Node> nodes;
+    try (Closeable _ = folder.lock()) {
+      List<Node> wanted = Stream.concat(workers(folder), logNodes(folder)).toList();
+      requireSameLog(folder.nodes(), wanted);
+      CompiledApplication compiled = CompiledApplication.in(folder.path(), application);
+      nodes = bringAbout(wanted, compiled, processes);
+    }
+    if (!processes.awaitServing(nodes, Duration.ofSeconds(timeoutSeconds))) {
+      throw new Mistake(
+          "The nodes run, but do not all serve after %d s; see %s."
+              .formatted(timeoutSeconds, folder.path().resolve("output")));
+    }
+    System.out.printf("%d workers serve, the first at %s%n", workerCount, nodes.getFirst().http());
+    return 0;
+  }
+
+  private void checkFlags() {
+    if (workerCount < 1 || workerCount > MOST_WORKERS) {
+      throw new Mistake("--workers must be from 1 to " + MOST_WORKERS + ".");
+    }
+    if (new Ports(port).last(workerCount) > Address.LAST_PORT) {
+      throw new Mistake("--port " + port + " leaves too few ports below 65536.");
+    }
+    if (megabytesEach != null && megabytesEach < Machine.LEAST_WORKER_MEGABYTES) {
+      throw new Mistake("--worker-memory must be at least " + Machine.LEAST_WORKER_MEGABYTES + ".");
+    }
+    if (!open && !new Address(host, port).isLoopback()) {
+      throw new Mistake(host + " can be reached from other hosts; add --open if that is meant.");
+    }
+  }
+
+  /** Leaves alone the nodes that already run as wanted, stops the others, and starts the rest. */
+  private static List<Node> bringAbout(
+      List<Node> wanted, CompiledApplication compiled, Processes processes)
+      throws IOException, InterruptedException {
+    List<Node> kept = new ArrayList<>(processes.folder().nodes());
+    kept.removeIf(node -> node.process().isEmpty());
+    List<Node> unwanted =
+        kept.stream()
+            .filter(
+                node ->
+                    !wanted.contains(node.withPid(Node.NO_PID))
+                        || (node.hasRole(Node.WORKER) && compiled.isNew()))
+            .toList();
+    processes.kill(unwanted);
+    kept.removeAll(unwanted);
+    List<Node> nodes = wanted.stream().map(node -> named(kept, node).orElse(node)).toList();
+    nodes.stream().filter(node -> node.pid() == Node.NO_PID).forEach(UpCommand::requireFreePorts);
+
+    List<Node> started = new ArrayList<>(nodes);
+    try {
+      for (int i = started.size() - 1; i >= 0; i--) { // The log nodes are listed last.
+        Node node = started.get(i);
+        if (node.pid() == Node.NO_PID) {
+          // Only `up` names the application, or restarting one worker would undo a deploy.
+          List<String> code = List.of("--app", compiled.jar().toString());
+          started.set(i, processes.start(node, node.hasRole(Node.WORKER) ? code : List.of()));
+        }
+      }
+    } finally {
+      processes.folder().list(started);
+    }
+    return started;
+  }
+
+  private static Optional<Node> named(List<Node> nodes, Node like) {
+    return nodes.stream().filter(node -> node.name().equals(like.name())).findAny();
+  }
+
+  private static void requireFreePorts(Node node) {
+    Address address = Address.parse(node.address());
+    if (node.hasRole(Node.LOG)) {
+      Flags.requireFreePorts(address, LogNodeSettings.PORT_COUNT);
+    } else {
+      Flags.requireFreePorts(address, 1);
+      Flags.requireFreePorts(Address.parse(node.http().replaceFirst("^https?://", "")), 1);
+    }
+  }
+
+  /** Kafka's controllers keep each other's addresses in their log. */
+  private void requireSameLog(List<Node> before, List<Node> wanted) {
+    for (Node node : before) {
+      Optional<String> address = named(wanted, node).map(Node::address);
+      if (node.hasRole(Node.LOG) && !address.equals(Optional.of(node.address()))) {
+        Address first = Address.parse(node.address());
+        throw new Mistake(
+            "The log in %s cannot move: use --host %s --port %d as before, and no --log."
+                .formatted(path, first.host(), first.port() - new Ports(0).log(0)));
+      }
+    }
+  }
+
+  private List<Address> logAddresses() {
+    return remoteLog != null
+        ? remoteLog
+        : IntStream.range(0, LOG_NODE_COUNT)
+            .mapToObj(node -> new Address(host, new Ports(port).log(node)))
+            .toList();
+  }
+
+  private Stream<Node> logNodes(ClusterFolder folder) {
+    List<String> options = Machine.thisOne().logOptions();
+    return IntStream.range(0, remoteLog == null ? LOG_NODE_COUNT : 0)
+        .mapToObj(
+            index -> {
+              String data = folder.dataOf("log-" + index).toString();
+              String address = logAddresses().get(index).toString();
+              List<String> arguments = commonArguments("log", address, data);
+              return new Node(
+                  "log-" + index, Node.LOG, Node.NO_PID, data, null, address, options, arguments);
+            });
+  }
+
+  private Stream<Node> workers(ClusterFolder folder) {
+    Machine machine = Machine.thisOne();
+    int megabytes = megabytesEach == null ? machine.megabytesForEachOf(workerCount) : megabytesEach;
+    List<String> options = machine.workerOptions(workerCount, megabytes);
+    return IntStream.range(0, workerCount).mapToObj(index -> worker(folder, index, options));
+  }
+
+  private Node worker(ClusterFolder folder, int index, List<String> options) {
+    Ports ports = new Ports(port);
+    String name = "worker-" + (firstWorker + index);
+    String data = folder.dataOf(name).toString();
+    String address = new Address(host, ports.peer(index)).toString();
+    int total = totalWorkerCount == null ? workerCount : totalWorkerCount;
+    List<String> arguments = commonArguments("worker", address, data);
+    arguments.addAll(List.of("--name", name, "--port", Integer.toString(ports.http(index))));
+    arguments.addAll(List.of("--expect-workers", Integer.toString(total)));
+    arguments.addAll(workerFlags);
+    boolean secure = workerFlags.stream().anyMatch(flag -> flag.startsWith("--tls-cert"));
+    String http = (secure ? "https://" : "http://") + new Address(host, ports.http(index));
+    return new Node(name, Node.WORKER, Node.NO_PID, data, http, address, options, arguments);
+  }
+
+  private List<String> commonArguments(String command, String address, String data) {
+    String log = logAddresses().stream().map(Address::toString).collect(Collectors.joining(","));
+    List<String> arguments =
+        new ArrayList<>(List.of(command, "--address", address, "--log", log, "--dir", data));
+    if (open) {
+      arguments.add("--open");
+    }
+    return arguments;
+  }
+}
