@@ -1,0 +1,154 @@
+package baton.server.disk;
+
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Halt;
+import baton.engine.state.Change;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * There is no write-ahead log. With one column family, RocksDB flushes its write buffers in order,
+ * so a crash leaves exactly the writes up to some batch.
+ */
+public final class RocksDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
+  private static final String DAMAGE_MARK = "DAMAGED";
+  private static final int PARTITION_LIMIT = 1 << 16;
+
+  static {
+    NativeLibrary.load();
+  }
+
+  private final Path folder;
+  private final Options options;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions reading = new ReadOptions();
+  private final RocksDB rocks;
+
+  /** Starts empty if what the folder holds is damaged. No other process may be using it. */
+  public RocksDisk(Path folder, long memoryBytes) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    options = RocksOptions.within(memoryBytes);
+    rocks = openOrRebuild();
+  }
+
+  @Override
+  public byte[] read(byte[] key) {
+    try {
+      return rocks.get(reading, key);
+    } catch (RocksDBException failure) {
+      throw halt("read", failure);
+    }
+  }
+
+  @Override
+  public List<byte[]> readAll(List<byte[]> keys) {
+    return keys.stream().map(this::read).toList();
+  }
+
+  @Override
+  public void write(List<Change> changes) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Change change : changes) {
+        batch.put(change.key(), change.value());
+      }
+      rocks.write(unlogged, batch);
+    } catch (RocksDBException failure) {
+      throw halt("write", failure);
+    }
+  }
+
+  @Override
+  public void scan(int partition, Consumer<Change> visitor) {
+    try (Slice end = new Slice(startOf(partition + 1));
+        ReadOptions bounded = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
+        RocksIterator entries = rocks.newIterator(bounded)) {
+      for (entries.seek(startOf(partition)); entries.isValid(); entries.next()) {
+        visitor.accept(new Change(entries.key(), entries.value()));
+      }
+      entries.status();
+    } catch (RocksDBException failure) {
+      throw halt("read", failure);
+    }
+  }
+
+  @Override
+  public void erase(int fromPartition, int toPartition) {
+    try (Slice end = new Slice(startOf(toPartition));
+        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator entries = rocks.newIterator(bounded)) {
+      entries.seek(startOf(fromPartition));
+      entries.status();
+      if (entries.isValid()) { // Every read pays for a tombstone, even a needless one.
+        rocks.deleteRange(unlogged, startOf(fromPartition), startOf(toPartition));
+      }
+    } catch (RocksDBException failure) {
+      throw halt("write", failure);
+    }
+  }
+
+  /** Nothing may be using the disk any more. */
+  @Override
+  public void close() {
+    rocks.close();
+    List.of(reading, unlogged, options).forEach(owned -> owned.close());
+  }
+
+  /** No prefix of two bytes follows the last partition, so a long run of ones stands in. */
+  private static byte[] startOf(int partition) {
+    return partition < PARTITION_LIMIT
+        ? new byte[] {(byte) (partition >> 8), (byte) partition}
+        : new byte[] {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1};
+  }
+
+  private RocksDB openOrRebuild() throws IOException {
+    if (!Files.exists(folder.resolve(DAMAGE_MARK))) {
+      try {
+        return RocksDB.open(options, folder.toString());
+      } catch (RocksDBException failure) {
+        LOG.warn("Cannot open {}: {}", folder, failure.getMessage());
+      }
+    }
+    LOG.warn("Emptying {}; the state will be rebuilt from the log", folder);
+    Files.writeString(folder.resolve(DAMAGE_MARK), "");
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(file -> !file.endsWith(DAMAGE_MARK)).toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(folder.resolve(DAMAGE_MARK));
+    try {
+      return RocksDB.open(options, folder.toString());
+    } catch (RocksDBException failure) {
+      throw halt("write", failure);
+    }
+  }
+
+  private Halt halt(String verb, RocksDBException failure) {
+    String sentence = "Cannot %s the state in %s (%s)".formatted(verb, folder, failure.getMessage());
+    if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.Corruption) {
+      return new Halt(sentence + "; this worker steps aside.", failure);
+    }
+    try {
+      Files.writeString(folder.resolve(DAMAGE_MARK), "");
+      return new Halt(sentence + "; start this worker again, and it will rebuild it.", failure);
+    } catch (IOException readOnly) {
+      return new Halt(sentence + "; empty that folder, and this worker will rebuild it.", failure);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package baton.server.filelog;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.server.filelog.Index.Place;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The log in one folder. The caller makes sure that no other process uses the folder. */
+public final class FileLog implements Log, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileLog.class);
+  private static final int SEGMENT_BYTES = 16 << 20;
+
+  private final Path folder;
+  private final int segmentBytes;
+  private final Index index = new Index();
+  private final NavigableMap<Long, FileChannel> segments = new TreeMap<>();
+  private int endPosition;
+  private Halt failure;
+
+  /** Drops a torn last record. Throws {@link Halt}, and changes nothing, on any other damage. */
+  public FileLog(Path folder) throws IOException {
+    this(folder, SEGMENT_BYTES);
+  }
+
+  FileLog(Path folder, int segmentBytes) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.segmentBytes = segmentBytes;
+    List<Long> numbers = segmentNumbers();
+    for (long number : numbers) {
+      load(number, number == numbers.getLast());
+    }
+    if (!index.isComplete()) {
+      throw damaged(folder, "a segment is missing or cut short");
+    }
+    for (long number : numbers) {
+      segments.put(number, FileChannel.open(pathOf(number), READ, WRITE));
+    }
+    if (segments.isEmpty()) {
+      sync(folder.toAbsolutePath().getParent());
+      beginSegment(0);
+    } else {
+      dropTornEnd();
+    }
+  }
+
+  @Override
+  public synchronized long[] append(int stream, List<byte[]> records) {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      if (endPosition >= segmentBytes) {
+        beginSegment(segments.lastKey() + 1);
+        deleteTrimmedSegments();
+      }
+      long first = index.end(stream);
+      write(index.appendRecord(stream, records));
+      return LongStream.range(first, index.end(stream)).toArray();
+    } catch (IOException problem) {
+      // After a failed sync nobody knows what the file holds, so nothing more may follow it.
+      failure = new Halt("Cannot write the log in " + folder + ": " + problem.getMessage() + ".");
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized List<byte[]> read(int stream, long[] offsets) {
+    return Arrays.stream(offsets).mapToObj(offset -> read(stream, offset)).toList();
+  }
+
+  @Override
+  public synchronized List<Entry> readFrom(int stream, long offset) {
+    return index.places(stream).tailMap(offset, true).keySet().stream()
+        .map(each -> new Entry(each, read(stream, each)))
+        .toList();
+  }
+
+  /** Takes effect on disk when the next segment begins. */
+  @Override
+  public synchronized void trim(int stream, long beforeOffset) {
+    index.trim(stream, beforeOffset);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (FileChannel segment : segments.values()) {
+      segment.close();
+    }
+  }
+
+  private byte[] read(int stream, long offset) {
+    Place place = index.places(stream).get(offset);
+    if (place == null) {
+      throw new LogUnavailable("Stream " + stream + " has no record " + offset);
+    }
+    try {
+      ByteBuffer bytes = ByteBuffer.allocate(place.length());
+      while (bytes.hasRemaining()) {
+        if (segments.get(place.segment()).read(bytes, place.position() + bytes.position()) < 0) {
+          throw new EOFException("a segment is cut short");
+        }
+      }
+      return bytes.array();
+    } catch (IOException problem) {
+      throw new Halt("Cannot read the log in " + folder + ": " + problem.getMessage() + ".");
+    }
+  }
+
+  private void load(long number, boolean isLast) throws IOException {
+    byte[] bytes = Files.readAllBytes(pathOf(number));
+    try {
+      endPosition = Records.scan(bytes, body -> index.add(number, 0, body));
+      if (!isLast && (endPosition < bytes.length || endPosition == 0)) {
+        throw Records.damageAt(endPosition);
+      }
+    } catch (MalformedBytes damage) {
+      throw damaged(pathOf(number), damage.getMessage());
+    }
+  }
+
+  private static Halt damaged(Path where, String how) {
+    return new Halt(
+        "The log is damaged in %s: %s; nothing was changed, so restore it from a copy."
+            .formatted(where, how));
+  }
+
+  private void dropTornEnd() throws IOException {
+    FileChannel last = segments.lastEntry().getValue();
+    if (last.size() > endPosition) {
+      LOG.warn("Dropping a torn last record of {} bytes", last.size() - endPosition);
+      last.truncate(endPosition);
+    }
+    last.force(true); // A killed process may have left a whole record that is not synced yet.
+    sync(folder);
+    if (endPosition == 0) {
+      write(index.boundsRecord());
+    }
+  }
+
+  private void beginSegment(long number) throws IOException {
+    segments.put(number, FileChannel.open(pathOf(number), CREATE_NEW, READ, WRITE));
+    endPosition = 0;
+    write(index.boundsRecord());
+    sync(folder);
+  }
+
+  private void deleteTrimmedSegments() throws IOException {
+    Set<Long> inUse = index.segmentsInUse();
+    for (long number : List.copyOf(segments.headMap(segments.lastKey()).keySet())) {
+      if (!inUse.contains(number)) {
+        segments.remove(number).close();
+        Files.delete(pathOf(number));
+      }
+    }
+  }
+
+  private void write(ByteWriter body) throws IOException {
+    FileChannel last = segments.lastEntry().getValue();
+    ByteBuffer record = Records.frame(endPosition, body.array(), body.size());
+    while (record.hasRemaining()) {
+      last.write(record, endPosition + record.position());
+    }
+    last.force(false);
+    ByteReader written = new ByteReader(record.array(), Records.HEADER_BYTES, body.size());
+    index.add(segments.lastKey(), endPosition, written);
+    endPosition += record.limit();
+  }
+
+  private List<Long> segmentNumbers() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("\\d{12}\\.log"))
+          .map(name -> Long.parseLong(name.substring(0, 12)))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private Path pathOf(long number) {
+    String digits = Long.toString(number);
+    return folder.resolve("0".repeat(12 - digits.length()) + digits + ".log");
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+}

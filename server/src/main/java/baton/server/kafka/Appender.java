@@ -1,0 +1,71 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.port.LogUnavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** One Kafka producer, made when it is first used. Safe for several threads. */
+final class Appender implements AutoCloseable {
+  private final KafkaSettings settings;
+  private final int requestMillis;
+  private final int deliveryMillis;
+  private Producer<byte[], byte[]> producer;
+
+  Appender(KafkaSettings settings, int requestMillis, int deliveryMillis) {
+    this.settings = settings;
+    this.requestMillis = requestMillis;
+    this.deliveryMillis = deliveryMillis;
+  }
+
+  long[] append(int stream, List<byte[]> records) {
+    try {
+      List<Future<RecordMetadata>> sent = new ArrayList<>(records.size());
+      for (byte[] record : records) {
+        sent.add(producer().send(new ProducerRecord<>(settings.topic(), stream, null, record)));
+        if (sent.getLast().isDone()) {
+          sent.getLast().get(); // Sending blocks before it fails, so do not wait for each in turn.
+        }
+      }
+      long[] offsets = new long[sent.size()];
+      for (int i = 0; i < offsets.length; i++) {
+        offsets[i] = sent.get(i).get().offset();
+      }
+      return offsets;
+    } catch (ExecutionException | KafkaException failure) {
+      throw new LogUnavailable("Cannot append: " + failure.getMessage(), failure);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new LogUnavailable("Interrupted", interrupted);
+    }
+  }
+
+  /** Connects and learns the leaders now, so that the first append is as quick as the others. */
+  void warmUp() {
+    producer().partitionsFor(settings.topic());
+  }
+
+  private synchronized Producer<byte[], byte[]> producer() {
+    if (producer == null) {
+      var bytes = new ByteArraySerializer();
+      producer =
+          new KafkaProducer<>(settings.forProducer(requestMillis, deliveryMillis), bytes, bytes);
+    }
+    return producer;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DeleteRecordsOptions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** The log on Kafka. {@link Topic#prepare} must have accepted the topic. */
+public final class KafkaLog implements Log, AutoCloseable {
+  private static final int MAX_IDLE_READERS = 4;
+  private static final int TRIM_MILLIS = 2_000;
+
+  private final KafkaSettings settings;
+  private final BlockingDeque<Reader> idleReaders = new LinkedBlockingDeque<>(MAX_IDLE_READERS);
+
+  // A broker serves one request of a connection at a time, fsync and replication included. So a
+  // manifest must not share one with the next piece, nor either with a snapshot.
+  private final Appender control;
+  private final Appender input;
+  private final Appender bulk;
+
+  private Admin admin;
+
+  public KafkaLog(KafkaSettings settings) {
+    this.settings = settings;
+    control = new Appender(settings, 500, 2_000);
+    input = new Appender(settings, 500, 2_000);
+    bulk = new Appender(settings, 1_500, 4_000);
+  }
+
+  /** Loads classes and connects, which would otherwise delay the first batch or failover. */
+  public void warmUp() {
+    try {
+      input.warmUp();
+      bulk.warmUp();
+      reading(
+          reader -> {
+            reader.warmUp();
+            return null;
+          });
+    } catch (KafkaException | LogUnavailable notYet) {
+      // The worker retries whatever it really needs.
+    }
+  }
+
+  @Override
+  public long[] append(int stream, List<byte[]> records) {
+    Appender appender =
+        stream == Streams.CONTROL ? control : Streams.isReplayed(stream) ? input : bulk;
+    return appender.append(stream, records);
+  }
+
+  @Override
+  public List<byte[]> read(int stream, long[] offsets) {
+    return reading(reader -> reader.read(stream, offsets));
+  }
+
+  @Override
+  public List<Entry> readFrom(int stream, long offset) {
+    return reading(reader -> reader.readFrom(stream, offset));
+  }
+
+  @Override
+  public void trim(int stream, long beforeOffset) {
+    TopicPartition partition = new TopicPartition(settings.topic(), stream);
+    try {
+      admin()
+          .deleteRecords(
+              Map.of(partition, RecordsToDelete.beforeOffset(beforeOffset)),
+              new DeleteRecordsOptions().timeoutMs(TRIM_MILLIS))
+          .all()
+          .get();
+    } catch (ExecutionException | KafkaException failure) {
+      throw new LogUnavailable("Cannot trim: " + failure.getMessage(), failure);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new LogUnavailable("Interrupted", interrupted);
+    }
+  }
+
+  private <T> T reading(Function<Reader, T> read) {
+    Reader reader = idleReaders.pollFirst();
+    boolean kept = false;
+    try {
+      reader = reader == null ? new Reader(settings) : reader;
+      T result = read.apply(reader);
+      kept = idleReaders.offerFirst(reader);
+      return result;
+    } catch (KafkaException failure) {
+      throw new LogUnavailable("Cannot read: " + failure.getMessage(), failure);
+    } finally {
+      if (!kept && reader != null) {
+        reader.close();
+      }
+    }
+  }
+
+  private synchronized Admin admin() {
+    if (admin == null) {
+      admin = Admin.create(settings.forAdmin());
+    }
+    return admin;
+  }
+
+  @Override
+  public synchronized void close() {
+    List.of(control, input, bulk).forEach(Appender::close);
+    idleReaders.forEach(Reader::close);
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package baton.server.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+
+/**
+ * Where the log is, and how Kafka's clients are set up for it.
+ *
+ * @param overrides the operator's client settings, such as those for TLS and SASL
+ */
+public record KafkaSettings(String bootstrapServers, String topic, Properties overrides) {
+  Map<String, Object> forAdmin() {
+    return with(Map.of("request.timeout.ms", 2_000, "default.api.timeout.ms", 5_000));
+  }
+
+  /**
+   * @param requestMillis how long a frozen broker holds an append up
+   */
+  Map<String, Object> forProducer(int requestMillis, int deliveryMillis) {
+    Map<String, Object> settings =
+        with(
+            Map.of(
+                "request.timeout.ms", requestMillis,
+                "delivery.timeout.ms", deliveryMillis,
+                "max.block.ms", deliveryMillis,
+                "metadata.max.idle.ms", Integer.MAX_VALUE,
+                "linger.ms", 0,
+                "batch.size", 32 << 10,
+                "max.request.size", 4 << 20,
+                "buffer.memory", Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 32 << 20),
+                "compression.type", "lz4"));
+    // The promises rest on these, so no override applies. A retry may repeat but never reorder.
+    settings.put("acks", "all");
+    settings.put("enable.idempotence", false);
+    settings.put("max.in.flight.requests.per.connection", 1);
+    return settings;
+  }
+
+  Map<String, Object> forConsumer() {
+    Map<String, Object> settings =
+        with(
+            Map.of(
+                "request.timeout.ms", 700,
+                "fetch.min.bytes", 0,
+                "fetch.max.wait.ms", 0,
+                "max.partition.fetch.bytes", 256 << 10,
+                "max.poll.records", Integer.MAX_VALUE));
+    settings.put("auto.offset.reset", "none");
+    settings.put("allow.auto.create.topics", false);
+    settings.remove("group.id");
+    return settings;
+  }
+
+  private Map<String, Object> with(Map<String, Object> particular) {
+    Map<String, Object> settings = new HashMap<>(particular);
+    settings.put("bootstrap.servers", bootstrapServers);
+    settings.put("retry.backoff.ms", 20);
+    settings.put("retry.backoff.max.ms", 100);
+    settings.put("reconnect.backoff.ms", 20);
+    settings.put("reconnect.backoff.max.ms", 250);
+    settings.put("socket.connection.setup.timeout.ms", 700);
+    settings.put("socket.connection.setup.timeout.max.ms", 2_000);
+    settings.put("send.buffer.bytes", -1);
+    settings.put("receive.buffer.bytes", -1);
+    settings.put("enable.metrics.push", false);
+    settings.put("metric.reporters", "");
+    overrides.forEach((name, value) -> settings.put(name.toString(), value));
+    return settings;
+  }
+
+  @Override
+  public String toString() {
+    return "the topic " + topic + " at " + bootstrapServers; // The overrides hold secrets.
+  }
+}

@@ -1,0 +1,95 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.port.Log.Entry;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** One Kafka consumer, with no group, used for reads at chosen offsets. One thread at a time. */
+final class Reader implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final List<TopicPartition> partitions;
+
+  Reader(KafkaSettings settings) {
+    var bytes = new ByteArrayDeserializer();
+    consumer = new KafkaConsumer<>(settings.forConsumer(), bytes, bytes);
+    partitions =
+        IntStream.range(0, Streams.COUNT)
+            .mapToObj(stream -> new TopicPartition(settings.topic(), stream))
+            .toList();
+  }
+
+  List<byte[]> read(int stream, long[] offsets) {
+    TopicPartition partition = turnTo(stream);
+    List<byte[]> records = new ArrayList<>(offsets.length);
+    while (records.size() < offsets.length) {
+      int before = records.size();
+      consumer.seek(partition, offsets[before]);
+      for (ConsumerRecord<byte[], byte[]> record : poll()) {
+        while (records.size() < offsets.length && record.offset() == offsets[records.size()]) {
+          records.add(record.value());
+        }
+      }
+      if (records.size() == before) {
+        throw new LogUnavailable("There is no record " + offsets[before] + " in " + partition);
+      }
+    }
+    return records;
+  }
+
+  List<Entry> readFrom(int stream, long offset) {
+    TopicPartition partition = turnTo(stream);
+    long end = consumer.endOffsets(List.of(partition), PATIENCE).get(partition);
+    try {
+      return readRange(partition, offset, end);
+    } catch (OffsetOutOfRangeException trimmed) {
+      long first = consumer.beginningOffsets(List.of(partition), PATIENCE).get(partition);
+      return readRange(partition, Math.max(offset, first), end);
+    }
+  }
+
+  private List<Entry> readRange(TopicPartition partition, long from, long end) {
+    List<Entry> entries = new ArrayList<>();
+    for (long next = from; next < end; next = entries.getLast().offset() + 1) {
+      consumer.seek(partition, next);
+      poll().forEach(record -> entries.add(new Entry(record.offset(), record.value())));
+    }
+    return entries;
+  }
+
+  /** Connects to the leader of every stream. */
+  void warmUp() {
+    consumer.endOffsets(partitions, PATIENCE);
+  }
+
+  private TopicPartition turnTo(int stream) {
+    consumer.assign(List.of(partitions.get(stream)));
+    return partitions.get(stream);
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll() {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(PATIENCE);
+    if (records.isEmpty()) {
+      throw new LogUnavailable("No answer from Kafka for " + consumer.assignment());
+    }
+    return records;
+  }
+
+  @Override
+  public void close() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+}

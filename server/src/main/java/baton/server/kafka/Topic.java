@@ -1,0 +1,139 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Streams;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the log's topic, or checks that it cannot lose an acknowledged write. */
+public final class Topic {
+  private static final Logger LOG = LoggerFactory.getLogger(Topic.class);
+  private static final short REPLICAS = 3;
+  private static final int RETRY_MILLIS = 100;
+  private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final Map<String, String> EXACTLY =
+      Map.of(
+          "flush.messages", "1",
+          "cleanup.policy", "delete",
+          "retention.ms", "-1",
+          "retention.bytes", "-1",
+          "unclean.leader.election.enable", "false");
+
+  private static final Map<String, Integer> AT_LEAST =
+      Map.of("min.insync.replicas", 2, "max.message.bytes", 1_000_000);
+
+  private Topic() {}
+
+  /** Waits for Kafka for as long as it takes, and returns the topic's random ID. */
+  public static String prepare(KafkaSettings settings) throws InterruptedException {
+    try (Admin admin = Admin.create(settings.forAdmin())) {
+      for (long reminded = System.nanoTime(); ; Thread.sleep(RETRY_MILLIS)) {
+        try {
+          return checked(admin, settings, describeOrCreate(admin, settings.topic()));
+        } catch (ExecutionException failure) {
+          Throwable cause = failure.getCause();
+          if (!isPassing(cause)) {
+            throw cannotUse(settings, cause);
+          } else if (System.nanoTime() - reminded > REMINDER_NANOS) {
+            LOG.warn("Waiting for {}: {}", settings, cause.getMessage());
+            reminded = System.nanoTime();
+          }
+        }
+      }
+    } catch (KafkaException misconfigured) {
+      throw cannotUse(settings, misconfigured);
+    }
+  }
+
+  private static Halt cannotUse(KafkaSettings settings, Throwable failure) {
+    Throwable cause = failure.getCause() instanceof KafkaException inner ? inner : failure;
+    // Kafka quotes the parts of a JAAS setting that it cannot parse, and they may be secret.
+    String reason =
+        failure.getCause() instanceof IllegalArgumentException
+            ? "its client settings, perhaps sasl.jaas.config, are malformed"
+            : cause.getMessage();
+    return new Halt("Cannot use " + settings + ": " + reason + ".");
+  }
+
+  private static boolean isPassing(Throwable cause) {
+    return cause instanceof RetriableException
+        || cause instanceof TopicExistsException
+        || cause instanceof InvalidReplicationFactorException;
+  }
+
+  private static TopicDescription describeOrCreate(Admin admin, String name)
+      throws ExecutionException, InterruptedException {
+    try {
+      return admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
+        Map<String, String> settings = new HashMap<>(EXACTLY);
+        settings.put("min.insync.replicas", "2");
+        settings.put("max.message.bytes", Integer.toString(4 << 20));
+        settings.put("segment.bytes", Integer.toString(64 << 20)); // Trimming frees whole ones.
+        settings.put("segment.index.bytes", Integer.toString(256 << 10));
+        NewTopic topic = new NewTopic(name, Streams.COUNT, REPLICAS).configs(settings);
+        admin.createTopics(List.of(topic)).all().get();
+      }
+      throw failure;
+    }
+  }
+
+  private static String checked(Admin admin, KafkaSettings settings, TopicDescription topic)
+      throws ExecutionException, InterruptedException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+    Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+    List<String> flaws = flaws(topic, config);
+    if (!flaws.isEmpty()) {
+      throw new Halt(
+          "Refusing " + settings + ", which could lose writes: " + String.join("; ", flaws) + ".");
+    }
+    return topic.topicId().toString();
+  }
+
+  static List<String> flaws(TopicDescription topic, Config config) {
+    List<String> flaws = new ArrayList<>();
+    if (topic.partitions().size() != Streams.COUNT) {
+      flaws.add("it must have " + Streams.COUNT + " partitions");
+    }
+    if (topic.partitions().stream().anyMatch(part -> part.replicas().size() < REPLICAS)) {
+      flaws.add("it must have at least " + REPLICAS + " replicas");
+    }
+    for (var required : new TreeMap<>(EXACTLY).entrySet()) {
+      if (!required.getValue().equals(valueOf(config, required.getKey()))) {
+        flaws.add(required.getKey() + " must be " + required.getValue());
+      }
+    }
+    for (var least : new TreeMap<>(AT_LEAST).entrySet()) {
+      String value = valueOf(config, least.getKey());
+      if (!value.matches("\\d{1,18}") || Long.parseLong(value) < least.getValue()) {
+        flaws.add(least.getKey() + " must be at least " + least.getValue());
+      }
+    }
+    return flaws;
+  }
+
+  private static String valueOf(Config config, String name) {
+    ConfigEntry entry = config.get(name);
+    return entry == null || entry.value() == null ? "" : entry.value();
+  }
+}

@@ -1,0 +1,32 @@
+package baton.server.net;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Mutual TLS between workers. Whoever holds a certificate signed by the authority is a worker. */
+public record PeerTls(SslContext caller, SslContext callee) {
+  private static final String PROTOCOL = "TLSv1.3";
+
+  /** All three are PEM files, and the key is in PKCS #8 form without a password. */
+  public static PeerTls load(Path certificate, Path key, Path authority) throws IOException {
+    try {
+      return new PeerTls(
+          SslContextBuilder.forClient()
+              .keyManager(certificate.toFile(), key.toFile())
+              .trustManager(authority.toFile())
+              .endpointIdentificationAlgorithm(null)
+              .protocols(PROTOCOL)
+              .build(),
+          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+              .trustManager(authority.toFile())
+              .clientAuth(ClientAuth.REQUIRE)
+              .protocols(PROTOCOL)
+              .build());
+    } catch (IllegalArgumentException unreadable) {
+      throw new IOException(unreadable.getMessage() + ".", unreadable);
+    }
+  }
+}

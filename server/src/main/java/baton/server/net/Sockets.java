@@ -1,0 +1,59 @@
+package baton.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Netty's epoll transport where it loads, and the JDK's elsewhere. */
+public final class Sockets {
+  /** What may wait to be sent to one worker. */
+  static final int MAX_UNSENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 4, 0, 1 << 30);
+
+  private static final int CONNECT_MILLIS = 2_000;
+
+  /** After a cut, TCP would back off for minutes, where a new connection works at once. */
+  private static final int UNACKNOWLEDGED_MILLIS = 5_000;
+
+  private Sockets() {}
+
+  public static IoHandlerFactory ioHandler() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static Bootstrap client(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS);
+  }
+
+  static ServerBootstrap server(EventLoop loop) {
+    return new ServerBootstrap()
+        .group(loop)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true);
+  }
+
+  static void tune(Channel channel) {
+    channel.setOption(ChannelOption.TCP_NODELAY, true);
+    channel.setOption(
+        ChannelOption.WRITE_BUFFER_WATER_MARK,
+        new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
+    if (Epoll.isAvailable()) {
+      channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+    }
+  }
+}
