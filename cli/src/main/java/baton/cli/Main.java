@@ -1,5 +1,7 @@
 package baton.cli;
 
+import baton.cli.cluster.ClusterCommand;
+import baton.engine.cluster.port.Halt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -21,6 +23,9 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DevCommand.class,
+      ClusterCommand.class,
+      WorkerCommand.class,
       LogCommand.class,
       HelpCommand.class,
     })
@@ -55,6 +60,7 @@ public final class Main {
     String sentence =
         switch (problem) {
           case Mistake mistake -> mistake.getMessage();
+          case Halt halt -> halt.getMessage();
           case UncheckedIOException wrapped -> describe(wrapped.getCause());
           case IOException file -> describe(file);
           default -> throw problem;

@@ -1,19 +1,25 @@
 package baton.cli.cluster;
 
 import baton.cli.log.LogNodeSettings;
+import baton.server.net.Identity;
 
 /** Each node's ports. They do not depend on the worker count, so that it can change. */
 record Ports(int first) {
   private static final int BLOCK = 1_000;
-  private static final int WORKERS_IN_BLOCK = 490;
+  private static final int WORKERS_IN_BLOCK = 330;
+  private static final int WORKER_PORTS = 1 + Identity.PORT_COUNT;
   private static final int LOG_OFFSET = 990;
 
   int http(int worker) {
-    return first + (worker < WORKERS_IN_BLOCK ? worker : BLOCK + 2 * (worker - WORKERS_IN_BLOCK));
+    return worker < WORKERS_IN_BLOCK
+        ? first + worker
+        : first + BLOCK + WORKER_PORTS * (worker - WORKERS_IN_BLOCK);
   }
 
   int peer(int worker) {
-    return http(worker) + (worker < WORKERS_IN_BLOCK ? WORKERS_IN_BLOCK : 1);
+    return worker < WORKERS_IN_BLOCK
+        ? first + WORKERS_IN_BLOCK + Identity.PORT_COUNT * worker
+        : http(worker) + 1;
   }
 
   int log(int node) {
@@ -21,6 +27,6 @@ record Ports(int first) {
   }
 
   int last(int workerCount) {
-    return Math.max(first + BLOCK - 1, peer(workerCount - 1));
+    return Math.max(first + BLOCK - 1, peer(workerCount - 1) + Identity.PORT_COUNT - 1);
   }
 }

@@ -5,6 +5,7 @@ import baton.cli.Flags;
 import baton.cli.Mistake;
 import baton.cli.log.LogNodeSettings;
 import baton.server.net.Address;
+import baton.server.net.Identity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,7 +166,7 @@ final class UpCommand implements Callable<Integer> {
     if (node.hasRole(Node.LOG)) {
       Flags.requireFreePorts(address, LogNodeSettings.PORT_COUNT);
     } else {
-      Flags.requireFreePorts(address, 1);
+      Flags.requireFreePorts(address, Identity.PORT_COUNT);
       Flags.requireFreePorts(Address.parse(node.http().replaceFirst("^https?://", "")), 1);
     }
   }

@@ -126,8 +126,8 @@ public final class LogNode {
 
   /** Every founder works out the same IDs, so that none has to be passed around. */
   private Uuid derivedId(int node) {
-    return new Uuid(0xBA70L << 32 | Integer.toUnsignedLong(settings.nodes().toString().hashCode()),
-        node + 2L);
+    return new Uuid(
+        0xBA70L << 32 | Integer.toUnsignedLong(settings.nodes().toString().hashCode()), node + 2L);
   }
 
   private void format(String clusterId, boolean founder) throws Exception {
@@ -157,11 +157,12 @@ public final class LogNode {
 
   private void awaitVote(BrokerServer broker) throws IOException, InterruptedException {
     while (!folder.isVoting()) {
-      String state = broker.sharedServer().metrics().metrics().entrySet().stream()
-          .filter(metric -> metric.getKey().name().equals("current-state"))
-          .map(metric -> metric.getValue().metricValue().toString())
-          .findAny()
-          .orElseThrow();
+      String state =
+          broker.sharedServer().metrics().metrics().entrySet().stream()
+              .filter(metric -> metric.getKey().name().equals("current-state"))
+              .map(metric -> metric.getValue().metricValue().toString())
+              .findAny()
+              .orElseThrow();
       if (state.equals("follower") || state.equals("leader")) {
         folder.markVoting();
       }

@@ -8,4 +8,5 @@ package baton.cli.log;
  * @param voting false from the loss of its disk until it has a vote again
  * @param serving whether it votes, and its broker takes requests
  */
-record Testimony(String clusterId, Progress progress, boolean running, boolean voting, boolean serving) {}
+record Testimony(
+    String clusterId, Progress progress, boolean running, boolean voting, boolean serving) {}

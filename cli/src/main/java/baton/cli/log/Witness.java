@@ -43,7 +43,8 @@ final class Witness {
       }
       String clusterId = in.readUTF();
       Progress progress = new Progress(in.readInt(), in.readLong());
-      return Optional.of(new Testimony(clusterId, progress, in.readBoolean(), in.readBoolean(), in.readBoolean()));
+      return Optional.of(
+          new Testimony(clusterId, progress, in.readBoolean(), in.readBoolean(), in.readBoolean()));
     } catch (IOException unreachable) {
       return Optional.empty();
     }

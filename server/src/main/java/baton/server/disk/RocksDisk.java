@@ -140,7 +140,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private Halt halt(String verb, RocksDBException failure) {
-    String sentence = "Cannot %s the state in %s (%s)".formatted(verb, folder, failure.getMessage());
+    String sentence =
+        "Cannot %s the state in %s (%s)".formatted(verb, folder, failure.getMessage());
     if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.Corruption) {
       return new Halt(sentence + "; this worker steps aside.", failure);
     }

@@ -21,15 +21,24 @@ public record KafkaSettings(String bootstrapServers, String topic, Properties ov
     Map<String, Object> settings =
         with(
             Map.of(
-                "request.timeout.ms", requestMillis,
-                "delivery.timeout.ms", deliveryMillis,
-                "max.block.ms", deliveryMillis,
-                "metadata.max.idle.ms", Integer.MAX_VALUE,
-                "linger.ms", 0,
-                "batch.size", 32 << 10,
-                "max.request.size", 4 << 20,
-                "buffer.memory", Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 32 << 20),
-                "compression.type", "lz4"));
+                "request.timeout.ms",
+                requestMillis,
+                "delivery.timeout.ms",
+                deliveryMillis,
+                "max.block.ms",
+                deliveryMillis,
+                "metadata.max.idle.ms",
+                Integer.MAX_VALUE,
+                "linger.ms",
+                0,
+                "batch.size",
+                32 << 10,
+                "max.request.size",
+                4 << 20,
+                "buffer.memory",
+                Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 32 << 20),
+                "compression.type",
+                "lz4"));
     // The promises rest on these, so no override applies. A retry may repeat but never reorder.
     settings.put("acks", "all");
     settings.put("enable.idempotence", false);

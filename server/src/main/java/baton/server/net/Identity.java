@@ -8,6 +8,9 @@ import java.util.Optional;
  * @param clusterKey what every worker of the cluster knows, and no stranger
  */
 public record Identity(Address address, String clusterKey, Optional<PeerTls> tls) {
+  /** A worker listens on its address for frames, and on the next port for pings. */
+  public static final int PORT_COUNT = 2;
+
   @Override
   public String toString() {
     return address.toString();

@@ -125,7 +125,8 @@ final class Link {
   private void connected(ChannelFuture attempt) {
     if (attempt.isSuccess()) {
       Channel made = attempt.channel();
-      ChannelFuture hello = made.writeAndFlush(Frames.encode(made.alloc(), switchboard.hello(peer)));
+      ChannelFuture hello =
+          made.writeAndFlush(Frames.encode(made.alloc(), switchboard.hello(peer)));
       if (makesConnection) {
         adopt(made);
       } else {

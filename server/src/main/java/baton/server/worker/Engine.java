@@ -1,0 +1,115 @@
+package baton.server.worker;
+
+import baton.engine.cluster.Status;
+import baton.engine.cluster.Worker;
+import baton.engine.cluster.port.Settings;
+import baton.server.net.Sockets;
+import baton.steps.RunnerThread;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+
+/**
+ * The thread that runs a {@link Worker}. It reads and writes the sockets to other workers itself,
+ * so a round costs one wake-up where a network thread would make it three.
+ *
+ * <p>The inbox is bounded at its sources: frames are read only after those before them have been
+ * handled, jobs are few, and {@link WorkerBackend} counts what clients put in.
+ */
+final class Engine {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.TICK_MILLIS);
+  private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int MAX_EVENTS_BETWEEN_FLUSHES = 1_024;
+
+  private final Queue<Consumer<Worker>> inbox = new MpscUnboundedAtomicArrayQueue<>(1_024);
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
+  private final ManualIoEventLoop sockets =
+      new ManualIoEventLoop(null, Sockets.ioHandler()) {
+        @Override
+        protected boolean canBlock() {
+          return inbox.isEmpty();
+        }
+      };
+
+  private volatile Status status;
+  private volatile long tickedNanos = System.nanoTime();
+
+  void start(Supplier<Worker> worker) {
+    Thread thread = new RunnerThread("engine", () -> run(worker.get()));
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler((_, problem) -> fail(problem));
+    sockets.setOwningThread(thread);
+    thread.start();
+  }
+
+  /** Any thread may post. The event never runs inside another. */
+  void post(Consumer<Worker> event) {
+    inbox.add(event);
+    if (!sockets.inEventLoop()) {
+      sockets.wakeup();
+    }
+  }
+
+  EventLoop sockets() {
+    return sockets;
+  }
+
+  /** At most a tick old, and null before the first. */
+  Status status() {
+    return status;
+  }
+
+  boolean isStuck() {
+    return System.nanoTime() - tickedNanos > STUCK_NANOS;
+  }
+
+  /** Completes when the worker has left, or with the reason why it cannot go on. */
+  CompletableFuture<Void> end() {
+    return end;
+  }
+
+  void fail(Throwable problem) {
+    end.completeExceptionally(problem);
+  }
+
+  private void run(Worker worker) {
+    long tickDueNanos = System.nanoTime();
+    while (!end.isDone()) {
+      long waitNanos = tickDueNanos - System.nanoTime();
+      if (waitNanos > 0) {
+        sockets.run(waitNanos);
+      } else {
+        sockets.runNow();
+      }
+      // Read before the events run, so that a tick never passes over frames that came before it.
+      long polledNanos = System.nanoTime();
+      drainInbox(worker);
+      if (polledNanos - tickDueNanos >= 0) {
+        tick(worker);
+        tickDueNanos = polledNanos + TICK_NANOS;
+      }
+      worker.flush();
+    }
+  }
+
+  private void drainInbox(Worker worker) {
+    for (int i = 0; i < MAX_EVENTS_BETWEEN_FLUSHES; i++) {
+      Consumer<Worker> event = inbox.poll();
+      if (event == null) {
+        return;
+      }
+      event.accept(worker);
+    }
+  }
+
+  private void tick(Worker worker) {
+    worker.tick();
+    status = worker.status();
+    tickedNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,85 @@
+package baton.server.worker;
+
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.wire.Pulse;
+import baton.server.net.Identity;
+import baton.server.net.Sockets;
+import baton.server.net.Switchboard;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+
+/**
+ * The two ways to other workers. Every frame goes between the engine threads. A ping also goes to
+ * the next port, where a thread with nothing else to do answers it.
+ */
+final class Peers {
+  private final Engine engine;
+  private final Member self;
+  private final EventLoop pulseLoop =
+      new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("pulse", true), Sockets.ioHandler())
+          .next();
+  private final Switchboard frames;
+  private final Switchboard pulse;
+
+  Peers(Engine engine, Member self, Identity identity) {
+    this.engine = engine;
+    this.self = self;
+    frames = new Switchboard(engine.sockets(), identity, 0, new ToEngine());
+    pulse = new Switchboard(pulseLoop, identity, 1, new Answering());
+  }
+
+  void listen() {
+    frames.listen().addListener(this::requireBound);
+    pulse.listen().addListener(this::requireBound).awaitUninterruptibly();
+  }
+
+  /** Only on the engine thread. */
+  void send(String address, byte[] frame) {
+    frames.send(address, frame);
+    if (Pulse.answer(self, frame) != null) {
+      pulseLoop.execute(() -> pulse.send(address, frame));
+    }
+  }
+
+  private void requireBound(Future<?> bound) {
+    if (!bound.isSuccess()) {
+      String reason = bound.cause().getMessage();
+      engine.fail(
+          new IOException(
+              "Cannot listen on " + self.address() + " and the next port: " + reason + "."));
+    }
+  }
+
+  private class ToEngine implements Switchboard.Listener {
+    @Override
+    public void received(String fromAddress, byte[] frame) {
+      engine.post(worker -> worker.receive(fromAddress, frame));
+    }
+
+    @Override
+    public void refused(String address) {
+      engine.post(worker -> worker.refused(address));
+    }
+
+    @Override
+    public void failed(Throwable problem) {
+      engine.fail(problem);
+    }
+  }
+
+  private final class Answering extends ToEngine {
+    @Override
+    public void received(String fromAddress, byte[] frame) {
+      byte[] answer = Pulse.answer(self, frame);
+      if (answer == null) {
+        super.received(fromAddress, frame);
+      } else if (!engine.isStuck()) {
+        pulse.send(fromAddress, answer);
+      }
+    }
+  }
+}

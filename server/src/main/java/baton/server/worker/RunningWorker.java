@@ -1,0 +1,73 @@
+package baton.server.worker;
+
+import baton.engine.cluster.Worker;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Settings;
+import baton.server.http.Backend;
+import baton.server.net.Identity;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** A worker whose threads have been started. They end with the process. */
+public final class RunningWorker {
+  /**
+   * What a worker is started on.
+   *
+   * @param code the compiled application, or null to run whatever the log holds
+   */
+  public record Parts(Settings settings, byte[] code, Log log, Disk disk) {}
+
+  private final Engine engine;
+  private final Backend backend;
+
+  private RunningWorker(
+      Engine engine, Member self, Parts parts, BiConsumer<String, byte[]> sender) {
+    this.engine = engine;
+    ProcessEffects effects = new ProcessEffects(engine, sender);
+    backend = new WorkerBackend(engine, effects, parts.settings().maxHeldSubmissions);
+    Ports ports = new Ports(effects, parts.log(), parts.disk(), new LoadedPrograms());
+    engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
+  }
+
+  public static RunningWorker inCluster(String name, Identity identity, Parts parts) {
+    Engine engine = new Engine();
+    Member self = new Member(name, identity.address().toString(), new SecureRandom().nextLong());
+    Peers peers = new Peers(engine, self, identity);
+    peers.listen();
+    return new RunningWorker(engine, self, parts, peers::send);
+  }
+
+  /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
+  public static RunningWorker alone(String name, Parts parts) {
+    Engine engine = new Engine();
+    Member self = new Member(name, name, new SecureRandom().nextLong());
+    return new RunningWorker(
+        engine, self, parts, (address, _) -> engine.post(worker -> worker.refused(address)));
+  }
+
+  public Backend backend() {
+    return backend;
+  }
+
+  /** Completes with nothing once every worker runs that code, or else with the reason. */
+  public CompletableFuture<Optional<String>> deploy(byte[] code) {
+    CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
+    engine.post(worker -> worker.deploy(code, refusal::complete));
+    return refusal;
+  }
+
+  /** Hands this worker's partitions to the others, and then completes {@link #end}. */
+  public void leave() {
+    engine.post(worker -> worker.leave(() -> engine.end().complete(null)));
+  }
+
+  /** Completes when the worker has left, or with the reason why it cannot go on. */
+  public CompletableFuture<Void> end() {
+    return engine.end();
+  }
+}

@@ -1,0 +1,22 @@
+package baton.server.worker;
+
+import baton.engine.cluster.port.Settings;
+
+/** A worker's bounds, all in proportion to its heap. */
+public final class Sizes {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  private Sizes() {}
+
+  public static Settings settings() {
+    Settings settings = new Settings();
+    settings.maxHeldBytes = Math.min(settings.maxHeldBytes, HEAP_BYTES / 16);
+    settings.maxHeldSubmissions = Math.clamp(HEAP_BYTES >> 13, 10_000, settings.maxHeldSubmissions);
+    return settings;
+  }
+
+  /** What RocksDB may take, outside the heap. */
+  public static long diskCacheBytes() {
+    return Math.min(HEAP_BYTES / 4, 1L << 30);
+  }
+}

@@ -1,0 +1,60 @@
+package baton.server.worker;
+
+import baton.engine.batch.Reply;
+import baton.engine.cluster.Status;
+import baton.server.http.Backend;
+import baton.server.http.Parcel;
+import baton.steps.Program;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Takes parcels from the HTTP threads to the engine thread. HTTP bounds their bytes. */
+final class WorkerBackend implements Backend {
+  private final Engine engine;
+  private final ProcessEffects effects;
+  private final int maxInInbox;
+  private final AtomicInteger inInbox = new AtomicInteger();
+
+  /** The bound counts submissions, and one parcel may overshoot it. */
+  WorkerBackend(Engine engine, ProcessEffects effects, int maxInInbox) {
+    this.engine = engine;
+    this.effects = effects;
+    this.maxInInbox = maxInInbox;
+  }
+
+  @Override
+  public Program program() {
+    return effects.program();
+  }
+
+  @Override
+  public boolean isReady() {
+    Status status = engine.status();
+    return status != null && status.ready();
+  }
+
+  @Override
+  public boolean submit(Parcel parcel) {
+    Status status = engine.status();
+    if (status == null || !status.accepting() || inInbox.get() >= maxInInbox) {
+      return false;
+    }
+    int count = parcel.submissions().size();
+    inInbox.addAndGet(count);
+    engine.post(
+        worker -> {
+          inInbox.addAndGet(-count);
+          worker.submit(parcel.submissions(), replies -> answer(parcel, replies));
+        });
+    return true;
+  }
+
+  private static void answer(Parcel parcel, Reply[] replies) {
+    for (int i = 0; i < replies.length; i++) {
+      if (replies[i] == null) {
+        parcel.retry(i);
+      } else {
+        parcel.answer(i, replies[i]);
+      }
+    }
+  }
+}
