@@ -1,0 +1,147 @@
+package baton.server.http;
+
+import baton.Entity;
+import baton.Workflow;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.steps.EntityType;
+import baton.steps.Host;
+import baton.steps.Program;
+import baton.steps.Runner;
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.Errors;
+import baton.steps.calls.OpenCall;
+import java.lang.reflect.InvocationTargetException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Stands in for a worker. It runs plain classes at once, or keeps parcels for the test to answer.
+ */
+final class EchoBackend implements Backend, Program {
+  static final class Door extends Entity {
+    Door(String key) {
+      super(key);
+    }
+
+    @Workflow
+    public String knock() {
+      return key();
+    }
+  }
+
+  static final class Echo {
+    enum Mood {
+      CALM,
+      WILD
+    }
+
+    record Item(Door door, int count, Optional<Item> next, Map<Long, Set<Mood>> moods) {}
+
+    @Workflow
+    public static String say(String text) {
+      return text;
+    }
+
+    @Workflow
+    public static List<Item> items(List<Item> items, double ratio, BigDecimal sum, LocalDate day) {
+      return items;
+    }
+
+    @Workflow
+    public static void fail() {
+      throw new IllegalStateException("no");
+    }
+
+    @Workflow
+    public static void fail(Object reason) {
+      throw new IllegalStateException(String.valueOf(reason));
+    }
+  }
+
+  private static final List<EntityType> TYPES = List.of(new EntityType(0, "Door"));
+  private static final Catalogue CATALOGUE =
+      Catalogue.of(List.of(Door.class, Echo.class, Echo.Item.class, Echo.Mood.class), TYPES);
+
+  final AtomicLong submitted = new AtomicLong();
+  final BlockingQueue<Parcel> kept = new LinkedBlockingQueue<>();
+  volatile boolean keepsParcels;
+  volatile boolean isReady = true;
+
+  @Override
+  public boolean submit(Parcel parcel) {
+    if (!isReady) {
+      return false;
+    }
+    submitted.addAndGet(parcel.submissions().size());
+    if (keepsParcels) {
+      kept.add(parcel);
+    } else {
+      answer(parcel);
+    }
+    return true;
+  }
+
+  static void answer(Parcel parcel) {
+    for (int i = 0; i < parcel.submissions().size(); i++) {
+      boolean isCall = parcel.submissions().get(i) instanceof Submission.Call;
+      parcel.answer(
+          i,
+          isCall
+              ? run((Submission.Call) parcel.submissions().get(i))
+              : new Reply(Reply.Status.UNKNOWN, 0, 0, new byte[0]));
+    }
+  }
+
+  private static Reply run(Submission.Call submission) {
+    OpenCall call = CATALOGUE.open(submission.call());
+    List<Object> arguments = new ArrayList<>(Arrays.asList(call.arguments(EchoBackend::door)));
+    Object target = call.endpoint().isStatic() ? null : arguments.removeFirst();
+    try {
+      Object result = call.endpoint().method().invoke(target, arguments.toArray());
+      return new Reply(Reply.Status.COMMITTED, 7, 99, call.endpoint().resultJson(result, 16 << 20));
+    } catch (InvocationTargetException e) {
+      return new Reply(Reply.Status.ABORTED, 7, 99, Errors.json(e.getCause()));
+    } catch (IllegalAccessException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static Entity door(EntityType type, String key) {
+    return Entity.find(Door.class, key).orElseGet(() -> new Door(key));
+  }
+
+  @Override
+  public Program program() {
+    return this;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public Catalogue catalogue() {
+    return CATALOGUE;
+  }
+
+  @Override
+  public List<EntityType> entityTypes() {
+    return TYPES;
+  }
+
+  @Override
+  public Runner newRunner(Host host) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,111 @@
+package baton.server.http;
+
+import static baton.server.http.RawClient.get;
+import static baton.server.http.RawClient.post;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SecurityTest extends ServerFixture {
+  private static final String SAY = "/v1/call/Echo/say";
+
+  /** A 409 is the test's backend declining a change, so the request was let in. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          POST, /v1/call/Echo/fail,             401, 422, 403
+          POST, /v1/batch,                      401, 400, 403
+          GET,  /v1/requests/r,                 401, 404, 404
+          GET,  /metrics,                       401, 403, 200
+          GET,  /v1/admin/status,               401, 403, 200
+          POST, /v1/admin/deploy,               401, 403, 409
+          POST, /v1/admin/workers/w/leave,      401, 403, 409
+          GET,  /readyz,                        200, 200, 200
+          """)
+  void eachTokenOpensOnlyItsOwnRoutes(
+      String method, String path, int stranger, int caller, int operator) throws IOException {
+    Tokens tokens = new Tokens(List.of("old", "call"), List.of("admin"));
+    start(tokens, Optional.empty(), HttpLimits.forThisMachine());
+
+    for (String header : List.of("X: y", "Authorization: Bearer cal", "Authorization: call")) {
+      assertThat(status(method, path, header)).isEqualTo(stranger);
+    }
+    assertThat(backend.submitted).hasValue(0);
+    assertThat(status(method, path, "Authorization: Bearer call")).isEqualTo(caller);
+    assertThat(status(method, path, "Authorization: bearer admin")).isEqualTo(operator);
+  }
+
+  @Test
+  void aCallTokenAloneLocksOperatorsOut() throws IOException {
+    start(new Tokens(List.of("call"), List.of()), Optional.empty(), HttpLimits.forThisMachine());
+    assertThat(status("POST", "/v1/admin/deploy", "Authorization: Bearer ")).isEqualTo(401);
+  }
+
+  @Test
+  void aWebPageCannotUseAWorkerWithoutTokens() throws IOException {
+    String local = "Host: localhost:80";
+    assertThat(status("POST", "/v1/batch", local, "Origin: http://evil.test")).isEqualTo(403);
+    assertThat(status("GET", "/v1/admin/status", "Host: evil.test")).isEqualTo(403);
+    assertThat(status("GET", "/metrics", local, "Origin: http://localhost:80")).isEqualTo(200);
+  }
+
+  @Test
+  void tlsServesThoseWhoSpeakIt(@TempDir Path folder) throws Exception {
+    KeyStore keys = selfSigned(folder);
+    Path certificate = pem(folder, "CERTIFICATE", keys.getCertificate("mykey").getEncoded());
+    Path key =
+        pem(folder, "PRIVATE KEY", keys.getKey("mykey", "secret".toCharArray()).getEncoded());
+    HttpLimits limits = HttpLimits.forThisMachine();
+    assertThatThrownBy(
+            () -> start(Tokens.NONE, Optional.of(new HttpSettings.Tls(key, certificate)), limits))
+        .hasMessageContaining("must be a PEM certificate");
+    start(Tokens.NONE, Optional.of(new HttpSettings.Tls(certificate, key)), limits);
+
+    assertThatThrownBy(() -> connect().ask(post(SAY, "[\"a\"]"))).isInstanceOf(Exception.class);
+    assertThat(backend.submitted).hasValue(0);
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(keys);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    try (var client =
+        new RawClient(tls.getSocketFactory().createSocket("127.0.0.1", server.port()))) {
+      assertThat(client.ask(post(SAY, "[\"a\"]", "Connection: close")).status()).isEqualTo(200);
+    }
+  }
+
+  private int status(String method, String path, String... headers) throws IOException {
+    return connect()
+        .ask(method.equals("GET") ? get(path, headers) : post(path, "", headers))
+        .status();
+  }
+
+  private static KeyStore selfSigned(Path folder) throws Exception {
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    String flags = " -genkeypair -keyalg EC -dname CN=localhost -storepass secret -keystore keys";
+    var command = new ProcessBuilder(keytool).directory(folder.toFile());
+    command.command().addAll(List.of(flags.strip().split(" ")));
+    assertThat(command.start().waitFor()).isZero();
+    return KeyStore.getInstance(folder.resolve("keys").toFile(), "secret".toCharArray());
+  }
+
+  private static Path pem(Path folder, String label, byte[] bytes) throws IOException {
+    String text = Base64.getMimeEncoder().encodeToString(bytes);
+    return Files.writeString(
+        folder.resolve(label),
+        "-----BEGIN %s-----\n%s\n-----END %1$s-----\n".formatted(label, text));
+  }
+}
