@@ -9,6 +9,11 @@
   <artifactId>baton-client</artifactId>
   <description>The Java client</description>
 
+  <properties>
+    <!-- Applications may target Java 17, so their clients may too. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>

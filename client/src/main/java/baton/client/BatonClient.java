@@ -1,0 +1,84 @@
+package baton.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Sends calls to a cluster. One client serves any number of threads, and batches their calls. It
+ * repeats a call under the same ID, to other workers, until it has an answer or its deadline comes.
+ *
+ * <p>A call ends with its result, the workflow's exception (see {@link Aborted}), {@link Rejected}
+ * or {@link InDoubt}. Calls that are in flight together run in no promised order.
+ */
+public final class BatonClient implements AutoCloseable {
+  private static final int MAX_UNANSWERED = 100_000;
+
+  private final ClientSettings settings;
+  private final Dispatcher dispatcher;
+  private final Semaphore room = new Semaphore(MAX_UNANSWERED);
+  private volatile boolean isClosed;
+
+  public BatonClient(ClientSettings settings) {
+    this.settings = settings;
+    dispatcher = new Dispatcher(settings);
+  }
+
+  /** A client with no token, for workers such as "http://127.0.0.1:8080". */
+  public static BatonClient connect(String... urls) {
+    return new BatonClient(ClientSettings.of(List.of(urls)));
+  }
+
+  /** Waits for the result. */
+  public <R> R call(Call<R> call) {
+    return call.resultOf(replyTo(call));
+  }
+
+  /** Returns at once, unless 100,000 calls are unanswered: then it waits for one to end. */
+  public <R> CompletableFuture<R> submit(Call<R> call) {
+    // On the common pool, so that a callback which waits for another call holds up no sender.
+    return deliver(call)
+        .handleAsync((reply, error) -> resultOf(call, reply, error), ForkJoinPool.commonPool());
+  }
+
+  /** Waits for the whole reply, with its position and time. An abort is a reply like any other. */
+  public Reply replyTo(Call<?> call) {
+    try {
+      return deliver(call).join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) e.getCause().fillInStackTrace();
+    }
+  }
+
+  /** Waits for the calls in flight to end. */
+  @Override
+  public synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      room.acquireUninterruptibly(MAX_UNANSWERED);
+      dispatcher.stop();
+      room.release(MAX_UNANSWERED);
+    }
+  }
+
+  private CompletableFuture<Reply> deliver(Call<?> call) {
+    Delivery delivery = new Delivery(call.id(), call.entryBytes(), settings.deadline);
+    room.acquireUninterruptibly();
+    if (isClosed) {
+      room.release();
+      throw new IllegalStateException("the client is closed");
+    }
+    var unused = delivery.answer.whenComplete((reply, error) -> room.release());
+    dispatcher.add(delivery);
+    return delivery.answer;
+  }
+
+  private static <R> R resultOf(Call<R> call, Reply reply, Throwable error) {
+    if (error != null) {
+      throw new CompletionException(error);
+    }
+    return call.resultOf(reply);
+  }
+}

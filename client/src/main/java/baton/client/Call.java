@@ -1,0 +1,171 @@
+package baton.client;
+
+import baton.Entity;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * One request, with its ID. However often it is sent, it takes effect at most once.
+ *
+ * <p>Name the workflow with a method reference, and javac checks the arguments and the result:
+ * {@code Call.of(Bank::transfer, from, to, 500L)}. For a method of an entity, the target comes
+ * first: {@code Call.of(Account::balance, account)}. See {@link Entities#named} for references.
+ *
+ * @param <R> what the workflow returns
+ */
+public final class Call<R> {
+  private final ObjectNode entry;
+  private final JavaType resultType;
+
+  /** Where to look for the classes of exceptions, or null to look nowhere. */
+  private final ClassLoader application;
+
+  private Call(ObjectNode entry, JavaType resultType, ClassLoader application) {
+    this.entry = entry;
+    this.resultType = resultType;
+    this.application = application;
+  }
+
+  /**
+   * A call by name, for a client without the application's classes.
+   *
+   * @param key the target's key, or null for a static workflow
+   * @param arguments a JSON array by position, or an object by parameter name
+   */
+  public static Call<JsonNode> named(
+      String className, String key, String method, JsonNode arguments) {
+    JavaType anyJson = JsonForms.MAPPER.constructType(JsonNode.class);
+    return new Call<>(entry(className, key, method, arguments.deepCopy()), anyJson, null);
+  }
+
+  public static <R> Call<R> of(Workflows.Returning0<R> workflow) {
+    return typed(workflow);
+  }
+
+  public static Call<Void> ofVoid(Workflows.Void0 workflow) {
+    return typed(workflow);
+  }
+
+  public static <A, R> Call<R> of(Workflows.Returning1<A, R> workflow, A a) {
+    return typed(workflow, a);
+  }
+
+  public static <A> Call<Void> ofVoid(Workflows.Void1<A> workflow, A a) {
+    return typed(workflow, a);
+  }
+
+  public static <A, B, R> Call<R> of(Workflows.Returning2<A, B, R> workflow, A a, B b) {
+    return typed(workflow, a, b);
+  }
+
+  public static <A, B> Call<Void> ofVoid(Workflows.Void2<A, B> workflow, A a, B b) {
+    return typed(workflow, a, b);
+  }
+
+  public static <A, B, C, R> Call<R> of(Workflows.Returning3<A, B, C, R> workflow, A a, B b, C c) {
+    return typed(workflow, a, b, c);
+  }
+
+  public static <A, B, C> Call<Void> ofVoid(Workflows.Void3<A, B, C> workflow, A a, B b, C c) {
+    return typed(workflow, a, b, c);
+  }
+
+  public static <A, B, C, D, R> Call<R> of(
+      Workflows.Returning4<A, B, C, D, R> workflow, A a, B b, C c, D d) {
+    return typed(workflow, a, b, c, d);
+  }
+
+  public static <A, B, C, D> Call<Void> ofVoid(
+      Workflows.Void4<A, B, C, D> workflow, A a, B b, C c, D d) {
+    return typed(workflow, a, b, c, d);
+  }
+
+  public static <A, B, C, D, E, R> Call<R> of(
+      Workflows.Returning5<A, B, C, D, E, R> workflow, A a, B b, C c, D d, E e) {
+    return typed(workflow, a, b, c, d, e);
+  }
+
+  public static <A, B, C, D, E> Call<Void> ofVoid(
+      Workflows.Void5<A, B, C, D, E> workflow, A a, B b, C c, D d, E e) {
+    return typed(workflow, a, b, c, d, e);
+  }
+
+  public static <A, B, C, D, E, F, R> Call<R> of(
+      Workflows.Returning6<A, B, C, D, E, F, R> workflow, A a, B b, C c, D d, E e, F f) {
+    return typed(workflow, a, b, c, d, e, f);
+  }
+
+  public static <A, B, C, D, E, F> Call<Void> ofVoid(
+      Workflows.Void6<A, B, C, D, E, F> workflow, A a, B b, C c, D d, E e, F f) {
+    return typed(workflow, a, b, c, d, e, f);
+  }
+
+  /** The same call under an ID of your own, such as one that you keep across your own restarts. */
+  public Call<R> withId(String id) {
+    return new Call<>(entry.deepCopy().put("id", id), resultType, application);
+  }
+
+  /** The same call, with its result read as another type. That may be {@link JsonNode}. */
+  public <T> Call<T> returning(Class<T> type) {
+    return new Call<>(entry, JsonForms.MAPPER.constructType(type), application);
+  }
+
+  public String id() {
+    return entry.get("id").asText();
+  }
+
+  /** Its entry in a batch. */
+  @Override
+  public String toString() {
+    return entry.toString();
+  }
+
+  byte[] entryBytes() {
+    try {
+      return JsonForms.MAPPER.writeValueAsBytes(entry);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("the arguments have no JSON form", e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The type came from the method that R came from.
+  R resultOf(Reply reply) {
+    if (!reply.isCommitted()) {
+      throw new Aborted(reply).asOriginal(application);
+    }
+    return (R) JsonForms.fromJson(reply.json().get("result"), resultType);
+  }
+
+  private static <R> Call<R> typed(Serializable reference, Object... given) {
+    WorkflowReference workflow = WorkflowReference.of(reference, Arrays.asList(given));
+    ArrayNode arguments = JsonForms.MAPPER.createArrayNode();
+    for (int i = 0; i < workflow.arguments().size(); i++) {
+      arguments.add(JsonForms.toJson(workflow.arguments().get(i), workflow.parameterType(i)));
+    }
+    Entity target = workflow.target();
+    String className = workflow.owner().getSimpleName();
+    return new Call<>(
+        entry(
+            className,
+            target == null ? null : target.key(),
+            workflow.method().getName(),
+            arguments),
+        workflow.resultType(),
+        workflow.owner().getClassLoader());
+  }
+
+  private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {
+    ObjectNode entry = JsonForms.MAPPER.createObjectNode();
+    entry.put("id", UUID.randomUUID().toString()).put("class", className);
+    if (key != null) {
+      entry.put("key", key);
+    }
+    return entry.put("method", method).set("args", arguments);
+  }
+}

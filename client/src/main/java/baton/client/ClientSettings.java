@@ -1,0 +1,97 @@
+package baton.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** How to reach a cluster. Each {@code with} method returns a changed copy. */
+public final class ClientSettings {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  final List<URI> workers;
+  final Duration deadline;
+  private final String token;
+  private final SSLContext tls;
+
+  private ClientSettings(List<URI> workers, Duration deadline, String token, SSLContext tls) {
+    this.workers = workers;
+    this.deadline = deadline;
+    this.token = token;
+    this.tls = tls;
+  }
+
+  /** Any number of the cluster's workers, such as "http://127.0.0.1:8080". */
+  public static ClientSettings of(List<String> urls) {
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("at least one worker's URL is needed");
+    }
+    List<URI> workers = urls.stream().map(ClientSettings::parse).toList();
+    return new ClientSettings(workers, Duration.ofMinutes(1), null, null);
+  }
+
+  public ClientSettings withToken(String bearerToken) {
+    return new ClientSettings(workers, deadline, bearerToken, tls);
+  }
+
+  /** How long to keep trying a call before it is {@link InDoubt}. The default is a minute. */
+  public ClientSettings withDeadline(Duration limit) {
+    return new ClientSettings(workers, limit, token, tls);
+  }
+
+  /** Trusts the certificates in this PEM file, in place of the JDK's own. */
+  public ClientSettings withTrusted(Path certificates) throws IOException {
+    try (InputStream pem = Files.newInputStream(certificates)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        store.setCertificateEntry("certificate-" + store.size(), each);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return new ClientSettings(workers, deadline, token, context);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(certificates + " is not a PEM certificate.", e);
+    }
+  }
+
+  public List<URI> workers() {
+    return workers;
+  }
+
+  /** An HTTP client with these settings, for routes that {@link BatonClient} does not cover. */
+  public HttpClient newHttpClient() {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    return (tls == null ? builder : builder.sslContext(tls)).build();
+  }
+
+  /** A request to one of the workers, with the token. */
+  public HttpRequest.Builder request(URI worker, String path) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(worker + path));
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  private static URI parse(String url) {
+    URI worker = url.matches("https?://\\S+") ? URI.create(url.replaceFirst("/+$", "")) : null;
+    if (worker == null || worker.getHost() == null || worker.getPort() > 65_535) {
+      throw new IllegalArgumentException(url + " is not a URL like http://127.0.0.1:8080");
+    }
+    return worker;
+  }
+}

@@ -1,0 +1,169 @@
+package baton.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Gathers deliveries into batches, and sends each until it is answered. No call waits for company:
+ * batches form only while every sender is busy.
+ */
+final class Dispatcher {
+  private static final int MAX_SENDERS = 32;
+  private static final int MAX_BATCH_ENTRIES = 1_000;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final long SHORTEST_TIMEOUT_MILLIS = 5_000;
+  private static final Duration REST = Duration.ofSeconds(1);
+
+  private final ClientSettings settings;
+  private final HttpClient http;
+  private final Rotation rotation;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Dispatcher::daemon);
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Dispatcher::daemon);
+
+  /** Timeouts follow this, so that a slow cluster is not buried in repeats. */
+  private final AtomicLong usualWaitMillis = new AtomicLong();
+
+  private final ArrayDeque<Delivery> waiting = new ArrayDeque<>();
+  private int senders;
+
+  Dispatcher(ClientSettings settings) {
+    this.settings = settings;
+    http = settings.newHttpClient();
+    rotation = new Rotation(settings.workers);
+  }
+
+  synchronized void add(Delivery delivery) {
+    waiting.add(delivery);
+    if (senders < MAX_SENDERS) {
+      senders++;
+      threads.execute(this::sendAll);
+    }
+  }
+
+  void stop() {
+    timer.shutdown();
+    threads.shutdown();
+  }
+
+  private void sendAll() {
+    for (List<Delivery> batch; !(batch = nextBatch()).isEmpty(); ) {
+      send(batch, rotation.pick());
+    }
+  }
+
+  /** An empty batch retires the sender. */
+  private synchronized List<Delivery> nextBatch() {
+    List<Delivery> batch = new ArrayList<>();
+    long bytes = 0;
+    while (!waiting.isEmpty() && batch.size() < MAX_BATCH_ENTRIES) {
+      bytes += waiting.peek().entry.length;
+      if (bytes > MAX_BATCH_BYTES && !batch.isEmpty()) {
+        break;
+      }
+      batch.add(waiting.remove());
+    }
+    senders -= batch.isEmpty() ? 1 : 0;
+    return batch;
+  }
+
+  private void send(List<Delivery> batch, URI worker) {
+    long millisLeft = batch.stream().mapToLong(Delivery::millisLeft).max().orElseThrow();
+    long patience = Math.max(SHORTEST_TIMEOUT_MILLIS, 4 * usualWaitMillis.get());
+    long startNanos = System.nanoTime();
+    try {
+      HttpRequest request =
+          settings
+              .request(worker, "/v1/batch")
+              .header("Content-Type", "application/json")
+              .POST(HttpRequest.BodyPublishers.ofByteArray(body(batch)))
+              .build();
+      receive(batch, worker, exchange(request, Math.max(1, Math.min(patience, millisLeft))));
+    } catch (RuntimeException e) {
+      Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+      boolean neverArrived =
+          cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+      rotation.rest(worker, REST.plusNanos(4 * (System.nanoTime() - startNanos)));
+      String problem = neverArrived ? "cannot connect to " + worker : worker + ": " + cause;
+      batch.forEach(delivery -> retry(delivery, problem, !neverArrived));
+    }
+    long waitMillis = (System.nanoTime() - startNanos) / 1_000_000;
+    usualWaitMillis.updateAndGet(usual -> usual + (waitMillis - usual) / 8);
+  }
+
+  /** The HTTP client's own timeout would not cover a body that stops half-way. */
+  private HttpResponse<byte[]> exchange(HttpRequest request, long timeoutMillis) {
+    var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      return response.copy().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS).join();
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  private void receive(List<Delivery> batch, URI worker, HttpResponse<byte[]> response) {
+    JsonNode json = parse(response.body());
+    if (!json.isArray()) {
+      String seconds = response.headers().firstValue("Retry-After").orElse("");
+      boolean isGiven = seconds.matches("\\d{1,4}");
+      rotation.rest(worker, isGiven ? Duration.ofSeconds(Long.parseLong(seconds)) : REST);
+    }
+    for (int i = 0; i < batch.size(); i++) {
+      JsonNode reply = json.isArray() ? json.path(i) : json;
+      if (response.statusCode() == 408 || !batch.get(i).accept(reply)) {
+        String problem = reply.at("/error/message").asText("HTTP " + response.statusCode());
+        retry(batch.get(i), worker + ": " + problem, true);
+      }
+    }
+  }
+
+  private void retry(Delivery delivery, String problem, boolean mayHaveArrived) {
+    long waitMillis = delivery.setBack(problem, mayHaveArrived);
+    if (waitMillis >= 0) {
+      var unused = timer.schedule(() -> add(delivery), waitMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private static byte[] body(List<Delivery> batch) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (Delivery delivery : batch) {
+      body.write(body.size() == 0 ? '[' : ',');
+      body.writeBytes(delivery.entry);
+    }
+    body.write(']');
+    return body.toByteArray();
+  }
+
+  /** A proxy may answer with a page of its own, which settles nothing. */
+  private static JsonNode parse(byte[] body) {
+    try {
+      return JsonForms.MAPPER.readTree(body);
+    } catch (IOException e) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(work, "baton-client");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

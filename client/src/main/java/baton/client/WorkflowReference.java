@@ -1,0 +1,84 @@
+package baton.client;
+
+import baton.Entity;
+import baton.Workflow;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.io.Serializable;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The method that a method reference names, with its target (null if static) and arguments. */
+record WorkflowReference(Method method, Entity target, List<Object> arguments) {
+  private record Site(Method describe, Method workflow) {}
+
+  private static final Map<Class<?>, Site> SITES = new ConcurrentHashMap<>();
+
+  static WorkflowReference of(Serializable reference, List<Object> given) {
+    Site site = SITES.computeIfAbsent(reference.getClass(), unused -> findSite(reference));
+    List<Object> arguments = new ArrayList<>(given);
+    if (Modifier.isStatic(site.workflow.getModifiers())) {
+      return new WorkflowReference(site.workflow, null, arguments);
+    }
+    boolean isBound = given.size() == site.workflow.getParameterCount();
+    Object target =
+        isBound ? describe(site.describe, reference).getCapturedArg(0) : arguments.remove(0);
+    return new WorkflowReference(
+        site.workflow, (Entity) Objects.requireNonNull(target, "target"), arguments);
+  }
+
+  Class<?> owner() {
+    return target == null ? method.getDeclaringClass() : target.getClass();
+  }
+
+  JavaType parameterType(int index) {
+    return resolve(method.getGenericParameterTypes()[index]);
+  }
+
+  JavaType resultType() {
+    return resolve(method.getGenericReturnType());
+  }
+
+  private JavaType resolve(Type type) {
+    TypeFactory types = JsonForms.MAPPER.getTypeFactory();
+    JavaType declaring = types.constructType(owner()).findSuperType(method.getDeclaringClass());
+    return types.resolveMemberType(type, declaring.getBindings());
+  }
+
+  private static Site findSite(Serializable reference) {
+    try {
+      Method describe = reference.getClass().getDeclaredMethod("writeReplace");
+      describe.setAccessible(true);
+      SerializedLambda lambda = describe(describe, reference);
+      ClassLoader loader = reference.getClass().getClassLoader();
+      Class<?>[] parameters =
+          MethodType.fromMethodDescriptorString(lambda.getImplMethodSignature(), loader)
+              .parameterArray();
+      Method method =
+          Class.forName(lambda.getImplClass().replace('/', '.'), false, loader)
+              .getMethod(lambda.getImplMethodName(), parameters);
+      if (!method.isAnnotationPresent(Workflow.class)) {
+        throw new IllegalArgumentException(method + " is not a @Workflow");
+      }
+      return new Site(describe, method);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("name the workflow as Class::method, not by a lambda", e);
+    }
+  }
+
+  private static SerializedLambda describe(Method writeReplace, Serializable reference) {
+    try {
+      return (SerializedLambda) writeReplace.invoke(reference);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package baton.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.Entity;
+import baton.Workflow;
+import baton.client.FakeWorker.Scripted;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class BatonClientTest {
+  private static final String RETRY = "{\"status\":\"retry\",\"error\":{\"message\":\"busy\"}}";
+  private static final String UNKNOWN =
+      "[{\"id\":$ID,\"status\":\"rejected\",\"error\":{\"type\":\"unknown\",\"message\":\"no\"}}]";
+
+  interface Payer {}
+
+  static final class Wallet extends Entity implements Payer {
+    Wallet(String key) {
+      super(key);
+    }
+
+    @Workflow
+    public void top(long cents) {}
+  }
+
+  static final class Declined extends RuntimeException {
+    Declined(int code) {
+      super("code " + code);
+    }
+  }
+
+  record Bill(
+      List<Wallet> wallets, Payer payer, Map<Integer, BigDecimal> sums, Optional<LocalDate> due) {}
+
+  static final class Shop {
+    @Workflow
+    public static Bill bill(Bill bill) {
+      throw new AssertionError("only a worker runs this");
+    }
+
+    @Workflow
+    public static int count(int number) {
+      throw new AssertionError("only a worker runs this");
+    }
+  }
+
+  private final FakeWorker worker = new FakeWorker();
+  private final BatonClient client = BatonClient.connect(worker.url());
+  private final Wallet wallet = Entities.named(Wallet.class, "w/1");
+
+  BatonClientTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    client.close();
+    worker.close();
+  }
+
+  @Test
+  void valuesTakeTheContractsFormsBothWays() {
+    Optional<LocalDate> due = Optional.of(LocalDate.of(2027, 1, 4));
+    Bill bill = new Bill(List.of(wallet), wallet, Map.of(7, new BigDecimal("1.50")), due);
+
+    assertThat(client.call(Call.of(Shop::bill, bill).withId("b"))).isEqualTo(bill);
+    assertThat(worker.batches.get(0).get(0))
+        .hasToString(
+            """
+            {"id":"b","class":"Shop","method":"bill","args":[{"wallets":["w/1"],\
+            "payer":"Wallet/w/1","sums":{"7":1.50},"due":"2027-01-04"}]}\
+            """);
+  }
+
+  @Test
+  void aTargetMayBeBoundOrComeFirstButALambdaIsRefused() {
+    String expected = "\"class\":\"Wallet\",\"key\":\"w/1\",\"method\":\"top\",\"args\":[5]}";
+    assertThat(Call.ofVoid(Wallet::top, wallet, 5L).toString()).endsWith(expected);
+    assertThat(Call.ofVoid(wallet::top, 5L).toString()).endsWith(expected);
+    assertThatThrownBy(() -> Call.of(() -> Shop.count(1))).hasMessageContaining("Class::method");
+    assertThatThrownBy(() -> Call.of(Wallet::key, wallet)).hasMessageContaining("not a @Workflow");
+  }
+
+  @Test
+  void anAbortRaisesTheWorkflowsOwnException() {
+    worker.script.add(aborted(Declined.class.getName()));
+    worker.script.add(aborted("not.on.ThisClassPath"));
+
+    assertThatThrownBy(() -> client.call(Call.of(Shop::count, 1)))
+        .isInstanceOf(Declined.class)
+        .hasMessage("code 51")
+        .hasCauseInstanceOf(Aborted.class);
+    assertThatThrownBy(() -> client.submit(Call.of(Shop::count, 1)).join())
+        .hasCauseInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void everySetbackIsRetriedUnderTheSameId() {
+    worker.script.add(new Scripted(503, RETRY));
+    worker.script.add(new Scripted(200, "[" + RETRY + "]"));
+    worker.script.add(new Scripted(502, "<html>Bad gateway</html>"));
+    worker.script.add(new Scripted(0, ""));
+    Call<Integer> call = Call.of(Shop::count, 3);
+
+    assertThat(client.call(call)).isEqualTo(3);
+    assertThat(worker.batches).hasSize(5).allMatch(b -> b.at("/0/id").asText().equals(call.id()));
+  }
+
+  @Test
+  void aRejectionIsCertainOnlyIfNoEarlierAttemptMayHaveRun() {
+    worker.script.add(new Scripted(200, UNKNOWN));
+    assertThatThrownBy(() -> client.call(Call.of(Shop::count, 1))).isInstanceOf(Rejected.class);
+
+    worker.script.addAll(List.of(new Scripted(503, RETRY), new Scripted(200, UNKNOWN)));
+    assertThatThrownBy(() -> client.call(Call.of(Shop::count, 1))).isInstanceOf(InDoubt.class);
+  }
+
+  @Test
+  void aDeadWorkerIsPassedOverAndADeadClusterIsInDoubt() throws IOException {
+    FakeWorker dead = new FakeWorker();
+    dead.close();
+    var both = ClientSettings.of(List.of(dead.url(), worker.url())).withToken("secret");
+    var none = ClientSettings.of(List.of(dead.url())).withDeadline(Duration.ofMillis(200));
+
+    try (BatonClient lucky = new BatonClient(both);
+        BatonClient unlucky = new BatonClient(none)) {
+      for (int i = 0; i < 4; i++) {
+        assertThat(lucky.call(Call.of(Shop::count, i))).isEqualTo(i);
+      }
+      assertThat(worker.authorization).isEqualTo("Bearer secret");
+      assertThatThrownBy(() -> unlucky.call(Call.of(Shop::count, 1))).isInstanceOf(InDoubt.class);
+    }
+  }
+
+  @Test
+  void callsThatPileUpGoInBatchesAndEachGetsItsOwnAnswer() {
+    worker.gate = new CountDownLatch(1);
+    List<CompletableFuture<Integer>> results =
+        IntStream.range(0, 5_000).mapToObj(i -> client.submit(Call.of(Shop::count, i))).toList();
+    worker.gate.countDown();
+
+    for (int i = 0; i < results.size(); i++) {
+      assertThat(results.get(i).join()).isEqualTo(i);
+    }
+    assertThat(worker.batches).anyMatch(batch -> batch.size() > 100);
+  }
+
+  private static Scripted aborted(String type) {
+    String error = "{\"type\":\"" + type + "\",\"message\":\"code 51\"}";
+    return new Scripted(200, "[{\"id\":$ID,\"status\":\"aborted\",\"error\":" + error + "}]");
+  }
+}

@@ -1,0 +1,69 @@
+package baton.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Queue;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+
+/** Gives each batch the next scripted response, and once those run out, echoes first arguments. */
+final class FakeWorker implements AutoCloseable {
+  /** Status 0 hangs up. "$ID" stands for the first entry's ID. */
+  record Scripted(int status, String body) {}
+
+  final Queue<Scripted> script = new ConcurrentLinkedQueue<>();
+  final List<JsonNode> batches = new CopyOnWriteArrayList<>();
+  volatile CountDownLatch gate = new CountDownLatch(0);
+  volatile String authorization;
+  private final HttpServer server;
+
+  FakeWorker() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
+    server.createContext("/v1/batch", this::handle);
+    server.start();
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      gate.await();
+      JsonNode batch = JsonForms.MAPPER.readTree(exchange.getRequestBody());
+      batches.add(batch);
+      authorization = exchange.getRequestHeaders().getFirst("Authorization");
+      Scripted next = script.isEmpty() ? new Scripted(200, echo(batch)) : script.remove();
+      if (next.status() != 0) {
+        String body = next.body().replace("$ID", batch.at("/0/id").toString());
+        exchange.sendResponseHeaders(next.status(), 0);
+        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static String echo(JsonNode batch) {
+    StringJoiner replies = new StringJoiner(",", "[", "]");
+    for (JsonNode entry : batch) {
+      replies.add(
+          "{\"id\":%s,\"status\":\"committed\",\"position\":1,\"time\":2,\"result\":%s}"
+              .formatted(entry.get("id"), entry.get("args").get(0)));
+    }
+    return replies.toString();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
