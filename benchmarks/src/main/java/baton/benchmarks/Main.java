@@ -2,6 +2,7 @@ package baton.benchmarks;
 
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
+import baton.benchmarks.faults.FaultsCommand;
 import baton.cli.Mistake;
 import baton.workloads.Profile;
 import baton.workloads.Share;
@@ -17,7 +18,7 @@ import picocli.CommandLine.ScopeType;
     name = "baton",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, DemoCommand.class})
+    subcommands = {BenchCommand.class, DemoCommand.class, FaultsCommand.class})
 public final class Main {
   private Main() {}
 

@@ -49,6 +49,10 @@ public final class ClusterOptions {
       description = "Hand this to `baton cluster up`, as in --up-flag=--heap=2g. Repeatable.")
   List<String> upFlags = List.of();
 
+  public boolean isLocalCluster() {
+    return urls.isEmpty() && !dev;
+  }
+
   public Cluster open(Path app) throws IOException, InterruptedException {
     if (!urls.isEmpty()) {
       return new Cluster.Remote(urls);

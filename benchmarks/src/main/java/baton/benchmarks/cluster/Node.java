@@ -24,11 +24,16 @@ public record Node(String name, String role, long pid, String data, URI http) {
     return pid > 0 && ProcessHandle.of(pid).isPresent() && !status("State:").startsWith("Z");
   }
 
-  /** Gives it no chance to tidy up, and returns once it is gone. */
-  public void kill() throws InterruptedException {
+  /** Gives it no chance to tidy up. */
+  public void signalKill() {
     if (isAlive()) {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
     }
+  }
+
+  /** Returns once it is gone. */
+  public void kill() throws InterruptedException {
+    signalKill();
     while (isAlive()) {
       Thread.sleep(5);
     }

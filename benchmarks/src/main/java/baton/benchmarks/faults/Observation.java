@@ -1,0 +1,49 @@
+package baton.benchmarks.faults;
+
+import baton.benchmarks.drive.Wire;
+import baton.workloads.Call;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * One line of a history: a request, sent until it had a final reply. An ID has a line for each time
+ * that it was asked. Times are from one client's clock.
+ *
+ * @param sentNanos no later than the first attempt
+ * @param answeredNanos no earlier than the reply's arrival
+ * @param reply a JSON null if there never was one
+ */
+record Observation(Call request, long sentNanos, long answeredNanos, JsonNode reply) {
+  static List<Observation> readAll(Path history) throws IOException {
+    try (MappingIterator<Observation> lines =
+        Wire.JSON.readerFor(Observation.class).readValues(Files.newInputStream(history))) {
+      return lines.readAll();
+    }
+  }
+
+  String id() {
+    return request.id();
+  }
+
+  long position() {
+    return reply.get("position").longValue();
+  }
+
+  long timeMillis() {
+    return reply.get("time").longValue();
+  }
+
+  /** Whether the reply gives this request a place in the serial order. */
+  boolean ran() {
+    return id().equals(reply.path("id").textValue())
+        && reply.path("position").isIntegralNumber()
+        && reply.path("time").isIntegralNumber()
+        && (Wire.isCommitted(reply)
+            ? reply.has("result")
+            : Wire.isAborted(reply) && reply.path("error").has("type"));
+  }
+}

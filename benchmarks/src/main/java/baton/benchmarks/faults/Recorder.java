@@ -1,0 +1,140 @@
+package baton.benchmarks.faults;
+
+import baton.benchmarks.drive.Driver;
+import baton.benchmarks.drive.Errand;
+import baton.benchmarks.drive.Pace;
+import baton.benchmarks.drive.Source;
+import baton.benchmarks.drive.Wire;
+import baton.workloads.Call;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A client that writes down everything, and sends some requests twice as an impatient one would.
+ */
+final class Recorder implements AutoCloseable {
+  private static final int REPEAT_ONE_IN = 30;
+  private static final int REPEAT_WITHIN_CALLS = 200;
+  private static final int UNPACED_IN_FLIGHT = 4_000;
+  private static final int PACED_IN_FLIGHT = 200_000;
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private final Driver driver;
+  private final Writer history;
+  private final int batchSize;
+  private final SplittableRandom random;
+  private final long startNanos = System.nanoTime();
+  private final List<Call> everything = new ArrayList<>();
+
+  Recorder(List<URI> workers, Path file, int batchSize, long seed) throws IOException {
+    history = Files.newBufferedWriter(file);
+    // One lane, so that one thread orders every event and writes every line.
+    driver = new Driver(workers, 1);
+    this.batchSize = batchSize;
+    random = new SplittableRandom(seed);
+  }
+
+  /** Sends at {@code rate} a second, or flat out at 0. The result is how many got no answer. */
+  CompletableFuture<Long> send(Script.Part part, int rate) {
+    List<Call> calls = part.calls().get();
+    everything.addAll(calls);
+    Pace pace =
+        new Pace(
+            batchSize, Duration.ZERO, rate > 0 ? PACED_IN_FLIGHT : UNPACED_IN_FLIGHT, PATIENCE);
+    return driver.start(List.of(new Feed(calls, part.listener(), rate)), pace);
+  }
+
+  /** Every request so far, which must get its first reply again. */
+  Script.Part askingAgain() {
+    List<Call> calls = List.copyOf(everything);
+    return new Script.Part("asking again", false, () -> calls);
+  }
+
+  @Override
+  public void close() throws IOException {
+    driver.close();
+    history.close();
+  }
+
+  private final class Feed implements Source {
+    private final List<Call> calls;
+    private final Script.Listener listener;
+    private final int rate;
+    private final long firstNanos = System.nanoTime();
+    private int sent;
+
+    Feed(List<Call> calls, Script.Listener listener, int rate) {
+      this.calls = calls;
+      this.listener = listener;
+      this.rate = rate;
+    }
+
+    @Override
+    public Errand next(long nowNanos) {
+      if (isExhausted(nowNanos) || (rate > 0 && sent > (nowNanos - firstNanos) * 1e-9 * rate)) {
+        return null;
+      }
+      if (sent > 0 && random.nextInt(REPEAT_ONE_IN) == 0) {
+        int recent = sent - 1 - random.nextInt(Math.min(sent, REPEAT_WITHIN_CALLS));
+        return new Asking(recent, calls.get(recent), nowNanos, (_, _, _) -> {});
+      }
+      int number = sent++;
+      return new Asking(number, calls.get(number), nowNanos, listener);
+    }
+
+    @Override
+    public boolean isExhausted(long nowNanos) {
+      return sent == calls.size();
+    }
+  }
+
+  private final class Asking implements Errand {
+    private final int number;
+    private final Call call;
+    private final long sentNanos;
+    private final Script.Listener listener;
+
+    Asking(int number, Call call, long sentNanos, Script.Listener listener) {
+      this.number = number;
+      this.call = call;
+      this.sentNanos = sentNanos;
+      this.listener = listener;
+    }
+
+    @Override
+    public Call call() {
+      return call;
+    }
+
+    @Override
+    public void answered(JsonNode reply, long nowNanos) {
+      write(reply, nowNanos);
+      listener.answered(number, call, reply);
+    }
+
+    @Override
+    public void abandoned() {
+      write(NullNode.getInstance(), System.nanoTime());
+    }
+
+    private void write(JsonNode reply, long nowNanos) {
+      try {
+        var seen = new Observation(call, sentNanos - startNanos, nowNanos - startNanos, reply);
+        history.append(Wire.JSON.writeValueAsString(seen)).append('\n');
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+}

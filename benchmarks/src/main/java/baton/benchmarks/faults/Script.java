@@ -1,0 +1,108 @@
+package baton.benchmarks.faults;
+
+import baton.benchmarks.drive.Wire;
+import baton.cli.Mistake;
+import baton.workloads.Books;
+import baton.workloads.Call;
+import baton.workloads.Ledger;
+import baton.workloads.Share;
+import baton.workloads.Workload;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** What to send. The calls of a part go side by side, once the part before has all its answers. */
+record Script(List<Part> parts) {
+  /** Hears the first reply to the call with this number. */
+  interface Listener {
+    void answered(int number, Call call, JsonNode reply);
+  }
+
+  /** Only a part that {@code isLoad} is paced, and meets faults. */
+  record Part(String name, boolean isLoad, Supplier<List<Call>> calls, Listener listener) {
+    Part(String name, boolean isLoad, Supplier<List<Call>> calls) {
+      this(name, isLoad, calls, (_, _, _) -> {});
+    }
+  }
+
+  /** Sets up, sends {@code count} requests, and reads back whatever the workload's audit reads. */
+  static Script of(Workload workload, int count) {
+    List<Part> parts = new ArrayList<>();
+    workload
+        .setup()
+        .forEach(phase -> parts.add(new Part(phase.name(), false, () -> phase.calls().toList())));
+    Ledger ledger = workload.newLedger(Share.WHOLE);
+    parts.add(
+        new Part(
+            "load",
+            true,
+            () -> LongStream.range(0, count).mapToObj(workload::request).toList(),
+            (number, call, reply) -> {
+              if (Wire.isCommitted(reply)) {
+                ledger.committed(number, call, reply.get("result"));
+              }
+            }));
+    parts.add(
+        new Part(
+            "reading back",
+            false,
+            () ->
+                ledger
+                    .audit(new Books(), LongStream.range(0, count))
+                    .map(Ledger.Reading::call)
+                    .toList()));
+    return new Script(parts);
+  }
+
+  /** Reads entries of {@code /v1/batch}, one a line, each with an optional phase and load flag. */
+  static Script read(Path file) throws IOException {
+    Map<Integer, List<Call>> phases = new TreeMap<>();
+    Set<Integer> loads = new HashSet<>();
+    Set<String> ids = new HashSet<>();
+    for (String line : Files.readAllLines(file)) {
+      if (line.isBlank()) {
+        continue;
+      }
+      JsonNode entry = Wire.JSON.readTree(line);
+      if (!entry.has("id")
+          || !entry.has("class")
+          || !entry.has("method")
+          || !ids.add(entry.get("id").asText())) {
+        throw new Mistake("Each request needs a class, a method and an id of its own: " + line);
+      }
+      int phase = entry.path("phase").asInt();
+      phases.computeIfAbsent(phase, _ -> new ArrayList<>()).add(call(entry));
+      if (entry.path("load").asBoolean()) {
+        loads.add(phase);
+      }
+    }
+    return new Script(
+        phases.keySet().stream()
+            .map(
+                phase ->
+                    new Part(
+                        "phase " + phase,
+                        loads.isEmpty() || loads.contains(phase),
+                        () -> phases.get(phase)))
+            .toList());
+  }
+
+  private static Call call(JsonNode entry) {
+    return new Call(
+        entry.get("id").asText(),
+        entry.get("class").asText(),
+        entry.path("key").textValue(),
+        entry.get("method").asText(),
+        entry.has("args") ? entry.get("args").toString() : "[]",
+        false);
+  }
+}

@@ -1,0 +1,67 @@
+package baton.benchmarks.faults;
+
+import baton.benchmarks.cluster.Baton;
+import baton.testkit.Testkit;
+import baton.workloads.Plan;
+import baton.workloads.Profile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The application under test and its history, which running and checking both need. */
+final class Subject {
+  private static final int MOST_SHOWN = 10;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "APP",
+      description = "Your application (default: the profile's example).")
+  Path app;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "An example's workload, as in `baton bench` (default: stadium).")
+  Profile profile = Profile.STADIUM;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "The record of requests and replies (default: run/history.ndjson).")
+  Path history = Path.of("run", "history.ndjson");
+
+  @Option(
+      names = "--trust-limits",
+      description = "Accept LimitExceeded and Unsupported, which the plain classes never give.")
+  boolean trustsLimits;
+
+  Path app() {
+    return app != null ? app : Baton.example(profile.workload(Plan.of(0, 0.001, 1)).application());
+  }
+
+  /** Prints the verdict, and returns the exit status. */
+  int check(PrintWriter console) throws IOException {
+    List<Observation> seen = Observation.readAll(history);
+    if (seen.isEmpty()) {
+      throw new IOException(history + " is empty, so there is nothing to judge.");
+    }
+    List<Checker.Violation> violations =
+        new Checker(Testkit.plain(app()), trustsLimits).check(seen);
+    for (Promise promise : Promise.values()) {
+      boolean suspect =
+          violations.stream().anyMatch(violation -> violation.promises().contains(promise));
+      console.println((suspect ? "IN DOUBT  " : "kept      ") + promise);
+    }
+    violations.stream()
+        .limit(MOST_SHOWN)
+        .forEach(violation -> console.println("  " + violation.evidence()));
+    long ids = seen.stream().map(Observation::id).distinct().count();
+    console.printf(
+        "%s: %,d violations in %,d replies to %,d requests.%n",
+        violations.isEmpty() ? "PASSED" : "FAILED", violations.size(), seen.size(), ids);
+    return violations.isEmpty() ? 0 : 1;
+  }
+}
