@@ -29,7 +29,8 @@ final class Workers {
   private static final long WATCH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OVERTAKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(35);
+  private static final long FIRST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MOST_DOUBLINGS = 3;
 
   private final EventLoop loop;
   private final int mostCalls;
@@ -93,12 +94,17 @@ final class Workers {
       }
     }
 
-    /** A slow cluster is slow everywhere. A frozen worker is passed by calls sent well after. */
+    /**
+     * A slow cluster is slow everywhere, but a frozen worker is passed by calls sent well after.
+     * With no such calls to tell by, a timeout decides, and grows so that slow work ends too.
+     */
     boolean isStuck(Exchange oldest, long now) {
-      boolean passed = newestAnsweredSentNanos - oldest.sentNanos > OVERTAKEN_NANOS;
-      boolean silent = now - Math.max(answeredNanos, oldest.sentNanos) > SILENCE_NANOS;
-      return (silent && (passed || oldest.parcel == null))
-          || now - oldest.sentNanos > TIMEOUT_NANOS;
+      long silentNanos = now - Math.max(answeredNanos, oldest.sentNanos);
+      if (oldest.parcel == null || newestAnsweredSentNanos - oldest.sentNanos > OVERTAKEN_NANOS) {
+        return silentNanos > SILENCE_NANOS;
+      }
+      return silentNanos
+          > FIRST_TIMEOUT_NANOS << Math.min(oldest.parcel.attempts(), MOST_DOUBLINGS);
     }
 
     void hangUp() {

@@ -1,0 +1,142 @@
+package baton.benchmarks.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.benchmarks.PlainCluster;
+import baton.benchmarks.drive.Wire;
+import baton.workloads.Call;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each test spoils one detail of a sound history: two accounts of 100, a transfer of 30, a read.
+ */
+class CheckerTest {
+  private static final Call OPEN = Call.of("open", "Bank", "open", "[\"a\", 0, 2, 100]");
+  private static final Call MOVE = Call.of("move", "Bank", "transfer", "[\"a0\", \"a1\", 30]");
+  private static final Call READ = Call.of("read", "Bank", "balances", "[[\"a0\", \"a1\"]]");
+
+  private final List<Observation> history =
+      new ArrayList<>(
+          List.of(
+              new Observation(OPEN, 0, 10, committed(OPEN, 1, null)),
+              new Observation(MOVE, 20, 30, committed(MOVE, 2, null)),
+              new Observation(READ, 40, 50, committed(READ, 5, List.of(70, 130))),
+              new Observation(MOVE, 60, 70, committed(MOVE, 2, null))));
+
+  @Test
+  void acceptsTheSoundHistory() {
+    assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void acceptsEitherOrderOfRequestsThatOverlap() {
+    history.set(2, new Observation(READ, 25, 50, committed(READ, 1, List.of(100, 100))));
+    reply(0).put("position", 0);
+    assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void catchesALostEffect() {
+    read(100, 100);
+    assertBroken(Promise.DURABLE, "the plain classes give");
+  }
+
+  @Test
+  void catchesARepeatedEffect() {
+    read(40, 160);
+    assertBroken(Promise.ONCE, "the plain classes give");
+  }
+
+  @Test
+  void catchesAHalfAppliedEffect() {
+    read(70, 100);
+    assertBroken(Promise.WHOLE, "the plain classes give");
+  }
+
+  @Test
+  void catchesAnAbortThatNoSerialRunGives() {
+    abortTheRead("transfers.InsufficientFunds");
+    assertBroken(Promise.SERIAL, "the plain classes give");
+  }
+
+  @Test
+  void acceptsLimitsOnlyWhenToldTo() {
+    abortTheRead("baton.LimitExceeded");
+    assertBroken(Promise.SERIAL, "LimitExceeded");
+    assertThat(new Checker(PlainCluster.emptyExample("transfers"), true).check(history)).isEmpty();
+  }
+
+  @Test
+  void catchesARetryThatGetsAnotherReply() {
+    reply(3).put("position", 6);
+    assertBroken(Promise.ONCE, "and later");
+  }
+
+  @Test
+  void catchesAStaleReadThatIsOtherwiseSerial() {
+    reply(0).put("position", 0);
+    read(100, 100);
+    reply(2).put("position", 1);
+    assertBroken(Promise.VISIBLE, "read was sent after move was answered");
+  }
+
+  @Test
+  void catchesASharedPosition() {
+    reply(2).put("position", 2);
+    assertBroken(Promise.SERIAL, "share position");
+  }
+
+  @Test
+  void catchesTimeGoingBack() {
+    reply(2).put("time", 999);
+    assertBroken(Promise.SERIAL, "time went back");
+  }
+
+  @Test
+  void catchesARequestThatIsNeverAnswered() {
+    history.set(2, new Observation(READ, 40, 50, NullNode.getInstance()));
+    assertBroken(Promise.WHOLE, "never answered");
+  }
+
+  @Test
+  void catchesARetryThatIsRejected() {
+    reply(3).put("status", "rejected");
+    assertBroken(Promise.ONCE, "no place in the order");
+  }
+
+  private void assertBroken(Promise promise, String evidence) {
+    assertThat(violations())
+        .singleElement()
+        .satisfies(
+            found -> assertThat(found.promises()).contains(promise),
+            found -> assertThat(found.evidence()).contains(evidence));
+  }
+
+  private List<Checker.Violation> violations() {
+    return new Checker(PlainCluster.emptyExample("transfers"), false).check(history);
+  }
+
+  private void read(int first, int second) {
+    reply(2).putArray("result").add(first).add(second);
+  }
+
+  private void abortTheRead(String type) {
+    reply(2).put("status", "aborted").putObject("error").put("type", type).put("message", "a0");
+  }
+
+  private ObjectNode reply(int line) {
+    return (ObjectNode) history.get(line).reply();
+  }
+
+  private static ObjectNode committed(Call call, long position, Object result) {
+    ObjectNode reply = Wire.JSON.createObjectNode().put("id", call.id()).put("status", "committed");
+    return reply
+        .put("position", position)
+        .put("time", 1_000)
+        .set("result", Wire.JSON.valueToTree(result));
+  }
+}
