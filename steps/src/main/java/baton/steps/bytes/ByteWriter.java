@@ -41,6 +41,11 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Takes back everything written since the size was that. */
+  public void truncate(int earlierSize) {
+    size = earlierSize;
+  }
+
   public ByteWriter writeByte(int value) {
     reserve(1);
     bytes[size++] = (byte) value;

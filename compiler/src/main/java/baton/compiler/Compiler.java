@@ -1,0 +1,81 @@
+package baton.compiler;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.ApplicationReader;
+import baton.compiler.diagnostics.CompileFailed;
+import baton.compiler.emit.*;
+import baton.compiler.entities.*;
+import baton.compiler.explain.Explanation;
+import baton.compiler.lower.*;
+import baton.compiler.remote.*;
+import baton.compiler.route.Route;
+import baton.compiler.split.*;
+import baton.steps.run.ProgramIndex;
+import java.nio.file.Path;
+import java.util.*;
+import org.objectweb.asm.tree.MethodNode;
+
+/** The stages, in order. The same application always gives the same jar. */
+public final class Compiler {
+  /** A jar for {@code Programs.load}, and how its methods were split. */
+  public record Result(byte[] jar, Explanation explanation) {}
+
+  private final Application application;
+  private final FrameClasses frames;
+
+  private Compiler(Application application) {
+    this.application = application;
+    this.frames = new FrameClasses(application);
+  }
+
+  /** Compiles a folder of sources, a folder of classes or a jar. */
+  public static byte[] compile(Path app) {
+    return compile(ApplicationReader.read(app));
+  }
+
+  /**
+   * The application's classes are rewritten in place, so it can be compiled only once.
+   *
+   * @throws CompileFailed with every error that was found
+   */
+  public static byte[] compile(Application application) {
+    return compileAndExplain(application).jar();
+  }
+
+  public static Result compileAndExplain(Application application) {
+    return new Compiler(application).runStages();
+  }
+
+  private Result runStages() {
+    run(new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
+
+    DepthMeter depth = new DepthMeter(application);
+    run(new BindApi());
+    Set<MethodNode> gates = Gates.insert(application, frames);
+    Set<MethodNode> wrappers = Callbacks.wrap(application, new RemoteCalls(application, gates, Set.of()));
+    RemoteCalls remote = new RemoteCalls(application, gates, wrappers);
+    List<SplitMethod> methods = Splitter.split(application, remote);
+    Explanation explanation = new Explanation(application, remote, methods);
+
+    depth.insert(methods.stream().flatMap(method -> StepWriter.write(method, frames).stream()).toList());
+    ProgramIndex index = StepsClass.add(application, frames, blocksAnywhere(methods));
+    run(new CheapExceptions());
+    run(new HoistContext());
+
+    Map<String, byte[]> resources = new HashMap<>(explanation.resources());
+    resources.put(ProgramIndex.RESOURCE, index.toBytes());
+    return new Result(JarWriter.write(application, resources), explanation);
+  }
+
+  private void run(Pass... passes) {
+    for (Pass pass : passes) {
+      pass.run(application);
+    }
+  }
+
+  private static boolean blocksAnywhere(List<SplitMethod> methods) {
+    return methods.stream()
+        .flatMap(method -> method.splits().stream())
+        .anyMatch(split -> split.route() instanceof Route.Blocks);
+  }
+}

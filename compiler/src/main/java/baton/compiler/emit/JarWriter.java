@@ -1,0 +1,63 @@
+package baton.compiler.emit;
+
+import baton.compiler.application.*;
+import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Rule;
+import java.io.*;
+import java.time.LocalDateTime;
+import java.util.*;
+import java.util.zip.*;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Writes the classes and resources, as the same bytes whenever and wherever it runs. */
+public final class JarWriter {
+  private static final LocalDateTime FIXED_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+
+  private JarWriter() {}
+
+  public static byte[] write(Application application, Map<String, byte[]> resources) {
+    SortedMap<String, byte[]> entries = new TreeMap<>(resources);
+    Diagnostics diagnostics = new Diagnostics();
+    for (ClassNode type : application.classes()) {
+      try {
+        entries.put(type.name + ".class", classFile(type, application.hierarchy()));
+      } catch (MethodTooLargeException e) {
+        Method method =
+            application.hierarchy().resolveMethod(type.name, e.getMethodName(), e.getDescriptor());
+        String what = "this method is over the JVM's limit of 64 KB once it is compiled";
+        diagnostics.error(Rule.CANNOT_SPLIT, new Locations(application).of(method), what);
+      }
+    }
+    diagnostics.throwIfAny();
+    return zip(entries);
+  }
+
+  private static byte[] classFile(ClassNode type, Hierarchy hierarchy) {
+    ClassWriter writer =
+        new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
+          @Override
+          protected String getCommonSuperClass(String first, String second) {
+            return hierarchy.commonSuperclass(first, second);
+          }
+        };
+    type.accept(writer);
+    return writer.toByteArray();
+  }
+
+  private static byte[] zip(SortedMap<String, byte[]> entries) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+      for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
+        ZipEntry header = new ZipEntry(entry.getKey());
+        header.setTimeLocal(FIXED_TIME);
+        zip.putNextEntry(header);
+        zip.write(entry.getValue());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+}

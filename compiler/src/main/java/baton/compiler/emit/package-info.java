@@ -1,0 +1,2 @@
+/** Writes the steps, their frame classes and the jar. */
+package baton.compiler.emit;

@@ -1,0 +1,54 @@
+package baton.compiler.entities;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.Pass;
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import baton.steps.run.Entities;
+import baton.steps.run.Requests;
+import java.util.List;
+import org.objectweb.asm.tree.*;
+
+/** Points look-ups, {@code Request} and {@code ==} on entities at their compiled meaning. */
+public final class BindApi implements Pass {
+  @Override
+  public void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    for (Method method : application.methods()) {
+      compareByName(method, hierarchy);
+      for (MethodInsnNode call : Instructions.calls(method.node())) {
+        if (call.owner.equals("baton/Request")) {
+          Instructions.replace(method.node(), call, new Code().call(Requests.class, call.name));
+        } else if (isLookup(call, hierarchy)) {
+          Instructions.replace(method.node(), call, new Code().call(Entities.class, call.name));
+        }
+      }
+    }
+  }
+
+  /** Inside an entity, javac names that class as the owner of the inherited static method. */
+  private static boolean isLookup(MethodInsnNode call, Hierarchy hierarchy) {
+    if (call.getOpcode() != INVOKESTATIC || !hierarchy.isEntity(call.owner)) {
+      return false;
+    }
+    Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    return resolved != null && resolved.owner().name.equals(Hierarchy.ENTITY);
+  }
+
+  private static void compareByName(Method method, Hierarchy hierarchy) {
+    List<JumpInsnNode> comparisons =
+        Instructions.of(method.node(), JumpInsnNode.class).stream()
+            .filter(jump -> jump.getOpcode() == IF_ACMPEQ || jump.getOpcode() == IF_ACMPNE)
+            .toList();
+    Flow flow = comparisons.isEmpty() ? null : new Flow(method, hierarchy);
+    for (JumpInsnNode jump : comparisons) {
+      if (Types.isEntity(flow.operand(jump, 0).type(), hierarchy)
+          || Types.isEntity(flow.operand(jump, 1).type(), hierarchy)) {
+        Code same = new Code().call(Entities.class, "same");
+        same.jump(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ, jump.label);
+        Instructions.replace(method.node(), jump, same);
+      }
+    }
+  }
+}

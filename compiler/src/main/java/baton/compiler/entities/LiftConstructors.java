@@ -1,0 +1,104 @@
+package baton.compiler.entities;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import baton.compiler.normalise.PostponeAllocations;
+import baton.steps.CompiledEntity;
+import baton.steps.run.Entities;
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/**
+ * Turns entity constructors into ordinary methods, which can be split and can run on the worker
+ * that owns the key. Each class is left with one constructor, which makes a shell.
+ */
+final class LiftConstructors {
+  private static final String COMPILED_ENTITY = Type.getInternalName(CompiledEntity.class);
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+
+  LiftConstructors(Application application) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+  }
+
+  /** Returns a static method for each constructor of a concrete class, which needs a gate. */
+  List<Method> lift(List<Method> constructors) {
+    application.methods().forEach(this::rewriteConstructorCalls);
+    List<Method> makers = new ArrayList<>();
+    for (Method constructor : constructors) {
+      MethodNode node = constructor.node();
+      node.name = Names.INIT;
+      node.access = ACC_PUBLIC | ACC_SYNTHETIC;
+      if ((constructor.owner().access & ACC_ABSTRACT) == 0) {
+        makers.add(defineMaker(constructor));
+      }
+    }
+    hierarchy.subtypes(Hierarchy.ENTITY).forEach(LiftConstructors::defineShellConstructor);
+    hierarchy.forgetAnswers();
+    return makers;
+  }
+
+  private void rewriteConstructorCalls(Method method) {
+    List<MethodInsnNode> calls =
+        Instructions.calls(method.node()).stream()
+            .filter(call -> call.name.equals("<init>") && hierarchy.isEntity(call.owner))
+            .toList();
+    Flow flow = calls.isEmpty() ? null : new Flow(method, hierarchy);
+    for (MethodInsnNode call : calls) {
+      AbstractInsnNode allocation = flow.receiver(call).allocation();
+      if (allocation != null) {
+        ClassNode entity = application.find(call.owner);
+        Code create = new Code().invoke(INVOKESTATIC, entity, Names.NEW, makerOf(entity, call.desc));
+        PostponeAllocations.replace(method.node(), flow, call, create);
+      } else if (call.owner.equals(Hierarchy.ENTITY)) {
+        Instructions.replace(method.node(), call, new Code().call(Entities.class, "register"));
+      } else {
+        call.name = Names.INIT;
+      }
+    }
+  }
+
+  private Method defineMaker(Method initialiser) {
+    ClassNode entity = initialiser.owner();
+    String descriptor = initialiser.node().desc;
+    int typeNumber = hierarchy.entityClasses().indexOf(entity);
+    Code code = newShell(new Code(), entity, typeNumber);
+    code.loadAll(Type.getArgumentTypes(descriptor), 0);
+    code.invoke(INVOKESPECIAL, entity, Names.INIT, descriptor);
+    // The creator gets a second shell, so that it does not keep the entity's state in memory.
+    newShell(code, entity, typeNumber).op(ARETURN);
+    int access = ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC;
+    return new Method(entity, code.define(entity, access, Names.MAKE, makerOf(entity, descriptor)));
+  }
+
+  private static Code newShell(Code code, ClassNode entity, int typeNumber) {
+    code.allocate(entity.name).load(Code.STRING, 0).push(typeNumber);
+    return code.construct(entity.name, Code.STRING, Type.INT_TYPE);
+  }
+
+  private static String makerOf(ClassNode entity, String constructorDescriptor) {
+    return Type.getMethodDescriptor(Types.of(entity), Type.getArgumentTypes(constructorDescriptor));
+  }
+
+  private static void defineShellConstructor(ClassNode entity) {
+    if (entity.superName.equals(Hierarchy.ENTITY)) {
+      entity.superName = COMPILED_ENTITY;
+      if (entity.signature != null) {
+        entity.signature =
+            entity.signature.replaceFirst("(^|>)Lbaton/Entity;", "$1L" + COMPILED_ENTITY + ";");
+      }
+    }
+    entity.fields.stream()
+        .filter(field -> (field.access & ACC_STATIC) == 0)
+        .forEach(field -> field.access &= ~ACC_FINAL);
+    Code code = new Code().self().load(Code.STRING, 1).load(Type.INT_TYPE, 2);
+    code.construct(entity.superName, Code.STRING, Type.INT_TYPE).op(RETURN);
+    code.define(entity, ACC_PUBLIC | ACC_SYNTHETIC, "<init>", "(Ljava/lang/String;I)V");
+  }
+}

@@ -1,0 +1,166 @@
+package baton.compiler.explain;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import baton.compiler.remote.RemoteCalls;
+import baton.compiler.route.Route;
+import baton.compiler.split.*;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/** Translates the intermediate form back into the developer's terms, hiding generated methods. */
+final class Describer {
+  private final Application application;
+  private final RemoteCalls remote;
+  private final Map<Method, List<Split>> splits = new HashMap<>();
+  private final Set<Method> callbacks = new HashSet<>();
+
+  Describer(Application application, RemoteCalls remote, List<SplitMethod> methods) {
+    this.application = application;
+    this.remote = remote;
+    methods.forEach(method -> splits.put(method.method(), method.splits()));
+    methods.stream()
+        .map(SplitMethod::method)
+        .filter(method -> !method.isConstructor() && !remote.canSplit(method))
+        .forEach(wrapper -> callbacks.addAll(written(wrapper)));
+  }
+
+  List<MethodSteps> describeAll() {
+    Set<Method> workflows = new HashSet<>();
+    application.workflows().forEach(workflow -> workflows.addAll(written(workflow)));
+    return application.methods().stream()
+        .filter(Describer::isWritten)
+        .map(method -> describe(method, workflows.contains(method)))
+        .toList();
+  }
+
+  private static boolean isWritten(Method method) {
+    boolean hasLines = !Instructions.of(method.node(), LineNumberNode.class).isEmpty();
+    boolean isPlain = !method.is(ACC_SYNTHETIC) && !method.owner().name.contains("$$");
+    return !method.is(ACC_BRIDGE) && (hasLines || (isPlain && isNoGate(method)));
+  }
+
+  /** Without debugging information, a gate is told from a plain method by what it calls. */
+  private static boolean isNoGate(Method method) {
+    return Instructions.calls(method.node()).stream()
+        .noneMatch(call -> call.owner.equals(Code.EXECUTION) || call.name.endsWith(Names.SPLIT));
+  }
+
+  /** The written methods that this one is, or stands in front of. */
+  private List<Method> written(Method start) {
+    Set<Method> seen = new LinkedHashSet<>(List.of(start));
+    Deque<Method> generated = new ArrayDeque<>(seen);
+    while (!generated.isEmpty()) {
+      Method method = generated.pop();
+      if (!isWritten(method)) {
+        Instructions.calls(method.node()).stream()
+            .filter(call -> !call.name.equals("<init>") && !call.name.contains("$arrive"))
+            .flatMap(call -> remote.graph().targets(call).stream())
+            .filter(seen::add)
+            .forEach(generated::add);
+      }
+    }
+    return seen.stream().filter(Describer::isWritten).toList();
+  }
+
+  private MethodSteps describe(Method method, boolean isWorkflow) {
+    List<Split> own = splits.getOrDefault(method, List.of());
+    Flow flow = own.isEmpty() ? null : new Flow(method, application.hierarchy());
+    List<MethodSteps.Hop> hops = own.stream().map(s -> describe(method, s, own, flow)).toList();
+    List<Method> callees = new ArrayList<>();
+    hops.forEach(hop -> callees.addAll(hop.callees()));
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      if (call.owner.contains("$$Lambda$")) {
+        ClassNode lambda = application.find(call.owner);
+        lambda.methods.forEach(node -> callees.addAll(written(new Method(lambda, node))));
+      } else if (call.name.equals("<init>")) {
+        callees.addAll(remote.graph().targets(call));
+      }
+    }
+    return new MethodSteps(
+        method,
+        Names.display(method),
+        Application.sourcePath(method.owner()),
+        isWorkflow,
+        callbacks.contains(method),
+        own.isEmpty() ? List.of(MethodSteps.END) : nextSplits(List.of(0), own, flow),
+        hops,
+        callees);
+  }
+
+  private MethodSteps.Hop describe(Method method, Split split, List<Split> all, Flow flow) {
+    int index = flow.indexOf(split.call());
+    List<Integer> after = new ArrayList<>(flow.successors(index));
+    after.addAll(flow.handlers(index));
+    String path = Application.sourcePath(method.owner());
+    String[] route = route(split);
+    return new MethodSteps.Hop(
+        split.line(),
+        application.sourceLine(path, split.line()).orElse("").strip(),
+        target(split.call()),
+        split.callees().stream().flatMap(callee -> written(callee).stream()).distinct().toList(),
+        split.saved().stream().map(value -> declaration(method, value)).toList(),
+        route[0],
+        route[1],
+        nextSplits(after, all, flow));
+  }
+
+  private String[] route(Split split) {
+    return switch (split.route()) {
+      case Route.Tail() -> new String[] {"tail call", "no frame; the answer goes to the caller"};
+      case Route.Parks(String reason) -> new String[] {"parks", reason};
+      case Route.Blocks() -> new String[] {"slow path", "a constructor waits on a parked fiber"};
+      case Route.Travels _ -> {
+        List<String> unsure =
+            split.saved().stream()
+                .filter(value -> !Types.isAlwaysValue(value.slot().type(), application.hierarchy()))
+                .map(LiveValue::name)
+                .toList();
+        String condition = "it parks unless these are small values: " + String.join(", ", unsure);
+        yield new String[] {"travels", unsure.isEmpty() ? "" : condition};
+      }
+    };
+  }
+
+  /** With the declared type if it is known, since to the JVM a boolean is an int. */
+  private static String declaration(Method method, LiveValue value) {
+    List<LocalVariableNode> variables = method.node().localVariables;
+    return (variables == null ? List.<LocalVariableNode>of() : variables)
+        .stream()
+            .filter(each -> each.index == value.local() && each.name.equals(value.name()))
+            .map(each -> Names.simple(Type.getType(each.desc)) + " " + each.name)
+            .findFirst()
+            .orElse(value.toString());
+  }
+
+  private static String target(MethodInsnNode call) {
+    if (RemoteCalls.isLookup(call)) {
+      return "Entity." + call.name;
+    }
+    boolean isDispatched = call.owner.startsWith(Names.PACKAGE);
+    String owner = isDispatched ? Type.getArgumentTypes(call.desc)[0].getInternalName() : call.owner;
+    return Names.display(owner, call.name);
+  }
+
+  /** The splits that are reached first from these instructions. */
+  private static List<Integer> nextSplits(List<Integer> starts, List<Split> splits, Flow flow) {
+    List<Integer> calls = splits.stream().map(split -> flow.indexOf(split.call())).toList();
+    SortedSet<Integer> found = new TreeSet<>();
+    Set<Integer> seen = new HashSet<>(starts);
+    Deque<Integer> open = new ArrayDeque<>(seen);
+    while (!open.isEmpty()) {
+      int index = open.pop();
+      if (calls.contains(index)) {
+        found.add(calls.indexOf(index));
+      } else if (flow.successors(index).isEmpty()) {
+        found.add(MethodSteps.END);
+      } else {
+        flow.successors(index).stream().filter(seen::add).forEach(open::add);
+      }
+    }
+    return List.copyOf(found);
+  }
+}

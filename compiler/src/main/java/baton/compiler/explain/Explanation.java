@@ -1,0 +1,80 @@
+package baton.compiler.explain;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
+import baton.compiler.remote.RemoteCalls;
+import baton.compiler.split.SplitMethod;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.*;
+import java.util.stream.Collectors;
+
+/** How an application was split, in the terms of its source. */
+public final class Explanation {
+  /** In the jar: an object with a "text" and a "mermaid" under each workflow's "Class.method". */
+  public static final String RESOURCE = "META-INF/baton/explain.json";
+
+  private final List<MethodSteps> methods;
+
+  public Explanation(Application application, RemoteCalls remote, List<SplitMethod> splits) {
+    methods = new Describer(application, remote, splits).describeAll();
+  }
+
+  /** Whether a method of this name, such as {@code Cart.add}, exists. */
+  public boolean knows(String name) {
+    return !named(name).isEmpty();
+  }
+
+  /** That method and all that it may call, or the whole application if the name is null. */
+  public String text(String name) {
+    return reachedFrom(name).stream().map(TextForm::of).collect(Collectors.joining("\n"));
+  }
+
+  /** The same as {@link #text}, as a Mermaid flowchart. */
+  public String mermaid(String name) {
+    return MermaidForm.of(reachedFrom(name));
+  }
+
+  private List<MethodSteps> named(String name) {
+    return methods.stream().filter(method -> method.name().equals(name)).toList();
+  }
+
+  private List<MethodSteps> reachedFrom(String name) {
+    List<MethodSteps> reached =
+        new ArrayList<>(name == null ? methods.stream().filter(MethodSteps::isWorkflow).toList() : named(name));
+    Map<Method, MethodSteps> unseen = new LinkedHashMap<>();
+    methods.stream().filter(m -> !m.hops().isEmpty()).forEach(m -> unseen.put(m.method(), m));
+    reached.forEach(root -> unseen.remove(root.method()));
+    for (int i = 0; i < reached.size(); i++) {
+      for (Method callee : reached.get(i).callees()) {
+        Optional.ofNullable(unseen.remove(callee)).ifPresent(reached::add);
+      }
+    }
+    if (name == null) {
+      reached.addAll(unseen.values());
+    }
+    return reached;
+  }
+
+  /** What to store in the jar, for the console. */
+  public Map<String, byte[]> resources() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = new JsonFactory().createGenerator(bytes)) {
+      json.writeStartObject();
+      for (String name :
+          methods.stream().filter(MethodSteps::isWorkflow).map(MethodSteps::name).distinct().toList()) {
+        json.writeObjectFieldStart(name);
+        json.writeStringField("text", text(name));
+        json.writeStringField("mermaid", mermaid(name));
+        json.writeEndObject();
+      }
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Map.of(RESOURCE, bytes.toByteArray());
+  }
+}

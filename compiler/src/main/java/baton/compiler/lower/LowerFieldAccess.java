@@ -1,0 +1,56 @@
+package baton.compiler.lower;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.Pass;
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/** Turns {@code other.field} into a call, unless {@code other} is certainly {@code this}. */
+public final class LowerFieldAccess implements Pass {
+  @Override
+  public void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    for (Method method : application.methods()) {
+      List<FieldInsnNode> accesses =
+          Instructions.of(method.node(), FieldInsnNode.class).stream()
+              .filter(access -> access.getOpcode() == GETFIELD || access.getOpcode() == PUTFIELD)
+              .filter(access -> hierarchy.isEntity(access.owner))
+              .toList();
+      Flow flow = accesses.isEmpty() ? null : new Flow(method, hierarchy);
+      for (FieldInsnNode access : accesses) {
+        boolean writes = access.getOpcode() == PUTFIELD;
+        if (!flow.operand(access, writes ? 1 : 0).isThis()) {
+          Field field = hierarchy.resolveField(access.owner, access.name, access.desc);
+          MethodNode accessor = accessor(field, writes, hierarchy);
+          Code call = new Code().invoke(INVOKEVIRTUAL, field.owner(), accessor.name, accessor.desc);
+          Instructions.replace(method.node(), access, call);
+        }
+      }
+    }
+  }
+
+  private static MethodNode accessor(Field field, boolean writes, Hierarchy hierarchy) {
+    ClassNode owner = field.owner();
+    // A subclass may hide the field with one of the same name, and must not override this.
+    int level = hierarchy.superclasses(owner.name).size();
+    String name = field.node().name + (writes ? "$set" : "$get") + level;
+    for (MethodNode existing : owner.methods) {
+      if (existing.name.equals(name)) {
+        return existing;
+      }
+    }
+    Type type = Type.getType(field.node().desc);
+    Code code = new Code().self();
+    if (writes) {
+      code.load(type, 1).field(PUTFIELD, owner.name, field.node().name, type).op(RETURN);
+    } else {
+      code.field(GETFIELD, owner.name, field.node().name, type).returnValue(type);
+    }
+    String descriptor = writes ? "(" + type + ")V" : "()" + type;
+    return code.define(owner, ACC_PUBLIC | ACC_FINAL | ACC_SYNTHETIC, name, descriptor);
+  }
+}

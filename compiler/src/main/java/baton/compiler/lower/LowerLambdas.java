@@ -1,0 +1,87 @@
+package baton.compiler.lower;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.Pass;
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
+import baton.compiler.code.*;
+import java.util.List;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/**
+ * Gives each lambda and method reference a class of its own, so that later stages see plain virtual
+ * calls, and so that a lambda can be encoded like any other object.
+ */
+public final class LowerLambdas implements Pass {
+  @Override
+  public void run(Application application) {
+    for (ClassNode host : application.classes()) {
+      host.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
+      int count = 0;
+      for (MethodNode method : List.copyOf(host.methods)) {
+        for (InvokeDynamicInsnNode site : Instructions.of(method, InvokeDynamicInsnNode.class)) {
+          if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
+            MethodNode target = staticTarget(new Method(host, method), site, count);
+            LambdaClass lambda = new LambdaClass(host, count++, site, target);
+            application.add(lambda.node());
+            Instructions.replace(method, site, lambda.callToMake());
+          }
+        }
+      }
+    }
+  }
+
+  /** A public static method of the host that does what the handle does, with the host's access. */
+  private static MethodNode staticTarget(Method user, InvokeDynamicInsnNode site, int number) {
+    ClassNode host = user.owner();
+    Handle handle = (Handle) site.bsmArgs[1];
+    if (handle.getTag() == H_INVOKESTATIC && handle.getOwner().equals(host.name)) {
+      for (MethodNode body : host.methods) {
+        if ((body.access & ACC_SYNTHETIC) != 0
+            && body.name.equals(handle.getName())
+            && body.desc.equals(handle.getDesc())) {
+          body.access = body.access & ~ACC_PRIVATE | ACC_PUBLIC;
+          return body;
+        }
+      }
+    }
+    String name = "lambda$" + enclosingName(user.node()) + "$ref" + number;
+    return forwarder(host, name, handle, Instructions.lineOf(site));
+  }
+
+  private static MethodNode forwarder(ClassNode host, String name, Handle handle, int line) {
+    Type owner = Type.getObjectType(handle.getOwner());
+    Type[] parameters = Type.getArgumentTypes(handle.getDesc());
+    Type result = Type.getReturnType(handle.getDesc());
+    Code code = new Code().line(line);
+    int opcode = INVOKESPECIAL;
+    switch (handle.getTag()) {
+      case H_INVOKESTATIC -> opcode = INVOKESTATIC;
+      case H_INVOKESPECIAL -> parameters = Types.prepend(Types.of(host), parameters);
+      case H_NEWINVOKESPECIAL -> {
+        code.allocate(handle.getOwner());
+        result = owner;
+      }
+      default -> {
+        opcode = handle.isInterface() ? INVOKEINTERFACE : INVOKEVIRTUAL;
+        parameters = Types.prepend(owner, parameters);
+      }
+    }
+    MethodInsnNode call =
+        new MethodInsnNode(
+            opcode, handle.getOwner(), handle.getName(), handle.getDesc(), handle.isInterface());
+    code.loadAll(parameters, 0).add(call).returnValue(result);
+    int access = ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC;
+    return code.define(host, access, name, Type.getMethodDescriptor(result, parameters));
+  }
+
+  private static String enclosingName(MethodNode method) {
+    if (method.name.startsWith("<")) {
+      return method.name.equals("<init>") ? "new" : "static";
+    }
+    return method.name.startsWith("lambda$") ? method.name.split("\\$")[1] : method.name;
+  }
+}

@@ -1,0 +1,65 @@
+package baton.compiler.normalise;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.*;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.analysis.Frame;
+
+/**
+ * In {@code new Line(wallet.pay())}, an uninitialised object waits for the remote call, and the
+ * verifier forbids saving it. So a null holds its place, and it is allocated after its arguments.
+ */
+public final class PostponeAllocations {
+  private PostponeAllocations() {}
+
+  /** Postpones every allocation that is unfinished at one of these calls. */
+  public static void across(List<MethodInsnNode> calls, Method method, Hierarchy hierarchy) {
+    if (Instructions.calls(method.node()).stream().noneMatch(call -> call.name.equals("<init>"))) {
+      return;
+    }
+    Flow flow = new Flow(method, hierarchy);
+    Set<AbstractInsnNode> unfinished = new HashSet<>();
+    calls.stream()
+        .map(flow::before)
+        .filter(Objects::nonNull)
+        .forEach(frame -> addAllocations(frame, unfinished));
+    int spillSlot = Instructions.freeSlot(method.node());
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      if (call.name.equals("<init>") && unfinished.contains(flow.receiver(call).allocation())) {
+        Type[] parameters = Type.getArgumentTypes(call.desc);
+        Code create = new Code().storeAll(parameters, spillSlot).allocate(call.owner);
+        create.loadAll(parameters, spillSlot).construct(call.owner, parameters);
+        replace(method.node(), flow, call, create);
+      }
+    }
+  }
+
+  /** Replaces a constructor call with code that turns its arguments into the finished object. */
+  public static void replace(MethodNode method, Flow flow, MethodInsnNode call, Code create) {
+    Slot receiver = flow.receiver(call);
+    List<Slot> pending = flow.pending(call);
+    boolean isResultUsed = !pending.isEmpty() && pending.getLast().equals(receiver);
+    if (isResultUsed) {
+      create.op(DUP_X2, POP, POP2);
+    } else {
+      create.op(POP2);
+    }
+    method.instructions.set(receiver.allocation(), new InsnNode(ACONST_NULL));
+    Instructions.replace(method, call, create);
+  }
+
+  private static void addAllocations(Frame<Slot> frame, Set<AbstractInsnNode> allocations) {
+    for (int i = 0; i < frame.getLocals(); i++) {
+      allocations.add(frame.getLocal(i).allocation());
+    }
+    for (int i = 0; i < frame.getStackSize(); i++) {
+      allocations.add(frame.getStack(i).allocation());
+    }
+    allocations.remove(null);
+  }
+}

@@ -1,0 +1,75 @@
+package baton.compiler.remote;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.*;
+import baton.compiler.code.Types;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/** Which of the application's methods each call may run, by the class hierarchy. */
+public final class CallGraph {
+  private record Signature(int opcode, String owner, String name, String descriptor) {}
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Map<Signature, List<Method>> targets = new HashMap<>();
+
+  public CallGraph(Application application) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+  }
+
+  public List<Method> targets(MethodInsnNode call) {
+    return targets.computeIfAbsent(
+        new Signature(call.getOpcode(), call.owner, call.name, call.desc),
+        _ -> hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc));
+  }
+
+  /** Whether the JDK may call this method, because it overrides one of the JDK's. */
+  public boolean isCallback(Method method) {
+    if (method.is(ACC_STATIC | ACC_PRIVATE) || method.isConstructor()) {
+      return false;
+    }
+    // A subclass may use an inherited method to implement an interface that only it declares.
+    return hierarchy.subtypes(method.owner().name).stream()
+        .flatMap(subtype -> hierarchy.supertypes(subtype.name).stream())
+        .filter(supertype -> !application.contains(supertype))
+        .map(hierarchy::find)
+        .filter(Objects::nonNull)
+        .flatMap(supertype -> supertype.methods.stream())
+        .filter(inherited -> (inherited.access & (ACC_STATIC | ACC_PRIVATE)) == 0)
+        .anyMatch(m -> m.name.equals(method.node().name) && m.desc.equals(method.node().desc));
+  }
+
+  /** Whether the instruction may run JDK code that is given a way to call the application. */
+  public boolean mayCallBack(AbstractInsnNode instruction) {
+    if (instruction instanceof InvokeDynamicInsnNode dynamic) {
+      return takesObjects(dynamic.desc);
+    }
+    if (!(instruction instanceof MethodInsnNode call)) {
+      return false;
+    }
+    Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    String declarer = resolved == null ? call.owner : resolved.owner().name;
+    if (application.contains(declarer) || isInert(declarer) || call.owner.startsWith("[")) {
+      return false;
+    }
+    boolean hasObjectReceiver =
+        call.getOpcode() != INVOKESTATIC
+            && !call.name.equals("<init>")
+            && !Types.isScalar(Type.getObjectType(call.owner));
+    return hasObjectReceiver || takesObjects(call.desc);
+  }
+
+  private static boolean isInert(String className) {
+    return className.equals(Hierarchy.ENTITY)
+        || className.startsWith("baton/steps/run/")
+        || className.startsWith("baton/steps/values/");
+  }
+
+  private static boolean takesObjects(String descriptor) {
+    return !Arrays.stream(Type.getArgumentTypes(descriptor)).allMatch(Types::isScalar);
+  }
+}

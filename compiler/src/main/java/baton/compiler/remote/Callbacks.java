@@ -1,0 +1,108 @@
+package baton.compiler.remote;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/**
+ * The JDK's frames cannot be split, so a method that it may call must not suspend. Each such method
+ * {@code m} is renamed {@code m$split}, and a blocking wrapper takes its place. The application's
+ * own calls of {@code m} go round the wrapper, and are split as usual.
+ */
+public final class Callbacks {
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final RemoteCalls remote;
+  private final Set<Method> callbacks = new LinkedHashSet<>();
+  private final Map<String, MethodNode> dispatchers = new HashMap<>();
+  private final ClassNode dispatch =
+      Types.newClass(Names.PACKAGE + "Dispatch", Hierarchy.OBJECT, List.of());
+
+  private Callbacks(Application application, RemoteCalls remote) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+    this.remote = remote;
+  }
+
+  /** Returns the wrappers. */
+  public static Set<MethodNode> wrap(Application application, RemoteCalls remote) {
+    return new Callbacks(application, remote).wrapAll();
+  }
+
+  private Set<MethodNode> wrapAll() {
+    application.methods().stream()
+        .filter(method -> remote.maySuspend(method) && remote.graph().isCallback(method))
+        .forEach(callbacks::add);
+    List<MethodInsnNode> superCalls = new ArrayList<>();
+    for (Method method : application.methods()) {
+      for (MethodInsnNode call : remote.in(method)) {
+        if (remote.graph().targets(call).stream().noneMatch(callbacks::contains)) {
+          continue;
+        }
+        if (call.getOpcode() == INVOKESPECIAL) {
+          superCalls.add(call);
+        } else {
+          goThroughDispatcher(method.node(), call);
+        }
+      }
+    }
+    superCalls.forEach(call -> call.name += Names.SPLIT);
+    Set<MethodNode> wrappers = new HashSet<>();
+    callbacks.forEach(callback -> wrappers.add(defineWrapper(callback)));
+    if (!dispatchers.isEmpty()) {
+      application.add(dispatch);
+    }
+    return wrappers;
+  }
+
+  private void goThroughDispatcher(MethodNode caller, MethodInsnNode call) {
+    Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    if (resolved.is(ACC_PUBLIC)) {
+      MethodNode dispatcher =
+          dispatchers.computeIfAbsent(
+              call.owner + "." + call.name + call.desc, _ -> defineDispatcher(call, resolved));
+      Code through = new Code().invoke(INVOKESTATIC, dispatch, dispatcher.name, dispatcher.desc);
+      Instructions.replace(caller, call, through);
+    }
+  }
+
+  /** Calls {@code m$split} if the receiver's class has a wrapper for {@code m}, else {@code m}. */
+  private MethodNode defineDispatcher(MethodInsnNode call, Method resolved) {
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    Type result = Type.getReturnType(call.desc);
+    Code code = new Code();
+    for (ClassNode receiver : hierarchy.concreteSubtypes(call.owner)) {
+      Method selected = hierarchy.select(receiver.name, resolved);
+      if (callbacks.contains(selected)) {
+        LabelNode otherClass = new LabelNode();
+        code.self().call(Object.class, "getClass").constant(Types.of(receiver));
+        code.jump(IF_ACMPNE, otherClass).self().cast(Types.of(receiver)).loadAll(parameters, 1);
+        code.invoke(INVOKEVIRTUAL, receiver, call.name + Names.SPLIT, call.desc);
+        code.returnValue(result).add(otherClass);
+      }
+    }
+    code.self().loadAll(parameters, 1).add(call.clone(Map.of())).returnValue(result);
+    String descriptor =
+        Type.getMethodDescriptor(result, Types.prepend(Type.getObjectType(call.owner), parameters));
+    return code.define(dispatch, ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC, call.name, descriptor);
+  }
+
+  private static MethodNode defineWrapper(Method callback) {
+    MethodNode inner = callback.node();
+    Code code = new Code().self().loadAll(Type.getArgumentTypes(inner.desc), 1);
+    code.invoke(INVOKESPECIAL, callback.owner(), inner.name + Names.SPLIT, inner.desc);
+    code.returnValue(Type.getReturnType(inner.desc));
+    MethodNode wrapper = code.define(callback.owner(), inner.access, inner.name, inner.desc);
+    wrapper.signature = inner.signature;
+    wrapper.parameters = inner.parameters;
+    wrapper.visibleAnnotations = inner.visibleAnnotations;
+    inner.name += Names.SPLIT;
+    inner.access |= ACC_SYNTHETIC;
+    inner.visibleAnnotations = null;
+    return wrapper;
+  }
+}

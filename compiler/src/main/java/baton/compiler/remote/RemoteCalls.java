@@ -1,0 +1,86 @@
+package baton.compiler.remote;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.*;
+import baton.compiler.code.Instructions;
+import baton.steps.run.Entities;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/**
+ * Finds the calls that may turn out to be remote: those that reach a gate or a look-up.
+ *
+ * <p>A method with such a call either <em>suspends</em>, which makes its callers' calls remote too,
+ * or <em>blocks</em>: it waits for the answer on a fiber, and its callers notice nothing. Only
+ * methods that cannot be split block.
+ */
+public final class RemoteCalls {
+  private static final String ENTITIES = Type.getInternalName(Entities.class);
+
+  private final CallGraph graph;
+  private final Set<MethodNode> gates;
+  private final Set<MethodNode> unsplittable;
+  private final Set<MethodNode> suspending;
+
+  public RemoteCalls(Application application, Set<MethodNode> gates, Set<MethodNode> unsplittable) {
+    this.graph = new CallGraph(application);
+    this.gates = gates;
+    this.unsplittable = unsplittable;
+    this.suspending = new HashSet<>(gates);
+    Map<MethodNode, List<Method>> callers = new HashMap<>();
+    Deque<MethodNode> news = new ArrayDeque<>(gates);
+    for (Method method : application.methods()) {
+      for (MethodInsnNode call : Instructions.calls(method.node())) {
+        for (Method target : graph.targets(call)) {
+          callers.computeIfAbsent(target.node(), _ -> new ArrayList<>()).add(method);
+        }
+        if (isLookup(call)) {
+          suspend(method, news);
+        }
+      }
+    }
+    while (!news.isEmpty()) {
+      callers.getOrDefault(news.pop(), List.of()).forEach(caller -> suspend(caller, news));
+    }
+  }
+
+  private void suspend(Method method, Deque<MethodNode> news) {
+    if (canSplit(method) && suspending.add(method.node())) {
+      news.push(method.node());
+    }
+  }
+
+  public CallGraph graph() {
+    return graph;
+  }
+
+  public boolean isGate(Method method) {
+    return gates.contains(method.node());
+  }
+
+  public boolean canSplit(Method method) {
+    return !method.node().name.startsWith("<") && !unsplittable.contains(method.node());
+  }
+
+  /** Whether the method may return with the execution suspended. */
+  public boolean maySuspend(Method method) {
+    return suspending.contains(method.node());
+  }
+
+  /** The method's calls that may return suspended. A gate looks after its own. */
+  public List<MethodInsnNode> in(Method method) {
+    return isGate(method)
+        ? List.of()
+        : Instructions.calls(method.node()).stream().filter(this::isRemote).toList();
+  }
+
+  private boolean isRemote(MethodInsnNode call) {
+    return isLookup(call) || graph.targets(call).stream().anyMatch(this::maySuspend);
+  }
+
+  public static boolean isLookup(MethodInsnNode call) {
+    return call.owner.equals(ENTITIES) && (call.name.equals("get") || call.name.equals("find"));
+  }
+}

@@ -1,0 +1,86 @@
+package baton.compiler.route;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import baton.compiler.liveness.Liveness;
+import baton.compiler.remote.RemoteCalls;
+import baton.compiler.split.LiveValue;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/** Chooses the route of each split. */
+public final class Router {
+  /** Objects of these types change, or are told apart by identity, so a copy would not do. */
+  private static final List<String> NEVER_VALUES =
+      List.of(
+          "java/util/Iterator",
+          "java/util/AbstractCollection",
+          "java/util/AbstractMap",
+          "java/util/BitSet",
+          "java/util/stream/BaseStream",
+          "java/lang/Appendable");
+
+  private final Hierarchy hierarchy;
+  private final Reentry reentry;
+
+  public Router(Application application, RemoteCalls remote) {
+    hierarchy = application.hierarchy();
+    reentry = new Reentry(application, remote);
+  }
+
+  /** The entity classes that the rest of the method may call, for {@link #route}. */
+  public Liveness laterCalls(Flow flow) {
+    return Liveness.ofMasks(flow, reentry::maskOf);
+  }
+
+  public Route route(Method method, MethodInsnNode call, List<LiveValue> live, Liveness laterCalls) {
+    boolean isInEntity = hierarchy.isEntity(method.owner().name) && !method.isStatic();
+    for (LiveValue value : live) {
+      if (isInEntity && value.slot().isThis()) {
+        return new Route.Parks("it needs the entity's state again");
+      } else if (value.isSaved() && isNeverValue(value.slot().type())) {
+        return new Route.Parks(value.name() + " is mutable");
+      }
+    }
+    long[] words = laterCalls.after(call).toLongArray();
+    long mask = words.length == 0 ? 0 : words[0];
+    long ownMask = isInEntity ? reentry.maskOf(method.owner()) : 0;
+    return ownMask != 0 && (mask & ownMask) == ownMask
+        ? new Route.Parks("a later call may be to the same entity")
+        : new Route.Travels(mask);
+  }
+
+  private boolean isNeverValue(Type type) {
+    return type.getSort() == Type.ARRAY
+        || (type.getSort() == Type.OBJECT
+            && NEVER_VALUES.stream().anyMatch(t -> hierarchy.isSubtype(type.getInternalName(), t)));
+  }
+
+  /** Whether the method does nothing after this call but pass on its result or exception. */
+  public static boolean isTailCall(Method method, MethodInsnNode call, Flow flow) {
+    Type given = Type.getReturnType(call.desc);
+    Type returned = Type.getReturnType(method.node().desc);
+    boolean fits = given.equals(returned) || (Types.isReference(given) && Types.isReference(returned));
+    if (!fits || !flow.handlers(flow.indexOf(call)).isEmpty()) {
+      return false;
+    }
+    AbstractInsnNode next = call.getNext();
+    // The result of a look-up always has the class that was asked for.
+    if (RemoteCalls.isLookup(call) && next.getOpcode() == CHECKCAST) {
+      next = next.getNext();
+    }
+    for (int steps = 0; steps < flow.instructions().size(); steps++) {
+      if (next.getOpcode() == GOTO) {
+        next = ((JumpInsnNode) next).label;
+      } else if (next.getOpcode() < 0) {
+        next = next.getNext();
+      } else {
+        return next.getOpcode() == returned.getOpcode(IRETURN);
+      }
+    }
+    return false;
+  }
+}

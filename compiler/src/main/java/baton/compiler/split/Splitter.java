@@ -1,0 +1,88 @@
+package baton.compiler.split;
+
+import baton.compiler.application.*;
+import baton.compiler.code.*;
+import baton.compiler.liveness.Liveness;
+import baton.compiler.normalise.PostponeAllocations;
+import baton.compiler.remote.RemoteCalls;
+import baton.compiler.route.Route;
+import baton.compiler.route.Router;
+import java.util.*;
+import org.objectweb.asm.tree.*;
+
+/** Normalises each method that has remote calls, and describes its splits. */
+public final class Splitter {
+  private final Hierarchy hierarchy;
+  private final RemoteCalls remote;
+  private final Router router;
+
+  private Splitter(Application application, RemoteCalls remote) {
+    this.hierarchy = application.hierarchy();
+    this.remote = remote;
+    this.router = new Router(application, remote);
+  }
+
+  public static List<SplitMethod> split(Application application, RemoteCalls remote) {
+    Splitter splitter = new Splitter(application, remote);
+    return application.methods().stream()
+        .filter(method -> !remote.in(method).isEmpty())
+        .map(method -> remote.canSplit(method) ? splitter.split(method) : splitter.block(method))
+        .toList();
+  }
+
+  private SplitMethod block(Method method) {
+    List<Split> splits =
+        remote.in(method).stream().map(call -> at(call, List.of(), new Route.Blocks())).toList();
+    return new SplitMethod(method, splits);
+  }
+
+  private SplitMethod split(Method method) {
+    List<MethodInsnNode> calls = remote.in(method);
+    PostponeAllocations.across(calls, method, hierarchy);
+    Flow flow = new Flow(method, hierarchy);
+    Liveness locals = Liveness.ofLocals(flow);
+    Liveness laterCalls = router.laterCalls(flow);
+    List<Split> splits = new ArrayList<>();
+    for (MethodInsnNode call : calls) {
+      if (flow.before(call) == null) {
+        continue;
+      }
+      if (Router.isTailCall(method, call, flow)) {
+        splits.add(at(call, List.of(), new Route.Tail()));
+      } else {
+        List<LiveValue> live = liveAt(call, method.node(), flow, locals);
+        splits.add(at(call, live, router.route(method, call, live, laterCalls)));
+      }
+    }
+    return new SplitMethod(method, splits);
+  }
+
+  private Split at(MethodInsnNode call, List<LiveValue> live, Route route) {
+    List<Method> callees = remote.graph().targets(call).stream().filter(remote::maySuspend).toList();
+    return new Split(call, Instructions.lineOf(call), callees, live, route);
+  }
+
+  private static List<LiveValue> liveAt(
+      MethodInsnNode call, MethodNode method, Flow flow, Liveness locals) {
+    List<LiveValue> live = new ArrayList<>();
+    for (int local : locals.after(call).stream().toArray()) {
+      Slot slot = flow.before(call).getLocal(local);
+      live.add(new LiveValue(nameOf(local, slot, call, method, flow), slot, local));
+    }
+    for (Slot operand : flow.pending(call)) {
+      live.add(new LiveValue(operand.isThis() ? "this" : "(operand)", operand, LiveValue.OPERAND));
+    }
+    return live;
+  }
+
+  private static String nameOf(
+      int local, Slot slot, MethodInsnNode call, MethodNode method, Flow flow) {
+    int index = flow.indexOf(call);
+    return Objects.requireNonNullElse(method.localVariables, List.<LocalVariableNode>of()).stream()
+        .filter(variable -> variable.index == local)
+        .filter(v -> flow.indexOf(v.start) <= index && index < flow.indexOf(v.end))
+        .map(variable -> variable.name)
+        .findFirst()
+        .orElse(slot.isThis() ? "this" : "(temporary " + local + ")");
+  }
+}

@@ -1,0 +1,46 @@
+package baton.steps.run;
+
+import baton.Entity;
+
+/**
+ * The call of an entity's workflow method, on its way to that entity. No boundary lies beneath it:
+ * the arguments are its own, and the result becomes JSON without leaving the entity.
+ */
+final class Arrival extends Frame {
+  private Object[] arguments;
+
+  Arrival(Object[] arguments) {
+    super(ARRIVAL);
+    this.arguments = arguments;
+  }
+
+  /** Calls the transaction's workflow, here or at its target. May suspend. */
+  static Object invoke(Execution execution, Object[] arguments) {
+    int endpoint = execution.transaction.endpoint;
+    if (!execution.program.endpoint(endpoint).isStatic()) {
+      Entity target = (Entity) arguments[0];
+      if (!execution.moveTo(execution.typeOf(target), target.key())) {
+        execution.suspendWith(new Arrival(arguments));
+        return null;
+      }
+      execution.callCount++;
+    }
+    return execution.program.invoke(endpoint, arguments);
+  }
+
+  @Override
+  public Object resume() {
+    Execution execution = Execution.current();
+    return execution.program.invoke(execution.transaction.endpoint, arguments);
+  }
+
+  @Override
+  public void write(FrameWriter out) {
+    out.writeObjects(arguments);
+  }
+
+  @Override
+  public void read(FrameReader in) {
+    arguments = in.readObjects();
+  }
+}

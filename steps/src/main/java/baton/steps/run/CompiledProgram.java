@@ -1,0 +1,139 @@
+package baton.steps.run;
+
+import baton.steps.*;
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.Endpoint;
+import baton.steps.codec.Catalog;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.*;
+
+/** A loaded jar. Nothing in it changes after loading. */
+final class CompiledProgram implements Program {
+  private final JarLoader loader;
+  private final boolean isTracing;
+  private final ProgramIndex index;
+  private final Steps steps;
+  private final List<EntityType> entityTypes;
+  private final Map<Class<?>, EntityType> typesByClass = new IdentityHashMap<>();
+  private final Catalog catalog;
+  private final Catalogue catalogue;
+  private final Endpoint[] endpoints;
+  private final int[] workflowOfEndpoint;
+
+  CompiledProgram(JarLoader loader, boolean isTracing) {
+    byte[] indexBytes = loader.entry(ProgramIndex.RESOURCE);
+    if (indexBytes == null) {
+      throw new IllegalArgumentException("The jar was not compiled by Baton.");
+    }
+    this.loader = loader;
+    this.isTracing = isTracing;
+    index = ProgramIndex.fromBytes(indexBytes);
+    steps = newSteps();
+    entityTypes = index.entities().stream().<EntityType>map(this::addEntityType).toList();
+    Context outer = Context.install(new Execution(this, null));
+    try {
+      List<Class<?>> classes = index.classes().stream().<Class<?>>map(this::initialise).toList();
+      catalog = new Catalog(classes, entityTypes);
+      catalogue = Catalogue.of(classes, entityTypes);
+    } finally {
+      Context.install(outer);
+    }
+    endpoints = catalogue.workflows().toArray(Endpoint[]::new);
+    workflowOfEndpoint = Arrays.stream(endpoints).mapToInt(this::workflowOf).toArray();
+  }
+
+  private Steps newSteps() {
+    try {
+      return (Steps) load(Steps.CLASS_NAME, true).getConstructor().newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("The jar's steps cannot be loaded.", e);
+    }
+  }
+
+  private EntityType addEntityType(String className) {
+    Class<?> type = load(className, false);
+    typesByClass.put(type, new EntityType(typesByClass.size(), type.getSimpleName()));
+    return typesByClass.get(type);
+  }
+
+  private Class<?> initialise(String className) {
+    Context.current().meter.begin(Limits.DEFAULT);
+    Class<?> type = load(className, true);
+    // The JDK keeps an enum's constants once asked, and so never needs a context to ask again.
+    var _ = type.getEnumConstants();
+    return type;
+  }
+
+  private Class<?> load(String className, boolean initialises) {
+    try {
+      return Class.forName(className, initialises, loader);
+    } catch (ClassNotFoundException | LinkageError | baton.Abort e) {
+      Throwable reason = e instanceof ExceptionInInitializerError ? e.getCause() : e;
+      throw new IllegalArgumentException(className + " cannot be initialised: " + reason, e);
+    }
+  }
+
+  private int workflowOf(Endpoint endpoint) {
+    Method method = endpoint.method();
+    String descriptor =
+        MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+            .toMethodDescriptorString();
+    String name = method.getDeclaringClass().getName() + "." + method.getName() + descriptor;
+    int workflow = index.workflows().indexOf(name);
+    if (workflow < 0) {
+      throw new IllegalArgumentException("The jar has no step for " + name);
+    }
+    return workflow;
+  }
+
+  @Override
+  public List<EntityType> entityTypes() {
+    return entityTypes;
+  }
+
+  @Override
+  public Runner newRunner(Host host) {
+    return new StepRunner(this, host);
+  }
+
+  @Override
+  public Catalogue catalogue() {
+    return catalogue;
+  }
+
+  @Override
+  public byte[] resource(String name) {
+    byte[] entry = loader.entry(name);
+    return entry == null ? null : entry.clone();
+  }
+
+  boolean isTracing() {
+    return isTracing;
+  }
+
+  ProgramIndex index() {
+    return index;
+  }
+
+  Steps steps() {
+    return steps;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /** Null unless it is a concrete entity class. */
+  EntityType typeOf(Class<?> type) {
+    return typesByClass.get(type);
+  }
+
+  Endpoint endpoint(int number) {
+    return endpoints[number];
+  }
+
+  Object invoke(int endpoint, Object[] arguments) {
+    return steps.invoke(workflowOfEndpoint[endpoint], arguments);
+  }
+}

@@ -1,0 +1,68 @@
+package baton.steps.run;
+
+import baton.AlreadyExists;
+import baton.Entity;
+import baton.NotFound;
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import java.util.Optional;
+
+/** The compiled meaning of {@link Entity}'s own operations. */
+public final class Entities {
+  private Entities() {}
+
+  /** May suspend. */
+  public static Entity get(Class<?> type, String key) {
+    Execution execution = Execution.current();
+    EntityType known = execution.program.typeOf(type);
+    if (known == null || key == null) {
+      throw new NotFound(type.getSimpleName() + "/" + key);
+    }
+    return get(execution, known, key);
+  }
+
+  static Entity get(Execution execution, EntityType type, String key) {
+    Cell cell = lookUp(execution, type, key, Frame.GET);
+    return cell == null ? null : Lookup.get(execution, cell);
+  }
+
+  /** May suspend. */
+  public static Optional<Entity> find(Class<?> type, String key) {
+    Execution execution = Execution.current();
+    EntityType known = execution.program.typeOf(type);
+    if (known == null || key == null) {
+      return Optional.empty();
+    }
+    Cell cell = lookUp(execution, known, key, Frame.FIND);
+    return cell == null ? null : Lookup.find(execution, cell);
+  }
+
+  /** Visits the cell and comes back, or else suspends and returns null. */
+  private static Cell lookUp(Execution execution, EntityType type, String key, int site) {
+    Cell caller = execution.cell;
+    if (!execution.enterToLookUp(type, key)) {
+      execution.call(new Lookup(site));
+      return null;
+    }
+    Cell found = execution.cell;
+    execution.reenter(caller);
+    return found;
+  }
+
+  /** Stands for {@code super(key)}. The constructor is already running in the key's cell. */
+  public static void register(Entity created, String key) {
+    Execution execution = Execution.current();
+    Cell cell = execution.cell;
+    if (!cell.key.equals(key)) {
+      throw execution.meter.unsupported("the constructor of " + cell + " changed its key");
+    } else if (cell.entity != null) {
+      throw new AlreadyExists(cell.toString());
+    }
+    execution.journal.create(cell, created);
+  }
+
+  /** Stands for {@code ==}, since an entity has many references. */
+  public static boolean same(Object first, Object second) {
+    return first == second || (first instanceof Entity entity && entity.equals(second));
+  }
+}

@@ -1,0 +1,96 @@
+package baton.steps.run;
+
+import baton.Entity;
+import baton.steps.calls.OpenCall;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The start of a workflow: builds its arguments, checks in order that the entities among them
+ * exist, and calls it. A constructor's exception waits for the checks of the entities before it.
+ */
+final class Entry extends Frame {
+  /** Larger arguments wait here during the checks, and are not carried along to each. */
+  private static final int MAX_TRAVELLING_CALL_BYTES = 400;
+
+  private byte[] call;
+  private boolean isLarge;
+  private Object[] arguments;
+  private Throwable failure;
+  private final List<Entity> named = new ArrayList<>(0);
+  private int checked;
+
+  /** The call is null for an entry that is about to be read. */
+  Entry(byte[] call) {
+    super(ENTRY);
+    this.call = call;
+  }
+
+  @Override
+  public Object resume() {
+    Execution execution = Execution.current();
+    if (call != null) {
+      buildArguments(execution);
+    } else if (execution.thrown != null) {
+      return SAME_ANSWER;
+    }
+    while (checked < named.size()) {
+      Entity entity = named.get(checked++);
+      Entities.get(execution, execution.typeOf(entity), entity.key());
+      if (execution.suspended) {
+        execution.push(this);
+        return null;
+      }
+    }
+    if (failure != null) {
+      execution.thrown = failure;
+      return SAME_ANSWER;
+    }
+    return Arrival.invoke(execution, arguments);
+  }
+
+  private void buildArguments(Execution execution) {
+    OpenCall open = execution.program.catalogue().open(call);
+    isLarge = call.length > MAX_TRAVELLING_CALL_BYTES;
+    call = null;
+    execution.transaction.endpoint = open.endpoint().number();
+    try {
+      arguments =
+          open.arguments(
+              (type, key) -> {
+                named.add(execution.shell(type, key));
+                return named.getLast();
+              });
+    } catch (Throwable thrown) {
+      if (execution.meter.verdict(thrown) != null || thrown instanceof VirtualMachineError) {
+        throw thrown;
+      }
+      failure = thrown;
+    }
+    if (failure == null && !open.endpoint().isStatic() && named.size() == 1) {
+      checked = 1; // Only the target is named, and going there checks it.
+    }
+  }
+
+  @Override
+  public boolean canTravel(Luggage luggage) {
+    return !isLarge && failure == null;
+  }
+
+  @Override
+  public void write(FrameWriter out) {
+    out.writeInt(named.size() - checked);
+    for (int i = checked; i < named.size(); i++) {
+      out.writeEntity(named.get(i));
+    }
+    out.writeObjects(arguments);
+  }
+
+  @Override
+  public void read(FrameReader in) {
+    for (int left = in.readInt(); left > 0; left--) {
+      named.add(in.readEntity());
+    }
+    arguments = in.readObjects();
+  }
+}

@@ -1,0 +1,253 @@
+package baton.steps.run;
+
+import baton.Abort;
+import baton.Entity;
+import baton.NotFound;
+import baton.steps.*;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The state of the running visit, and what generated code does to it.
+ *
+ * <p>A call that turns out to be remote sets {@link #suspended} and returns. Every method on the
+ * Java stack then sees the flag, pushes its frame and returns too, until the runner has the whole
+ * continuation in hand.
+ */
+public final class Execution extends Context {
+  /** Look-ups are not calls, but each may cost a hop, so they are bounded as well. */
+  private static final int LOOKUPS_PER_CALL_ALLOWED = 10;
+
+  /** Whether the call that has just returned is still waiting for its answer. */
+  public boolean suspended;
+
+  public int depth;
+
+  final CompiledProgram program;
+  final Host host;
+  final Transaction transaction = new Transaction();
+
+  /** The cell of the entity whose code is running. Null for a static workflow or after a hop. */
+  Cell cell;
+
+  /** What the next frame is to be told: a result, unless {@link #thrown} is set. */
+  Object answer;
+
+  Throwable thrown;
+
+  /** Where the suspended call is going. */
+  EntityType targetType;
+
+  String targetKey;
+
+  /** The fiber that the running step is on, if the program uses fibers. */
+  Fiber fiber;
+
+  /** A failure of the worker, which is hidden from the application and thrown after the visit. */
+  Throwable hostFailure;
+
+  long callCount;
+
+  private final List<Object> gathered = new ArrayList<>();
+  private int depthLimit = Limits.DEFAULT.depth();
+  private Frame newestPushed;
+  private Frame firstPushed;
+
+  Execution(CompiledProgram program, Host host) {
+    super(program.entityTypes(), program.steps());
+    this.program = program;
+    this.host = host;
+  }
+
+  public static Execution current() {
+    return (Execution) Context.current();
+  }
+
+  public static boolean wantsStackTraces() {
+    return Context.current() instanceof Execution execution && execution.program.isTracing();
+  }
+
+  void beginVisit(Facts facts) {
+    depthLimit = facts.limits().depth();
+    depth = 0;
+    suspended = false;
+    firstPushed = null;
+    hostFailure = null;
+  }
+
+  /** Enters a method, and returns its depth. */
+  public int descend() {
+    if (depth >= depthLimit) {
+      throw meter.tooDeep();
+    }
+    return ++depth;
+  }
+
+  public Cell cell() {
+    return cell;
+  }
+
+  /** The instance that has the state of the entity being called. */
+  public Entity owner() {
+    Entity entity = cell.entity;
+    if (entity == null) {
+      throw new NotFound(cell.toString());
+    }
+    return entity;
+  }
+
+  /** Whether a call on this reference is the running entity's call to itself. */
+  public boolean isInside(CompiledEntity target) {
+    return cell != null
+        && cell.type.number() == target.batonTypeNumber
+        && cell.key.equals(target.key());
+  }
+
+  public Object crossArgument(Object argument) {
+    return values.crossArgument(argument, sender());
+  }
+
+  public void gather(Object argument) {
+    gathered.add(argument);
+  }
+
+  /** Crosses the gathered arguments as one, so that what they share stays shared. */
+  public Object[] crossGathered() {
+    Object[] arguments = gathered.toArray();
+    gathered.clear();
+    values.crossArguments(arguments, sender());
+    return arguments;
+  }
+
+  public Object crossResult(Object result) {
+    return values.crossResult(result, sender());
+  }
+
+  /** Starts a call into another entity. If it returns false, the caller must {@link #call}. */
+  public boolean enter(CompiledEntity target) {
+    return enterToCreate(target.batonTypeNumber, target.key());
+  }
+
+  public boolean enterToCreate(int typeNumber, String key) {
+    if (key == null) {
+      throw new NullPointerException("key");
+    }
+    int limit = meter.limits().calls();
+    if (++transaction.calls > limit) {
+      throw meter.limitExceeded("over " + limit + " calls between entities");
+    }
+    boolean isHere = moveTo(entityType(typeNumber), key);
+    callCount += isHere ? 1 : 0;
+    return isHere;
+  }
+
+  boolean enterToLookUp(EntityType type, String key) {
+    long limit = (long) meter.limits().calls() * LOOKUPS_PER_CALL_ALLOWED;
+    if (++transaction.lookups > limit) {
+      throw meter.limitExceeded("over " + limit + " look-ups of entities");
+    }
+    return moveTo(type, key);
+  }
+
+  /** Makes that cell current if it is on this worker, and otherwise notes it as the target. */
+  boolean moveTo(EntityType type, String key) {
+    values.leave(sender());
+    Cell entered;
+    try {
+      entered = host.enter(type, key);
+    } catch (RuntimeException | Error failure) {
+      hostFailure = failure;
+      throw meter.unsupported("the worker failed");
+    }
+    if (entered == null) {
+      targetType = type;
+      targetKey = key;
+      return false;
+    }
+    cell = entered;
+    return true;
+  }
+
+  /** Ends a call into another entity. */
+  public void leave(Cell caller) {
+    values.leave(sender());
+    reenter(caller);
+  }
+
+  /** Ends a call into another entity that threw, and returns what the caller is to see. */
+  public Throwable leaveThrowing(Throwable exception, Cell caller) {
+    if (exception instanceof Abort || exception instanceof VirtualMachineError) {
+      return exception;
+    }
+    Throwable crossed = (Throwable) crossResult(exception);
+    leave(caller);
+    return crossed;
+  }
+
+  void reenter(Cell earlier) {
+    cell = earlier;
+    host.reenter(earlier);
+  }
+
+  Entity sender() {
+    return cell == null ? null : cell.entity;
+  }
+
+  /** Suspends, with a frame that is to run where the target lives. */
+  public void call(Frame callee) {
+    suspendWith(callee);
+    push(new Boundary(cell));
+  }
+
+  void suspendWith(Frame callee) {
+    suspended = true;
+    callee.depth = depth;
+    firstPushed = callee;
+    newestPushed = callee;
+  }
+
+  /** Notes that a local call into another entity has suspended. */
+  public void suspendInside(Cell caller) {
+    push(new Boundary(caller));
+  }
+
+  /** Adds the frame of the method that is waiting for those pushed so far. */
+  public void push(Frame frame) {
+    frame.depth = depth;
+    newestPushed.caller = frame;
+    newestPushed = frame;
+  }
+
+  /** Follows a tail call, which leaves no frame unless its line is wanted for a trace. */
+  public void passOn(int place) {
+    if (suspended && program.isTracing()) {
+      push(new TailMark(place));
+    }
+  }
+
+  /** Ends the suspension, and returns its frames on top of those that were waiting already. */
+  Frame takeContinuation(Frame waiting) {
+    Frame top = firstPushed;
+    newestPushed.caller = waiting;
+    suspended = false;
+    firstPushed = null;
+    newestPushed = null;
+    return top;
+  }
+
+  /** Returns or throws what the remote call did. */
+  public Object answer() throws Throwable {
+    if (thrown != null) {
+      throw thrown;
+    }
+    return answer;
+  }
+
+  /** Waits for the suspended call without returning, for a method that cannot be split. */
+  public Object await() throws Throwable {
+    Fiber waiting = fiber;
+    push(new FiberFrame(waiting));
+    waiting.pause();
+    return answer();
+  }
+}

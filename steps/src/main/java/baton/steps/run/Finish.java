@@ -1,0 +1,47 @@
+package baton.steps.run;
+
+import baton.steps.Outcome;
+import baton.steps.calls.Endpoint;
+import baton.steps.calls.Errors;
+import baton.steps.calls.ResultTooLarge;
+
+/**
+ * Turns the workflow's result or exception into an {@link Outcome}. It is a step like any other,
+ * because {@code getMessage} may be the application's.
+ */
+final class Finish extends Frame {
+  Finish() {
+    super(NEVER_SENT);
+  }
+
+  @Override
+  public Object resume() {
+    Execution execution = Execution.current();
+    Throwable thrown = execution.thrown;
+    execution.values.leave(execution.sender());
+    if (thrown != null) {
+      return aborted(execution, thrown);
+    }
+    Endpoint endpoint = execution.program.endpoint(execution.transaction.endpoint);
+    try {
+      int maxBytes = execution.meter.limits().valueBytes();
+      return new Outcome.Committed(endpoint.resultJson(execution.answer, maxBytes));
+    } catch (ResultTooLarge tooLarge) {
+      throw execution.meter.limitExceeded(tooLarge.getMessage());
+    }
+  }
+
+  static Outcome aborted(Execution execution, Throwable thrown) {
+    byte[] json;
+    try {
+      json = Errors.json(thrown);
+    } catch (Throwable fromGetMessage) {
+      if (execution.meter.verdict(fromGetMessage) != null
+          || fromGetMessage instanceof VirtualMachineError) {
+        throw fromGetMessage;
+      }
+      json = Errors.json(thrown.getClass().getName(), null);
+    }
+    return new Outcome.Aborted(execution.program.isTracing() ? Traces.addTo(json, thrown) : json);
+  }
+}

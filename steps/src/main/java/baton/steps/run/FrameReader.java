@@ -1,0 +1,84 @@
+package baton.steps.run;
+
+import baton.Entity;
+import baton.steps.bytes.ByteReader;
+import baton.steps.codec.ValueReader;
+
+/** Reads what a {@link FrameWriter} wrote. */
+public final class FrameReader {
+  private final Execution execution;
+  private ByteReader in;
+  private ValueReader values;
+
+  FrameReader(Execution execution) {
+    this.execution = execution;
+  }
+
+  ByteReader begin(byte[] message) {
+    in = new ByteReader(message);
+    values = execution.values.reader(in);
+    return in;
+  }
+
+  /** Null after the last one. */
+  Frame readFrame() {
+    int site = (int) in.readUnsigned();
+    if (site == Frame.NO_MORE_FRAMES) {
+      return null;
+    } else if (site == Frame.BOUNDARY) {
+      return new Boundary(null);
+    }
+    Frame frame =
+        switch (site) {
+          case Frame.GET, Frame.FIND -> new Lookup(site);
+          case Frame.ENTRY -> new Entry(null);
+          case Frame.ARRIVAL -> new Arrival(null);
+          case Frame.TAIL -> new TailMark(0);
+          default -> (Frame) execution.program.steps().newFrame(site);
+        };
+    frame.depth = (int) in.readUnsigned();
+    frame.read(this);
+    return frame;
+  }
+
+  public int readInt() {
+    return (int) in.readSigned();
+  }
+
+  public long readLong() {
+    return in.readSigned();
+  }
+
+  public float readFloat() {
+    return Float.intBitsToFloat(in.readInt());
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(in.readLong());
+  }
+
+  public String readString() {
+    return switch (in.readByte()) {
+      case FrameWriter.NULL -> null;
+      case FrameWriter.REQUEST_ID -> execution.transaction.requestId;
+      default -> in.readString();
+    };
+  }
+
+  public Entity readEntity() {
+    int tag = (int) in.readUnsigned();
+    return tag == FrameWriter.NULL ? null : execution.program.steps().shell(tag - 1, in.readString());
+  }
+
+  public Object readObject() {
+    return values.readValue();
+  }
+
+  Object[] readObjects() {
+    Object[] objects = new Object[(int) in.readUnsigned()];
+    for (int i = 0; i < objects.length; i++) {
+      objects[i] = readObject();
+    }
+    return objects;
+  }
+}

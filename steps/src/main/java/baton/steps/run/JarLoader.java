@@ -1,0 +1,45 @@
+package baton.steps.run;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/** Loads classes from a jar in memory, in preference to uncompiled ones on the class path. */
+final class JarLoader extends ClassLoader {
+  static final String NAME = "baton-program";
+
+  private final Map<String, byte[]> entries = new HashMap<>();
+
+  JarLoader(byte[] jar) {
+    super(NAME, JarLoader.class.getClassLoader());
+    try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        entries.put(entry.getName(), zip.readAllBytes());
+      }
+    } catch (IOException e) {
+      throw new IllegalArgumentException("The jar is damaged: " + e.getMessage(), e);
+    }
+    // Whether assertions run must not depend on a worker's flags.
+    clearAssertionStatus();
+  }
+
+  /** Null if there is no such entry. */
+  byte[] entry(String name) {
+    return entries.get(name);
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    byte[] classFile = entries.get(name.replace('.', '/') + ".class");
+    if (classFile == null) {
+      return super.loadClass(name, resolve);
+    }
+    synchronized (getClassLoadingLock(name)) {
+      Class<?> loaded = findLoadedClass(name);
+      return loaded != null ? loaded : defineClass(name, classFile, 0, classFile.length);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package baton.steps.run;
+
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Outcome;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+
+/**
+ * The two messages between visits, and the choice of which frames go in them.
+ *
+ * <pre>
+ * call:   transaction, meter, CALL, target, callee's frame, travelling frames, return address
+ * answer: transaction, meter, RESULT or EXCEPTION, value, return address
+ * </pre>
+ */
+final class Messages {
+  private static final int CALL = 0;
+  private static final int RESULT = 1;
+  private static final int EXCEPTION = 2;
+  private static final int TRACED_EXCEPTION = 3;
+
+  private final Execution execution;
+  private final FrameWriter writer;
+  private final FrameReader reader;
+  private final Luggage luggage;
+
+  Messages(Execution execution) {
+    this.execution = execution;
+    writer = new FrameWriter(execution);
+    reader = new FrameReader(execution);
+    luggage = new Luggage(execution);
+  }
+
+  /** Sends off a continuation whose top frame is the callee's, and parks what cannot go along. */
+  Outcome call(Continuation rest, ParkedFrames parking) {
+    ByteWriter out = begin(CALL).writeUnsigned(execution.targetType.number());
+    writer.writeString(execution.targetKey);
+    writer.writeFrame(rest.pop());
+    int sizeLimit = out.size() + Luggage.MAX_BYTES;
+    while (rest.top != null) {
+      Boundary boundary = (Boundary) rest.pop();
+      out.writeUnsigned(Frame.BOUNDARY);
+      if (!writeUpToBoundary(rest, boundary, out, sizeLimit)) {
+        // The answer must come back here anyway, so all the frames beneath stay too.
+        long ticket = execution.transaction.ticket();
+        ReturnAddress address = new ReturnAddress(execution.host.worker(), ticket, rest.top.site);
+        parking.park(address, boundary.cell, rest.top, rest.next);
+        rest.top = null;
+        rest.next = address;
+      }
+    }
+    write(out.writeUnsigned(Frame.NO_MORE_FRAMES), rest.next);
+    return new Outcome.Call(execution.targetType, execution.targetKey, out.toByteArray());
+  }
+
+  /** Takes off and writes one entity's frames, or else none of them. */
+  private boolean writeUpToBoundary(Continuation rest, Boundary above, ByteWriter out, int sizeLimit) {
+    luggage.owner = above.cell;
+    Frame end = rest.top;
+    for (; end != null && end.site != Frame.BOUNDARY; end = end.caller) {
+      if (!end.canTravel(luggage)) {
+        return false;
+      }
+    }
+    int sizeBefore = out.size();
+    for (Frame frame = rest.top; frame != end && out.size() <= sizeLimit; frame = frame.caller) {
+      writer.writeFrame(frame);
+    }
+    if (rest.top != null && out.size() > sizeLimit) {
+      out.truncate(sizeBefore);
+      return false;
+    }
+    rest.top = end;
+    return true;
+  }
+
+  Outcome answer(ReturnAddress address) {
+    Throwable thrown = execution.thrown;
+    boolean traced = thrown != null && execution.program.isTracing();
+    ByteWriter out = begin(thrown == null ? RESULT : traced ? TRACED_EXCEPTION : EXCEPTION);
+    writer.writeObject(thrown == null ? execution.answer : thrown);
+    if (traced) {
+      Traces.write(out, thrown);
+    }
+    return new Outcome.Return(address.worker(), write(out, address).toByteArray());
+  }
+
+  private ByteWriter begin(int kind) {
+    ByteWriter out = writer.begin();
+    execution.transaction.write(out);
+    execution.meter.save(out);
+    return out.writeByte(kind);
+  }
+
+  /** Restores the execution and the continuation. For a call, it also sets the target. */
+  void receive(Facts facts, byte[] message, Continuation into) {
+    ByteReader in = reader.begin(message);
+    execution.transaction.read(facts, in);
+    execution.meter.restore(facts.limits(), in);
+    int kind = in.readByte();
+    if (kind == CALL) {
+      EntityType type = execution.entityType((int) in.readUnsigned());
+      execution.targetKey = reader.readString();
+      execution.targetType = type;
+      into.top = reader.readFrame();
+      for (Frame frame = into.top; frame != null; frame = frame.caller) {
+        frame.caller = reader.readFrame();
+      }
+    } else if (kind == RESULT) {
+      execution.answer = reader.readObject();
+    } else {
+      execution.thrown = (Throwable) reader.readObject();
+      if (kind == TRACED_EXCEPTION) {
+        Traces.read(in, execution.thrown);
+      }
+    }
+    into.next = readAddress(in);
+  }
+
+  private static ByteWriter write(ByteWriter out, ReturnAddress address) {
+    if (address == null) {
+      return out.writeUnsigned(0);
+    }
+    out.writeUnsigned(address.worker() + 1L);
+    return out.writeUnsigned(address.ticket()).writeUnsigned(address.site());
+  }
+
+  private static ReturnAddress readAddress(ByteReader in) {
+    int worker = (int) in.readUnsigned() - 1;
+    return worker < 0 ? null : new ReturnAddress(worker, in.readUnsigned(), (int) in.readUnsigned());
+  }
+}

@@ -1,0 +1,24 @@
+package baton.steps.run;
+
+import java.time.Instant;
+import java.util.random.RandomGenerator;
+
+/** The compiled meaning of {@link baton.Request}. */
+public final class Requests {
+  /** It has no state of its own, so it stays right in a frame that is parked across draws. */
+  private static final RandomGenerator RANDOM = () -> Execution.current().transaction.nextRandom();
+
+  private Requests() {}
+
+  public static String id() {
+    return Execution.current().transaction.requestId;
+  }
+
+  public static Instant time() {
+    return Instant.ofEpochMilli(Execution.current().transaction.facts.timeMillis());
+  }
+
+  public static RandomGenerator random() {
+    return RANDOM;
+  }
+}

@@ -1,0 +1,190 @@
+package baton.steps.run;
+
+import baton.Abort;
+import baton.Entity;
+import baton.steps.*;
+
+/** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
+final class StepRunner implements Runner {
+  private final Execution execution;
+  private final Messages messages;
+  private final Continuation rest = new Continuation();
+  private final boolean usesFibers;
+
+  StepRunner(CompiledProgram program, Host host) {
+    execution = new Execution(program, host);
+    execution.values.open(program.catalog());
+    messages = new Messages(execution);
+    usesFibers = program.index().usesFibers();
+  }
+
+  @Override
+  public Parking newParking() {
+    return new ParkedFrames();
+  }
+
+  @Override
+  public Outcome start(Parking parking, Facts facts, String requestId, byte[] call) {
+    Context outer = beginVisit(facts);
+    try {
+      execution.transaction.begin(facts, requestId);
+      execution.meter.begin(facts.limits());
+      rest.top = new Entry(call);
+      return run((ParkedFrames) parking);
+    } finally {
+      endVisit(outer);
+    }
+  }
+
+  @Override
+  public Outcome resume(Parking parking, Facts facts, byte[] message) {
+    Context outer = beginVisit(facts);
+    try {
+      messages.receive(facts, message, rest);
+      if (rest.top != null) {
+        enterTarget();
+      }
+      return run((ParkedFrames) parking);
+    } finally {
+      endVisit(outer);
+    }
+  }
+
+  private Context beginVisit(Facts facts) {
+    execution.beginVisit(facts);
+    return Context.install(execution);
+  }
+
+  private void enterTarget() {
+    execution.cell = execution.host.enter(execution.targetType, execution.targetKey);
+    if (execution.cell == null) {
+      throw new IllegalStateException("a call came to a worker that does not have its target");
+    }
+    execution.callCount += rest.top instanceof Lookup ? 0 : 1;
+  }
+
+  private void endVisit(Context outer) {
+    if (execution.cell != null) {
+      execution.reenter(null);
+    }
+    execution.answer = null;
+    execution.thrown = null;
+    FiberFrame.discardAll(rest.top);
+    rest.top = null;
+    rest.next = null;
+    Context.install(outer);
+  }
+
+  private Outcome run(ParkedFrames parking) {
+    while (true) {
+      if (rest.top != null) {
+        runStep(rest.pop());
+      } else if (rest.next == null) {
+        if (execution.answer instanceof Outcome finished) {
+          return finished;
+        }
+        runStep(new Finish());
+      } else if (rest.next.worker() != execution.host.worker()) {
+        return messages.answer(rest.next);
+      } else if (!unpark(parking)) {
+        return new Outcome.Stranded();
+      }
+      boolean leaves = execution.suspended;
+      if (leaves) {
+        rest.top = execution.takeContinuation(rest.top);
+      }
+      Abort abort = verdict();
+      if (abort != null) {
+        return Finish.aborted(execution, abort);
+      } else if (leaves) {
+        return messages.call(rest, parking);
+      }
+    }
+  }
+
+  private boolean unpark(ParkedFrames parking) {
+    ParkedFrames.Segment segment = parking.take(rest.next);
+    if (segment == null) {
+      return false;
+    }
+    rest.top = segment.top();
+    rest.next = segment.next();
+    if (segment.cell() != null) {
+      execution.reenter(segment.cell());
+    }
+    return true;
+  }
+
+  private void runStep(Frame frame) {
+    if (usesFibers && !(frame instanceof FiberFrame)) {
+      execution.fiber = Fiber.of(execution, () -> step(frame));
+      execution.fiber.run();
+    } else {
+      step(frame);
+    }
+  }
+
+  private void step(Frame frame) {
+    execution.depth = frame.depth;
+    try {
+      Object result = frame.resume();
+      if (result != Frame.SAME_ANSWER) {
+        execution.answer = result;
+        execution.thrown = null;
+      }
+    } catch (Fiber.Discarded discarded) {
+      return; // The execution is busy with another transaction by now.
+    } catch (Throwable thrown) {
+      execution.answer = null;
+      execution.thrown = thrown;
+    }
+    if (execution.thrown != null && execution.program.isTracing()) {
+      Traces.extend(execution.thrown, execution.program.index().places().get(frame.place()));
+    }
+  }
+
+  /** A failure of the machine is never a transaction's result, so it stops the worker instead. */
+  private Abort verdict() {
+    if (execution.hostFailure != null) {
+      throw new IllegalStateException("the worker failed during a visit", execution.hostFailure);
+    } else if (execution.thrown instanceof OutOfMemoryError error) {
+      throw error;
+    }
+    return execution.meter.verdict(execution.thrown);
+  }
+
+  @Override
+  public Undo undo() {
+    return execution.journal;
+  }
+
+  @Override
+  public byte[] encode(Entity entity) {
+    Context outer = Context.install(execution);
+    try {
+      return execution.values.encode(entity);
+    } finally {
+      Context.install(outer);
+    }
+  }
+
+  @Override
+  public Entity decode(EntityType type, String key, byte[] state) {
+    Context outer = Context.install(execution);
+    int depth = execution.depth;
+    execution.depth = 0;
+    try {
+      Entity entity = execution.shell(type, key);
+      execution.values.decode(entity, state);
+      return entity;
+    } finally {
+      execution.depth = depth;
+      Context.install(outer);
+    }
+  }
+
+  @Override
+  public long callCount() {
+    return execution.callCount;
+  }
+}

@@ -1,0 +1,54 @@
+package baton.steps.run;
+
+import baton.steps.Facts;
+import baton.steps.RequestRandom;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+
+/** What every message of a transaction carries, apart from its meter and its frames. */
+final class Transaction {
+  Facts facts;
+  String requestId;
+  int endpoint;
+  int calls;
+  long lookups;
+
+  private long draws;
+  private RequestRandom random;
+
+  void begin(Facts facts, String requestId) {
+    this.facts = facts;
+    this.requestId = requestId;
+    endpoint = 0;
+    calls = 0;
+    lookups = 0;
+    draws = 0;
+    random = null;
+  }
+
+  long nextRandom() {
+    if (random == null) {
+      random = new RequestRandom(facts, draws);
+    }
+    draws++;
+    return random.nextLong();
+  }
+
+  /** A number that differs for each of the transaction's hops, and is the same on a re-run. */
+  long ticket() {
+    return calls + lookups;
+  }
+
+  void write(ByteWriter out) {
+    out.writeString(requestId).writeUnsigned(endpoint);
+    out.writeUnsigned(calls).writeUnsigned(lookups).writeUnsigned(draws);
+  }
+
+  void read(Facts facts, ByteReader in) {
+    begin(facts, in.readString());
+    endpoint = (int) in.readUnsigned();
+    calls = (int) in.readUnsigned();
+    lookups = in.readUnsigned();
+    draws = in.readUnsigned();
+  }
+}
