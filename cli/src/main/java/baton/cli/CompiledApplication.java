@@ -1,5 +1,7 @@
 package baton.cli;
 
+import baton.compiler.Compiler;
+import baton.steps.run.Programs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +44,18 @@ public record CompiledApplication(Path jar, boolean isNew) {
 
   /** Takes sources, classes, a plain jar, or a jar that is compiled already. */
   static byte[] compile(Path application) throws IOException {
-    throw new Mistake("The compiler has not been written yet.");
+    byte[] jar =
+        isCompiled(application) ? Files.readAllBytes(application) : Compiler.compile(application);
+    try {
+      Programs.load(jar); // A static initialiser that throws should stop us here, not a worker.
+    } catch (IllegalArgumentException problem) {
+      throw new Mistake(problem.getMessage());
+    }
+    return jar;
+  }
+
+  static boolean isCompiled(Path application) throws IOException {
+    return Files.isRegularFile(application) && Programs.isCompiled(Files.readAllBytes(application));
   }
 
   /** Changes when the application's files do, or Baton itself. */

@@ -1,6 +1,7 @@
 package baton.cli;
 
 import baton.cli.cluster.ClusterCommand;
+import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Halt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      CompileCommand.class,
+      ExplainCommand.class,
       DevCommand.class,
       ClusterCommand.class,
       WorkerCommand.class,
@@ -57,6 +60,10 @@ public final class Main {
   /** Anything but a mistake or a file problem is a bug in Baton, and keeps its stack trace. */
   private static int failed(Exception problem, CommandLine command, ParseResult parsed)
       throws Exception {
+    if (problem instanceof CompileFailed report) {
+      command.getErr().println(report.getMessage());
+      return FAILED;
+    }
     String sentence =
         switch (problem) {
           case Mistake mistake -> mistake.getMessage();

@@ -7,6 +7,7 @@ import baton.compiler.emit.*;
 import baton.compiler.entities.*;
 import baton.compiler.explain.Explanation;
 import baton.compiler.lower.*;
+import baton.compiler.meter.Meters;
 import baton.compiler.remote.*;
 import baton.compiler.route.Route;
 import baton.compiler.split.*;
@@ -48,6 +49,7 @@ public final class Compiler {
 
   private Result runStages() {
     run(new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
+    Meters.insert(application);
 
     DepthMeter depth = new DepthMeter(application);
     run(new BindApi());

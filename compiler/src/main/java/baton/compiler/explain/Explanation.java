@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 
 /** How an application was split, in the terms of its source. */
 public final class Explanation {
-  /** In the jar: an object with a "text" and a "mermaid" under each workflow's "Class.method". */
-  public static final String RESOURCE = "META-INF/baton/explain.json";
+  /** The name of the JSON form in the jar. */
+  public static final String RESOURCE = "baton/steps.json";
 
   private final List<MethodSteps> methods;
 
@@ -61,20 +61,6 @@ public final class Explanation {
 
   /** What to store in the jar, for the console. */
   public Map<String, byte[]> resources() {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator json = new JsonFactory().createGenerator(bytes)) {
-      json.writeStartObject();
-      for (String name :
-          methods.stream().filter(MethodSteps::isWorkflow).map(MethodSteps::name).distinct().toList()) {
-        json.writeObjectFieldStart(name);
-        json.writeStringField("text", text(name));
-        json.writeStringField("mermaid", mermaid(name));
-        json.writeEndObject();
-      }
-      json.writeEndObject();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return Map.of(RESOURCE, bytes.toByteArray());
+    return Map.of(RESOURCE, JsonForm.of(reachedFrom(null), this));
   }
 }

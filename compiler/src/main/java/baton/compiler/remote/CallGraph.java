@@ -66,6 +66,8 @@ public final class CallGraph {
   private static boolean isInert(String className) {
     return className.equals(Hierarchy.ENTITY)
         || className.startsWith("baton/steps/run/")
+        || className.startsWith("baton/steps/journal/")
+        || className.startsWith("baton/steps/meter/")
         || className.startsWith("baton/steps/values/");
   }
 

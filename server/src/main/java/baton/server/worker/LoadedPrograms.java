@@ -8,7 +8,9 @@ import java.util.Optional;
 final class LoadedPrograms implements Programs {
   @Override
   public Program load(byte[] code) {
-    throw new UnsupportedOperationException("The program loader has not been written yet.");
+    return Boolean.getBoolean("baton.trace")
+        ? baton.steps.run.Programs.loadTracing(code)
+        : baton.steps.run.Programs.load(code);
   }
 
   @Override

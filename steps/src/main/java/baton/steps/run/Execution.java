@@ -69,6 +69,7 @@ public final class Execution extends Context {
 
   void beginVisit(Facts facts) {
     depthLimit = facts.limits().depth();
+    values.beginVisit(facts);
     depth = 0;
     suspended = false;
     firstPushed = null;

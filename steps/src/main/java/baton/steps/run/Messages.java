@@ -90,6 +90,7 @@ final class Messages {
     ByteWriter out = writer.begin();
     execution.transaction.write(out);
     execution.meter.save(out);
+    execution.values.save(out);
     return out.writeByte(kind);
   }
 
@@ -98,6 +99,7 @@ final class Messages {
     ByteReader in = reader.begin(message);
     execution.transaction.read(facts, in);
     execution.meter.restore(facts.limits(), in);
+    execution.values.restore(in);
     int kind = in.readByte();
     if (kind == CALL) {
       EntityType type = execution.entityType((int) in.readUnsigned());
