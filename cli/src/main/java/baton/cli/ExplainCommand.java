@@ -24,7 +24,10 @@ final class ExplainCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "APP", description = "A folder of sources or classes, or a jar.")
+  @Parameters(
+      index = "0",
+      paramLabel = "APP",
+      description = "A folder of sources or classes, or a jar.")
   private Path application;
 
   @Parameters(

@@ -54,12 +54,14 @@ public final class Compiler {
     DepthMeter depth = new DepthMeter(application);
     run(new BindApi());
     Set<MethodNode> gates = Gates.insert(application, frames);
-    Set<MethodNode> wrappers = Callbacks.wrap(application, new RemoteCalls(application, gates, Set.of()));
+    Set<MethodNode> wrappers =
+        Callbacks.wrap(application, new RemoteCalls(application, gates, Set.of()));
     RemoteCalls remote = new RemoteCalls(application, gates, wrappers);
     List<SplitMethod> methods = Splitter.split(application, remote);
     Explanation explanation = new Explanation(application, remote, methods);
 
-    depth.insert(methods.stream().flatMap(method -> StepWriter.write(method, frames).stream()).toList());
+    depth.insert(
+        methods.stream().flatMap(method -> StepWriter.write(method, frames).stream()).toList());
     ProgramIndex index = StepsClass.add(application, frames, blocksAnywhere(methods));
     run(new CheapExceptions());
     run(new HoistContext());

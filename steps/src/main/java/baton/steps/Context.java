@@ -1,7 +1,9 @@
 package baton.steps;
 
 import baton.Entity;
+import baton.steps.journal.Journal;
 import baton.steps.meter.Meter;
+import baton.steps.values.Values;
 import java.util.List;
 
 /**
@@ -12,6 +14,8 @@ public class Context {
   private static final ThreadLocal<Context> OF_OTHER_THREADS = new ThreadLocal<>();
 
   public final Meter meter = new Meter();
+  public final Journal journal = new Journal(meter);
+  public final Values values = new Values(this);
 
   private final EntityType[] entityTypes;
   private final Shells shells;

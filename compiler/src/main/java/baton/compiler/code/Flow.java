@@ -11,8 +11,8 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.analysis.*;
 
 /**
- * A method's control flow, and the slots before each instruction. It describes the method as it
- * was when analysed, and may be consulted while the method is being changed.
+ * A method's control flow, and the slots before each instruction. It describes the method as it was
+ * when analysed, and may be consulted while the method is being changed.
  */
 public final class Flow {
   private final List<AbstractInsnNode> instructions;
@@ -29,7 +29,8 @@ public final class Flow {
       handlers.add(new ArrayList<>(0));
     }
     try {
-      frames = new EdgeAnalyzer(hierarchy).analyzeAndComputeMaxs(method.owner().name, method.node());
+      frames =
+          new EdgeAnalyzer(hierarchy).analyzeAndComputeMaxs(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalStateException("the code of " + method + " is not valid", e);
     }

@@ -12,9 +12,9 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
 /**
- * Keeps {@link Execution#depth} equal to the call depth of the sequential run. A method raises it on
- * entry and lowers it on return. After an exception, the handler that catches it sets it right, and
- * after a hop the frame does. Generated methods, and methods that call nothing, do not count.
+ * Keeps {@link Execution#depth} equal to the call depth of the sequential run. A method raises it
+ * on entry and lowers it on return. After an exception, the handler that catches it sets it right,
+ * and after a hop the frame does. Generated methods, and methods that call nothing, do not count.
  */
 public final class DepthMeter {
   private final List<MethodNode> methods = new ArrayList<>();
@@ -48,7 +48,8 @@ public final class DepthMeter {
       return;
     }
     int levelSlot = Instructions.freeSlot(method);
-    for (LabelNode handler : method.tryCatchBlocks.stream().map(b -> b.handler).distinct().toList()) {
+    for (LabelNode handler :
+        method.tryCatchBlocks.stream().map(b -> b.handler).distinct().toList()) {
       Code restore = new Code().execution().load(Type.INT_TYPE, levelSlot);
       method.instructions.insert(handler, depth(restore, PUTFIELD).instructions());
     }

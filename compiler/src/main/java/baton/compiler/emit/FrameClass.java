@@ -13,7 +13,9 @@ import java.util.function.IntConsumer;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
-/** The subclass of {@link baton.steps.run.Frame} for one site, with a typed field for each value. */
+/**
+ * The subclass of {@link baton.steps.run.Frame} for one site, with a typed field for each value.
+ */
 public final class FrameClass {
   private static final String FRAME = Type.getInternalName(Frame.class);
 
@@ -102,7 +104,9 @@ public final class FrameClass {
       case Type.DOUBLE -> "Double";
       case Type.ARRAY -> "Object";
       case Type.OBJECT ->
-          type.equals(Code.STRING) ? "String" : Types.isEntity(type, hierarchy) ? "Entity" : "Object";
+          type.equals(Code.STRING)
+              ? "String"
+              : Types.isEntity(type, hierarchy) ? "Entity" : "Object";
       default -> "Int";
     };
   }

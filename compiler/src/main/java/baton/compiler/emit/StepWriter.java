@@ -76,7 +76,9 @@ public final class StepWriter {
       restore(entry.add(restores.get(step)), step).jump(GOTO, answer);
 
       Code run = new Code().self().push(step);
-      frames.get(step).resumeWith(run.invoke(INVOKESTATIC, method.owner(), resume.name, resume.desc));
+      frames
+          .get(step)
+          .resumeWith(run.invoke(INVOKESTATIC, method.owner(), resume.name, resume.desc));
     }
     resume.instructions.insert(entry.instructions());
     method.owner().methods.add(resume);
@@ -102,7 +104,10 @@ public final class StepWriter {
     for (TryCatchBlockNode block : original.tryCatchBlocks) {
       resume.tryCatchBlocks.add(
           new TryCatchBlockNode(
-              labels.get(block.start), labels.get(block.end), labels.get(block.handler), block.type));
+              labels.get(block.start),
+              labels.get(block.end),
+              labels.get(block.handler),
+              block.type));
     }
     return resume;
   }
@@ -123,7 +128,9 @@ public final class StepWriter {
     }
     List<LiveValue> saved = split.saved();
     save.execution();
-    frames.get(step).create(save, i -> save.load(saved.get(i).slot().type(), slots.get(saved.get(i))));
+    frames
+        .get(step)
+        .create(save, i -> save.load(saved.get(i).slot().type(), slots.get(saved.get(i))));
     save.call(Execution.class, "push").zero(returned).returnValue(returned);
     target.instructions.add(save.instructions());
     return new Code().jumpOnSuspended(IFNE, suspended);

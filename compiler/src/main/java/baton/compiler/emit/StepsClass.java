@@ -75,7 +75,8 @@ public final class StepsClass {
         code,
         Frame.FIRST_COMPILED_SITE,
         frames.size(),
-        index -> code.allocate(frames.get(index).node().name).construct(frames.get(index).node().name));
+        index ->
+            code.allocate(frames.get(index).node().name).construct(frames.get(index).node().name));
     // Returning Object spares the verifier from loading every frame class at once.
     code.define(node, ACC_PUBLIC, "newFrame", "(I)Ljava/lang/Object;");
   }
@@ -101,7 +102,8 @@ public final class StepsClass {
   }
 
   /** Each case pushes the object to return. A number with no case gives null. */
-  private static void chooseOnFirstParameter(Code code, int first, int count, IntConsumer writeCase) {
+  private static void chooseOnFirstParameter(
+      Code code, int first, int count, IntConsumer writeCase) {
     List<LabelNode> cases = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       cases.add(new LabelNode());

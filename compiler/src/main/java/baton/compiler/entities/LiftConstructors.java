@@ -54,7 +54,8 @@ final class LiftConstructors {
       AbstractInsnNode allocation = flow.receiver(call).allocation();
       if (allocation != null) {
         ClassNode entity = application.find(call.owner);
-        Code create = new Code().invoke(INVOKESTATIC, entity, Names.NEW, makerOf(entity, call.desc));
+        Code create =
+            new Code().invoke(INVOKESTATIC, entity, Names.NEW, makerOf(entity, call.desc));
         PostponeAllocations.replace(method.node(), flow, call, create);
       } else if (call.owner.equals(Hierarchy.ENTITY)) {
         Instructions.replace(method.node(), call, new Code().call(Entities.class, "register"));

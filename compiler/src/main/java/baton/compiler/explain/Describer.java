@@ -141,7 +141,8 @@ final class Describer {
       return "Entity." + call.name;
     }
     boolean isDispatched = call.owner.startsWith(Names.PACKAGE);
-    String owner = isDispatched ? Type.getArgumentTypes(call.desc)[0].getInternalName() : call.owner;
+    String owner =
+        isDispatched ? Type.getArgumentTypes(call.desc)[0].getInternalName() : call.owner;
     return Names.display(owner, call.name);
   }
 

@@ -4,11 +4,6 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.remote.RemoteCalls;
 import baton.compiler.split.SplitMethod;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.*;
 import java.util.stream.Collectors;
 
@@ -44,7 +39,8 @@ public final class Explanation {
 
   private List<MethodSteps> reachedFrom(String name) {
     List<MethodSteps> reached =
-        new ArrayList<>(name == null ? methods.stream().filter(MethodSteps::isWorkflow).toList() : named(name));
+        new ArrayList<>(
+            name == null ? methods.stream().filter(MethodSteps::isWorkflow).toList() : named(name));
     Map<Method, MethodSteps> unseen = new LinkedHashMap<>();
     methods.stream().filter(m -> !m.hops().isEmpty()).forEach(m -> unseen.put(m.method(), m));
     reached.forEach(root -> unseen.remove(root.method()));

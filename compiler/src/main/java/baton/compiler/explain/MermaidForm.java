@@ -24,7 +24,8 @@ final class MermaidForm {
         arrows(chart, id, box, hop.next());
         hop.callees().stream()
             .filter(shown::contains)
-            .forEach(callee -> calls.append("  " + box + " -.-> m" + shown.indexOf(callee) + "start\n"));
+            .forEach(
+                callee -> calls.append("  " + box + " -.-> m" + shown.indexOf(callee) + "start\n"));
       }
       chart.append("  end\n");
     }
@@ -33,7 +34,8 @@ final class MermaidForm {
 
   private static void arrows(StringBuilder chart, String method, String from, List<Integer> next) {
     for (int hop : next) {
-      chart.append("    " + from + " --> " + method + (hop == MethodSteps.END ? "end" : "s" + hop) + "\n");
+      chart.append(
+          "    " + from + " --> " + method + (hop == MethodSteps.END ? "end" : "s" + hop) + "\n");
     }
   }
 

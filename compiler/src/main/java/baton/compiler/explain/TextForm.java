@@ -6,7 +6,8 @@ final class TextForm {
 
   static String of(MethodSteps method) {
     StringBuilder text = new StringBuilder(method.name());
-    int steps = 1 + (int) method.hops().stream().filter(h -> !h.route().equals("tail call")).count();
+    int steps =
+        1 + (int) method.hops().stream().filter(h -> !h.route().equals("tail call")).count();
     text.append(method.isWorkflow() ? " (workflow): " : ": ");
     text.append(steps).append(steps == 1 ? " step" : " steps");
     text.append(method.hops().isEmpty() ? ", no remote calls\n" : "\n");

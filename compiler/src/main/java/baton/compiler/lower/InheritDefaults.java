@@ -10,8 +10,8 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
 /**
- * Makes each entity class declare the default methods that it inherits, so that they run inside
- * the entity like its other methods.
+ * Makes each entity class declare the default methods that it inherits, so that they run inside the
+ * entity like its other methods.
  */
 public final class InheritDefaults implements Pass {
   private record Inherited(ClassNode entity, Method method, String through) {}

@@ -36,7 +36,8 @@ public final class Router {
     return Liveness.ofMasks(flow, reentry::maskOf);
   }
 
-  public Route route(Method method, MethodInsnNode call, List<LiveValue> live, Liveness laterCalls) {
+  public Route route(
+      Method method, MethodInsnNode call, List<LiveValue> live, Liveness laterCalls) {
     boolean isInEntity = hierarchy.isEntity(method.owner().name) && !method.isStatic();
     for (LiveValue value : live) {
       if (isInEntity && value.slot().isThis()) {
@@ -63,7 +64,8 @@ public final class Router {
   public static boolean isTailCall(Method method, MethodInsnNode call, Flow flow) {
     Type given = Type.getReturnType(call.desc);
     Type returned = Type.getReturnType(method.node().desc);
-    boolean fits = given.equals(returned) || (Types.isReference(given) && Types.isReference(returned));
+    boolean fits =
+        given.equals(returned) || (Types.isReference(given) && Types.isReference(returned));
     if (!fits || !flow.handlers(flow.indexOf(call)).isEmpty()) {
       return false;
     }

@@ -1,6 +1,8 @@
 package baton.steps.run;
 
-/** What is left to do of the running transaction: some frames here, and the rest behind an address. */
+/**
+ * What is left to do of the running transaction: some frames here, and the rest behind an address.
+ */
 final class Continuation {
   Frame top;
 

@@ -15,7 +15,9 @@ sealed interface Fiber permits StackFiber, ThreadFiber {
   }
 
   static Fiber of(Execution execution, Runnable task) {
-    return StackFiber.IS_AVAILABLE ? new StackFiber(execution, task) : new ThreadFiber(execution, task);
+    return StackFiber.IS_AVAILABLE
+        ? new StackFiber(execution, task)
+        : new ThreadFiber(execution, task);
   }
 
   /** Starts or continues the task, and returns when it pauses or ends. */

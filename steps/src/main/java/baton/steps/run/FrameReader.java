@@ -67,7 +67,9 @@ public final class FrameReader {
 
   public Entity readEntity() {
     int tag = (int) in.readUnsigned();
-    return tag == FrameWriter.NULL ? null : execution.program.steps().shell(tag - 1, in.readString());
+    return tag == FrameWriter.NULL
+        ? null
+        : execution.program.steps().shell(tag - 1, in.readString());
   }
 
   public Object readObject() {

@@ -55,7 +55,8 @@ final class Messages {
   }
 
   /** Takes off and writes one entity's frames, or else none of them. */
-  private boolean writeUpToBoundary(Continuation rest, Boundary above, ByteWriter out, int sizeLimit) {
+  private boolean writeUpToBoundary(
+      Continuation rest, Boundary above, ByteWriter out, int sizeLimit) {
     luggage.owner = above.cell;
     Frame end = rest.top;
     for (; end != null && end.site != Frame.BOUNDARY; end = end.caller) {
@@ -130,6 +131,8 @@ final class Messages {
 
   private static ReturnAddress readAddress(ByteReader in) {
     int worker = (int) in.readUnsigned() - 1;
-    return worker < 0 ? null : new ReturnAddress(worker, in.readUnsigned(), (int) in.readUnsigned());
+    return worker < 0
+        ? null
+        : new ReturnAddress(worker, in.readUnsigned(), (int) in.readUnsigned());
   }
 }

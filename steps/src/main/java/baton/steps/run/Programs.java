@@ -23,7 +23,9 @@ public final class Programs {
     return new CompiledProgram(new JarLoader(jar), true);
   }
 
-  /** Whether the jar is the compiler's output, and not an application that is yet to be compiled. */
+  /**
+   * Whether the jar is the compiler's output, and not an application that is yet to be compiled.
+   */
   public static boolean isCompiled(byte[] jar) {
     return new JarLoader(jar).entry(ProgramIndex.RESOURCE) != null;
   }

@@ -9,6 +9,8 @@ public interface Steps extends Shells {
   /** An empty {@link Frame} of that site. */
   Object newFrame(int site);
 
-  /** Calls a method from {@link ProgramIndex#workflows}. The target, if any, is the first argument. */
+  /**
+   * Calls a method from {@link ProgramIndex#workflows}. The target, if any, is the first argument.
+   */
   Object invoke(int workflow, Object[] arguments);
 }

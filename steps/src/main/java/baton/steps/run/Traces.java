@@ -45,7 +45,9 @@ final class Traces {
     extend(thrown, null);
     String error = new String(errorJson, 0, errorJson.length - 1, StandardCharsets.UTF_8);
     return Arrays.stream(thrown.getStackTrace())
-        .map(line -> '"' + new String(JsonStringEncoder.getInstance().quoteAsString(show(line))) + '"')
+        .map(
+            line ->
+                '"' + new String(JsonStringEncoder.getInstance().quoteAsString(show(line))) + '"')
         .collect(Collectors.joining(",", error + ",\"trace\":[", "]}"))
         .getBytes(StandardCharsets.UTF_8);
   }

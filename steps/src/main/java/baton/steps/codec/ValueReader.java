@@ -1,0 +1,5 @@
+package baton.steps.codec;
+
+public interface ValueReader {
+  Object readValue();
+}

@@ -1,0 +1,5 @@
+package baton.steps.codec;
+
+public interface ValueWriter {
+  void writeValue(Object value);
+}
