@@ -6,10 +6,14 @@ public class Box extends Entity {
   Box next;
   private final List<String> log = new ArrayList<>();
 
-  Box(String key, int value) { super(key); this.value = value; }
+  Box(String key, int value) {
+    super(key);
+    this.value = value;
+  }
 
   /** Makes a ring of three. */
-  @Workflow public static void open() {
+  @Workflow
+  public static void open() {
     Box a = new Box("a", 1);
     Box b = new Box("b", 20);
     Box c = new Box("c", 300);
@@ -18,33 +22,93 @@ public class Box extends Entity {
     c.link(a);
   }
 
-  void link(Box next) { this.next = next; }
-  Box next() { return next; }
-  int get() { return value; }
-  int tick() { return ++value; }
-  int add(int amount) { return value += amount; }
-  long tickWide() { return wide = wide * 3 + (1L << 33) + ++value; }
-  double half() { return ++value / 2.0; }
-  boolean odd() { return ++value % 2 != 0; }
-  String name() { return key() + ++value; }
-  String note(String line) { log.add(line); return line; }
-  int pass(int number) { log.add("pass " + number); return number; }
-  <T> T echo(T thing) { value++; return thing; }
+  void link(Box next) {
+    this.next = next;
+  }
 
-  int fail(String reason) { log.add("fail " + reason); throw new Oops(reason); }
-  int failIf(boolean condition) { return condition ? fail("asked") : tick(); }
+  Box next() {
+    return next;
+  }
 
-  @Workflow public List<String> log() { return List.copyOf(log); }
+  int get() {
+    return value;
+  }
+
+  int tick() {
+    return ++value;
+  }
+
+  int add(int amount) {
+    return value += amount;
+  }
+
+  long tickWide() {
+    return wide = wide * 3 + (1L << 33) + ++value;
+  }
+
+  double half() {
+    return ++value / 2.0;
+  }
+
+  boolean odd() {
+    return ++value % 2 != 0;
+  }
+
+  String name() {
+    return key() + ++value;
+  }
+
+  String note(String line) {
+    log.add(line);
+    return line;
+  }
+
+  int pass(int number) {
+    log.add("pass " + number);
+    return number;
+  }
+
+  <T> T echo(T thing) {
+    value++;
+    return thing;
+  }
+
+  int fail(String reason) {
+    log.add("fail " + reason);
+    throw new Oops(reason);
+  }
+
+  int failIf(boolean condition) {
+    return condition ? fail("asked") : tick();
+  }
+
+  @Workflow
+  public List<String> log() {
+    return List.copyOf(log);
+  }
 }
 
 class Oops extends RuntimeException {
-  Oops(String reason) { super(reason); }
+  Oops(String reason) {
+    super(reason);
+  }
 }
 
 /** A case's Main extends this, to have the three boxes at hand. */
 class Boxes {
-  static Box a() { return Entity.get(Box.class, "a"); }
-  static Box b() { return Entity.get(Box.class, "b"); }
-  static Box c() { return Entity.get(Box.class, "c"); }
-  static List<Box> all() { return List.of(a(), b(), c()); }
+  static Box a() {
+    return Entity.get(Box.class, "a");
+  }
+
+  static Box b() {
+    return Entity.get(Box.class, "b");
+  }
+
+  static Box c() {
+    return Entity.get(Box.class, "c");
+  }
+
+  static List<Box> all() {
+    return List.of(a(), b(), c());
+  }
 }

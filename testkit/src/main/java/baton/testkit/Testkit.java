@@ -1,8 +1,12 @@
 package baton.testkit;
 
+import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.Program;
+import baton.testkit.compiled.CompiledTestkit;
+import baton.testkit.compiled.Mode;
 import baton.testkit.plain.PlainApplication;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,6 +23,32 @@ public abstract class Testkit {
   /** Runs the uncompiled classes in a folder of sources, a folder of classes or a jar. */
   public static Testkit plain(Path application) {
     return new PlainApplication(ApplicationReader.read(application)).newTestkit();
+  }
+
+  /** Compiles the application, and runs it with every entity on a worker of its own. */
+  public static Testkit compiled(Path application) {
+    return new CompiledTestkit(compile(ApplicationReader.read(application)), Mode.REMOTE);
+  }
+
+  /** Compiles and loads. It uses the application up. */
+  public static Program compile(Application application) {
+    // Looked up by name only until the compiler's driver is on the main branch.
+    try {
+      Object jar =
+          Class.forName("baton.compiler.Compiler")
+              .getMethod("compile", Application.class)
+              .invoke(null, application);
+      return (Program)
+          Class.forName("baton.steps.run.Programs")
+              .getMethod("load", byte[].class)
+              .invoke(null, jar);
+    } catch (java.lang.reflect.InvocationTargetException e) {
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Runs a transaction under exactly these facts. */

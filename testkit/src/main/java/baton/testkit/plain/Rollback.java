@@ -84,8 +84,9 @@ public final class Rollback implements AutoCloseable {
     }
     saveFields(value);
     switch (value) {
-      case Collection<?> collection when keepsElementsInTheJdk(value) -> saveCollection(collection);
-      case Map<?, ?> map when keepsElementsInTheJdk(value) -> saveMap(map);
+      case Collection<?> collection when Fields.keepsElementsInTheJdk(value) ->
+          saveCollection(collection);
+      case Map<?, ?> map when Fields.keepsElementsInTheJdk(value) -> saveMap(map);
       case Optional<?> optional -> reach(optional.orElse(null));
       case Map.Entry<?, ?> entry -> saveEntry(entry);
       case BitSet bits -> saveBits(bits, (BitSet) bits.clone());
@@ -95,15 +96,6 @@ public final class Rollback implements AutoCloseable {
       case AtomicBoolean flag -> saveFlag(flag, flag.get());
       default -> {}
     }
-  }
-
-  /** An application's own collection, built on an abstract class or none, is just its fields. */
-  private static boolean keepsElementsInTheJdk(Object container) {
-    Class<?> type = container.getClass();
-    while (Fields.isApplication(type)) {
-      type = type.getSuperclass();
-    }
-    return type != Object.class && !Modifier.isAbstract(type.getModifiers());
   }
 
   private void saveFields(Object owner) {

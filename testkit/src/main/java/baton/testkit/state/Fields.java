@@ -5,7 +5,9 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The instance fields that an application's classes declare. The JDK's are never opened. */
@@ -44,6 +46,17 @@ public final class Fields {
     return !type.getModule().isNamed()
         && type != Entity.class
         && !type.getName().startsWith("baton.steps.");
+  }
+
+  /** An application's own collection, built on an abstract class or none, is just its fields. */
+  public static boolean keepsElementsInTheJdk(Object container) {
+    Class<?> type = container.getClass();
+    while (isApplication(type)) {
+      type = type.getSuperclass();
+    }
+    return (container instanceof Collection || container instanceof Map)
+        && type != Object.class
+        && !Modifier.isAbstract(type.getModifiers());
   }
 
   public static Object read(Field field, Object owner) {

@@ -2,9 +2,11 @@ package baton.testkit.state;
 
 import baton.Entity;
 import java.lang.reflect.Field;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +15,8 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * An entity's fields as canonical text. It leaves out what the contract leaves open: the order of
@@ -23,11 +25,20 @@ import java.util.TreeSet;
  */
 public final class StateText {
   private final Map<Object, Integer> depthOnPath = new IdentityHashMap<>();
+  private final StringBuilder text = new StringBuilder();
+
+  /** What is left to write, next on top. Objects may nest far deeper than a call stack. */
+  private final Deque<Runnable> pending = new ArrayDeque<>();
 
   private StateText() {}
 
   public static String of(Entity entity) {
-    return new StateText().fields(entity);
+    StateText state = new StateText();
+    state.fields(entity);
+    while (!state.pending.isEmpty()) {
+      state.pending.pop().run();
+    }
+    return state.text.toString();
   }
 
   /** Says where two whole states first differ, if they do. */
@@ -43,88 +54,100 @@ public final class StateText {
         .findFirst()
         .map(
             name ->
-                name + "\n  expected " + expected.get(name) + "\n  but was  " + actual.get(name));
+                "%s\n  expected %.2000s\n  but was  %.2000s"
+                    .formatted(name, expected.get(name), actual.get(name)));
   }
 
-  private String text(Object value) {
-    return switch (value) {
-      case null -> "null";
-      case String string -> '"' + string.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
-      case Integer number -> number.toString();
-      case Entity entity -> "&" + entity;
-      case Enum<?> constant -> constant.getDeclaringClass().getSimpleName() + "." + constant.name();
+  private void value(Object value) {
+    switch (value) {
+      case null -> text.append("null");
+      case String string ->
+          text.append('"').append(string.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+      case Integer number -> text.append(number.intValue());
+      case Entity entity -> text.append('&').append(entity);
+      case Enum<?> constant ->
+          text.append(constant.getDeclaringClass().getSimpleName())
+              .append('.')
+              .append(constant.name());
       case Number number when Fields.isJdk(number) ->
-          number + ":" + number.getClass().getSimpleName();
-      default -> onPath(value);
-    };
-  }
-
-  private String onPath(Object value) {
-    Integer depth = depthOnPath.putIfAbsent(value, depthOnPath.size());
-    if (depth != null) {
-      return "^" + (depthOnPath.size() - depth);
-    }
-    String text = composite(value);
-    depthOnPath.remove(value);
-    return text;
-  }
-
-  private String composite(Object value) {
-    Class<?> type = value.getClass();
-    if (type.isArray()) {
-      return "array" + elements(Fields.elements(value), true);
-    } else if (type.isSynthetic() || type.isHidden()) {
-      return "lambda";
-    }
-    String own = Fields.isApplication(type) ? type.getName() + fields(value) : "";
-    return switch (value) {
-      case Optional<?> optional -> "Optional(" + text(optional.orElse(null)) + ")";
-      case SortedSet<?> set -> own + "set" + elements(set, true);
-      case Set<?> set -> own + "set" + elements(set, false);
-      case PriorityQueue<?> queue -> own + "queue" + elements(queue, false);
-      case Collection<?> sequence -> own + elements(sequence, true);
-      case Map<?, ?> map -> own + "map" + entries(map);
-      case Map.Entry<?, ?> entry when own.isEmpty() -> entry(entry);
-      case Comparator<?> _ when own.isEmpty() -> "lambda";
-      case Throwable thrown -> own + type.getName() + "(" + text(thrown.getMessage()) + ")";
-      default -> own.isEmpty() ? "<" + value + ">" : own;
-    };
-  }
-
-  private String fields(Object owner) {
-    StringJoiner text = new StringJoiner(", ", "{", "}");
-    for (Field field : Fields.of(owner.getClass())) {
-      if (!field.isSynthetic()) {
-        text.add(field.getName() + "=" + text(Fields.read(field, owner)));
+          text.append(number).append(':').append(number.getClass().getSimpleName());
+      default -> {
+        Integer depth = depthOnPath.putIfAbsent(value, depthOnPath.size());
+        if (depth == null) {
+          pending.push(() -> depthOnPath.remove(value));
+          composite(value);
+        } else {
+          text.append('^').append(depthOnPath.size() - depth);
+        }
       }
     }
-    return text.toString();
   }
 
-  private String elements(Collection<?> elements, boolean ordered) {
+  private void composite(Object value) {
+    Class<?> type = value.getClass();
+    if (type.isArray()) {
+      listed("array", Fields.elements(value), true, this::value);
+    } else if (type.isSynthetic() || type.isHidden()) {
+      text.append("lambda");
+    } else if (Fields.isApplication(type)) {
+      text.append(type.getName());
+      if (Fields.keepsElementsInTheJdk(value)) {
+        pending.push(() -> library(value));
+      }
+      fields(value);
+    } else {
+      library(value);
+    }
+  }
+
+  private void library(Object value) {
+    switch (value) {
+      case Optional<?> optional ->
+          listed("Optional", optional.stream().toList(), true, this::value);
+      case Set<?> set -> listed("set", set, set instanceof SortedSet, this::value);
+      case PriorityQueue<?> queue -> listed("queue", queue, false, this::value);
+      case Collection<?> sequence -> listed("", sequence, true, this::value);
+      case Map<?, ?> map -> listed("map", map.entrySet(), map instanceof SortedMap, this::entry);
+      case Map.Entry<?, ?> entry -> entry(entry);
+      case Comparator<?> _ -> text.append("lambda");
+      default -> text.append('<').append(value).append('>');
+    }
+  }
+
+  private void fields(Object owner) {
+    List<Field> fields =
+        Fields.of(owner.getClass()).stream().filter(field -> !field.isSynthetic()).toList();
+    text.append('{');
+    pending.push(() -> text.append('}'));
+    for (Field field : fields.reversed()) {
+      pending.push(() -> value(Fields.read(field, owner)));
+      pending.push(
+          () ->
+              text.append(field == fields.getFirst() ? "" : ", ")
+                  .append(field.getName())
+                  .append('='));
+    }
+  }
+
+  private void entry(Map.Entry<?, ?> entry) {
+    pending.push(() -> value(entry.getValue()));
+    pending.push(() -> text.append(": "));
+    value(entry.getKey());
+  }
+
+  private <E> void listed(String kind, Collection<E> elements, boolean ordered, Consumer<E> write) {
     List<String> texts = new ArrayList<>(elements.size());
-    for (Object element : elements) {
-      texts.add(text(element));
+    int start = text.length();
+    pending.push(
+        () -> text.append(kind).append(ordered ? texts : texts.stream().sorted().toList()));
+    Runnable cutOut =
+        () -> {
+          texts.add(text.substring(start));
+          text.setLength(start);
+        };
+    for (E element : new ArrayList<>(elements).reversed()) {
+      pending.push(cutOut);
+      pending.push(() -> write.accept(element));
     }
-    return listed(texts, ordered);
-  }
-
-  private String entries(Map<?, ?> map) {
-    List<String> texts = new ArrayList<>(map.size());
-    for (Map.Entry<?, ?> entry : map.entrySet()) {
-      texts.add(entry(entry));
-    }
-    return listed(texts, map instanceof SortedMap);
-  }
-
-  private String entry(Map.Entry<?, ?> entry) {
-    return text(entry.getKey()) + ": " + text(entry.getValue());
-  }
-
-  private static String listed(List<String> texts, boolean ordered) {
-    if (!ordered) {
-      texts.sort(null);
-    }
-    return texts.toString();
   }
 }

@@ -1,0 +1,19 @@
+package baton.conformance;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The commands of {@code bin/baton} that test Baton against the uncompiled classes. */
+@Command(
+    name = "baton",
+    mixinStandardHelpOptions = true,
+    subcommands = {
+      DifferCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Main()).execute(arguments));
+  }
+}

@@ -1,0 +1,112 @@
+package baton.conformance.corpus;
+
+import baton.testkit.Call;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The hand-written applications. Each is one file, {@code corpus/GROUP/NAME.java}, with a class
+ * {@code Main}, and is compiled together with {@code corpus/Box.java}. Its requests are, in order:
+ *
+ * <ul>
+ *   <li>{@code Box.open};
+ *   <li>each static workflow without parameters, and each comment such as {@code // > Shelf/s.add
+ *       [3]}, as they come in the file. The word {@code aborts}, {@code shares}, {@code exceeds} or
+ *       {@code open} after the arrow is an {@link Expectation}, for the next workflow if it is
+ *       alone;
+ *   <li>most of those again, on the state that they left.
+ * </ul>
+ *
+ * <p>A file that begins with {@code // ! may be refused} may also be a compile error.
+ */
+public final class Corpus {
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "// > (?<word>aborts|shares|exceeds|open)? ?(?<call>.*(\\n *// [^>].*)*)"
+              + "|@Workflow\\s+public static [^(]*\\s(?<workflow>\\w+)\\(\\)");
+
+  private Corpus() {}
+
+  public static List<Subject> load() {
+    return Draft.compileTogether(drafts());
+  }
+
+  public static List<Draft> drafts() {
+    try {
+      Path classes =
+          Path.of(Corpus.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      if (Files.isDirectory(classes)) {
+        return draftsIn(classes.resolve("corpus"));
+      }
+      try (FileSystem jar = FileSystems.newFileSystem(classes)) {
+        return draftsIn(jar.getPath("/corpus"));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static List<Draft> draftsIn(Path root) throws IOException {
+    String box = Files.readString(root.resolve("Box.java"));
+    List<Draft> drafts = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file :
+          files.filter(path -> root.relativize(path).getNameCount() == 2).sorted().toList()) {
+        String name =
+            file.getParent().getFileName()
+                + "/"
+                + file.getFileName().toString().replace(".java", "");
+        String text = Files.readString(file);
+        drafts.add(
+            new Draft(
+                name,
+                Map.of("Box", box, "Main", text),
+                trials(text),
+                text.startsWith("// ! may be refused")));
+      }
+    }
+    return drafts;
+  }
+
+  private static List<Trial> trials(String text) {
+    List<Trial> written = new ArrayList<>();
+    Expectation expectation = Expectation.COMMITS;
+    for (Matcher item = ITEM.matcher(text); item.find(); ) {
+      if (item.group("word") != null) {
+        expectation = Expectation.valueOf(item.group("word").toUpperCase(Locale.ROOT));
+      }
+      String call =
+          item.group("workflow") != null ? "Main." + item.group("workflow") : item.group("call");
+      if (!call.isBlank()) {
+        written.add(new Trial(Call.parse(call.replaceAll("\n *//", "")), expectation));
+        expectation = Expectation.COMMITS;
+      }
+    }
+    List<Trial> trials =
+        new ArrayList<>(List.of(new Trial(Call.of("Box", "open"), Expectation.COMMITS)));
+    trials.addAll(written);
+    for (Trial trial : written) {
+      if (trial.expectation() != Expectation.EXCEEDS) {
+        trials.add(
+            trial.expectation().equalsThePlainRun()
+                ? new Trial(trial.call(), Expectation.AGREES)
+                : trial);
+      }
+    }
+    return List.copyOf(trials);
+  }
+}

@@ -1,0 +1,239 @@
+package baton.conformance.differ;
+
+import baton.compiler.diagnostics.CompileFailed;
+import baton.conformance.corpus.Expectation;
+import baton.conformance.corpus.Subject;
+import baton.conformance.corpus.Trial;
+import baton.conformance.differ.Report.Counts;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.Program;
+import baton.testkit.Call;
+import baton.testkit.Reply;
+import baton.testkit.Testkit;
+import baton.testkit.compiled.CompiledTestkit;
+import baton.testkit.compiled.Mode;
+import baton.testkit.plain.PlainApplication;
+import baton.testkit.state.StateText;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Runs one application's requests in every mode side by side. After each request, the modes must
+ * have the same reply as each other, and the same reply and state as the uncompiled classes.
+ */
+public final class Comparison {
+  private static final String LIMIT_EXCEEDED = "baton.LimitExceeded";
+  private static final String UNSUPPORTED = "baton.Unsupported";
+  private static final long FIRST_TIME_MILLIS = 1_800_000_000_000L;
+
+  /** Rewinding repeats an endless loop many times, so it gets a shorter end. */
+  private static final Limits REDUCED = new Limits(2_000, 1_000, 1_000_000, 64 << 20, 16 << 20);
+
+  private static final Set<Mode> WITHOUT_REWINDS = EnumSet.of(Mode.LOCAL, Mode.REMOTE);
+
+  private final Subject subject;
+  private final PlainApplication plainApplication;
+  private final Program program;
+  private final Consumer<String> progress;
+  private final Random random;
+  private final Map<Mode, CompiledTestkit> compiled = new EnumMap<>(Mode.class);
+  private Testkit plain;
+  private long position;
+  private Counts counts = Counts.NONE;
+
+  private Comparison(Subject subject, Program program, Consumer<String> progress) {
+    this.subject = subject;
+    this.plainApplication = new PlainApplication(subject.application());
+    this.program = program;
+    this.progress = progress;
+    this.random = new Random(subject.name().hashCode());
+  }
+
+  /** Tells {@code progress} what it is about to run, for the sake of a run that never ends. */
+  public static Report run(Subject subject, Consumer<String> progress) {
+    Program program;
+    try {
+      progress.accept("compiling");
+      program = Testkit.compile(subject.application());
+    } catch (CompileFailed refused) {
+      return subject.draft().mayBeRefused() && !refused.errors().isEmpty()
+          ? new Report(subject.name(), List.of(), new Counts(0, 0, 0, 0, 1, 0))
+          : new Report(subject.name(), List.of("refused:\n" + refused.getMessage()), Counts.NONE);
+    } catch (RuntimeException | LinkageError | AssertionError crash) {
+      return new Report(subject.name(), List.of("compiling: " + describe(crash)), Counts.NONE);
+    }
+    return new Comparison(subject, program, progress).compare();
+  }
+
+  /** A request that differs spoils the state, so the others are then run again without it. */
+  private Report compare() {
+    List<String> differences = new ArrayList<>();
+    List<Trial> trials = new ArrayList<>(subject.draft().trials());
+    for (Trial failed = runAll(trials, differences);
+        failed != null;
+        failed = runAll(trials, differences)) {
+      Call call = failed.call();
+      if (failed == trials.getFirst() || differences.size() > 20) {
+        break;
+      }
+      trials.removeIf(trial -> trial.call().equals(call));
+      trials.replaceAll(Comparison::onAnyState);
+    }
+    return new Report(subject.name(), differences, counts);
+  }
+
+  private static Trial onAnyState(Trial trial) {
+    return trial.expectation().equalsThePlainRun()
+        ? new Trial(trial.call(), Expectation.AGREES)
+        : trial;
+  }
+
+  private Trial runAll(List<Trial> trials, List<String> differences) {
+    plain = plainApplication.newTestkit();
+    EnumSet.allOf(Mode.class)
+        .forEach(mode -> compiled.put(mode, new CompiledTestkit(program, mode)));
+    counts = Counts.NONE;
+    for (Trial trial : trials) {
+      try {
+        run(trial);
+      } catch (AssertionError difference) {
+        differences.add(trial.call() + ": " + difference.getMessage());
+        return trial;
+      }
+    }
+    return null;
+  }
+
+  private void run(Trial trial) {
+    if (trial.expectation() == Expectation.EXCEEDS) {
+      requireLimit(runCompiled(trial.call(), nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
+      requireLimit(runCompiled(trial.call(), nextFacts(REDUCED), compiled.keySet()));
+    } else if (random.nextInt(3) != 0 || !runWithin(tightLimits(), trial)) {
+      runWithin(Limits.DEFAULT, trial);
+    }
+    Map<String, String> expected = plain.state();
+    compiled.forEach(
+        (mode, testkit) -> {
+          Map<String, String> actual = guarded(mode, testkit::state);
+          StateText.difference(expected, actual)
+              .ifPresent(difference -> require(false, mode + " has another " + difference));
+        });
+  }
+
+  /**
+   * One limit is so low that it may strike anywhere, and must strike all modes at the same point.
+   */
+  private Limits tightLimits() {
+    Limits roomy = Limits.DEFAULT;
+    int kind = random.nextInt(4);
+    return new Limits(
+        kind == 0 ? random.nextInt(1, 20) : roomy.calls(),
+        kind == 1 ? random.nextInt(1, 6) : roomy.depth(),
+        kind == 2 ? random.nextInt(1, 20) : roomy.loopTurns(),
+        kind == 3 ? random.nextInt(1, 2_000) : roomy.allocatedBytes(),
+        roomy.valueBytes());
+  }
+
+  /** Returns false if limits below the default ones ended it. */
+  private boolean runWithin(Limits limits, Trial trial) {
+    Facts facts = nextFacts(limits);
+    Reply actual = runCompiled(trial.call(), facts, compiled.keySet());
+    Expectation expectation = trial.expectation();
+    if (!limits.equals(Limits.DEFAULT) && LIMIT_EXCEEDED.equals(actual.errorType())) {
+      return false;
+    }
+    if (expectation == Expectation.OPEN) {
+      require(actual.committed(), "expected a commit, but it " + actual);
+    } else if (expectation != Expectation.SHARES || !UNSUPPORTED.equals(actual.errorType())) {
+      progress.accept(trial.call() + " uncompiled");
+      Reply expected = plain.run(requestId(facts), facts, trial.call());
+      require(
+          expected.agreesWith(actual),
+          "\n  plain    %.2000s\n  compiled %.2000s".formatted(expected, actual));
+      require(
+          expectation != (expected.committed() ? Expectation.ABORTS : Expectation.COMMITS),
+          "the case is wrong: uncompiled, it " + expected);
+    }
+    return true;
+  }
+
+  private Reply runCompiled(Call call, Facts facts, Set<Mode> modes) {
+    Map<Mode, Reply> replies = new EnumMap<>(Mode.class);
+    for (Mode mode : modes) {
+      progress.accept(call + " in " + mode);
+      replies.put(mode, guarded(mode, () -> compiled.get(mode).run(requestId(facts), facts, call)));
+    }
+    Reply reply = replies.get(Mode.LOCAL);
+    if (!replies.values().stream().allMatch(reply::equals)) {
+      throw new AssertionError(
+          replies.entrySet().stream()
+              .map(entry -> "\n  %-8s %.1000s".formatted(entry.getKey(), entry.getValue()))
+              .collect(Collectors.joining("", "the modes disagree under " + facts.limits(), "")));
+    }
+    count(reply, compiled.get(Mode.REMOTE).messageBytes().getCount());
+    return reply;
+  }
+
+  private void count(Reply reply, long messages) {
+    int commit = reply.committed() ? 1 : 0;
+    int limit = LIMIT_EXCEEDED.equals(reply.errorType()) ? 1 : 0;
+    int unsupported = UNSUPPORTED.equals(reply.errorType()) ? 1 : 0;
+    counts =
+        counts.plus(
+            new Counts(commit, 1 - commit - limit - unsupported, limit, unsupported, 0, messages));
+  }
+
+  private Facts nextFacts(Limits limits) {
+    position++;
+    return new Facts(position, FIRST_TIME_MILLIS + 7 * position, 11, 13, limits);
+  }
+
+  private static String requestId(Facts facts) {
+    return "request-" + facts.position();
+  }
+
+  private static <T> T guarded(Mode mode, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (RuntimeException | Error crash) {
+      throw new AssertionError("in " + mode + ": " + describe(crash), crash);
+    }
+  }
+
+  private static String describe(Throwable crash) {
+    if (crash instanceof AssertionError) {
+      return crash.getMessage();
+    }
+    StringWriter trace = new StringWriter();
+    crash.printStackTrace(new PrintWriter(trace));
+    return trace
+        .toString()
+        .lines()
+        .filter(line -> !line.contains("baton.conformance."))
+        .limit(24)
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static void requireLimit(Reply reply) {
+    require(
+        LIMIT_EXCEEDED.equals(reply.errorType()),
+        "expected to exceed a limit, but it %.300s".formatted(reply));
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new AssertionError(otherwise);
+    }
+  }
+}

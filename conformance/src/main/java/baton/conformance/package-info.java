@@ -1,0 +1,2 @@
+/** The campaigns that compare Baton with the uncompiled classes, as commands. */
+package baton.conformance;

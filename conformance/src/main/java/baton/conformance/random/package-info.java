@@ -1,0 +1,6 @@
+/**
+ * Makes random applications from the grammar and the skeleton in the resources' {@code random/}.
+ * They have few entities, and their keys and aborts depend on what they read, so requests conflict.
+ * All keep the contract's rules, in any order of their requests.
+ */
+package baton.conformance.random;

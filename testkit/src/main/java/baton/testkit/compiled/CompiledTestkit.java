@@ -1,0 +1,93 @@
+package baton.testkit.compiled;
+
+import baton.steps.Facts;
+import baton.steps.Outcome;
+import baton.steps.Program;
+import baton.steps.RunnerThread;
+import baton.testkit.Call;
+import baton.testkit.Reply;
+import baton.testkit.Testkit;
+import baton.testkit.state.StateText;
+import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Runs a compiled program. An {@link AssertionError} from it means a fault in Baton itself. */
+public final class CompiledTestkit extends Testkit {
+  private final Program program;
+  private final Mode mode;
+  private final Cluster cluster;
+  private Map<byte[], String> textOfStored = Map.of();
+  private IntSummaryStatistics messageBytes = new IntSummaryStatistics();
+
+  public CompiledTestkit(Program program, Mode mode) {
+    this.program = program;
+    this.mode = mode;
+    this.cluster = new Cluster(program, mode);
+  }
+
+  @Override
+  public Reply run(String requestId, Facts facts, Call call) {
+    byte[] callBytes =
+        program
+            .catalogue()
+            .encode(call.className(), call.key(), call.method(), call.argumentsJson());
+    return onDeepStack(() -> run(new Transaction(requestId, facts, callBytes)));
+  }
+
+  private Reply run(Transaction transaction) {
+    messageBytes = new IntSummaryStatistics();
+    Reply reply =
+        switch (mode.rewinds
+            ? new Rewinder(cluster, transaction).run()
+            : runStraight(transaction)) {
+          case Outcome.Committed committed -> Reply.of(true, committed.resultJson());
+          case Outcome.Aborted aborted -> Reply.of(false, aborted.errorJson());
+          default -> throw new AssertionError("a true answer found no frame waiting for it");
+        };
+    cluster.finish(reply.committed());
+    return reply;
+  }
+
+  private Outcome runStraight(Transaction transaction) {
+    Outcome outcome = cluster.run(transaction, cluster.firstVisit());
+    for (Visit visit = cluster.next(outcome); visit != null; visit = cluster.next(outcome)) {
+      messageBytes.accept(visit.message().length);
+      outcome = cluster.run(transaction, visit);
+    }
+    return outcome;
+  }
+
+  /** The sizes of the last transaction's messages between workers, in modes that do not rewind. */
+  public IntSummaryStatistics messageBytes() {
+    return messageBytes;
+  }
+
+  @Override
+  public SortedMap<String, String> state() {
+    SortedMap<String, String> state = new TreeMap<>();
+    Map<byte[], String> texts = new IdentityHashMap<>();
+    for (Map.Entry<Name, byte[]> stored : cluster.stored().entrySet()) {
+      String text = textOfStored.get(stored.getValue());
+      if (text == null) {
+        text = StateText.of(cluster.worker(0).decode(stored.getKey(), stored.getValue()));
+      }
+      texts.put(stored.getValue(), text);
+      state.put(stored.getKey().toString(), text);
+    }
+    textOfStored = texts;
+    return state;
+  }
+
+  private static <T> T onDeepStack(Supplier<T> task) {
+    if (Thread.currentThread() instanceof RunnerThread) {
+      return task.get();
+    }
+    return CompletableFuture.supplyAsync(task, body -> new RunnerThread("testkit", body).start())
+        .join();
+  }
+}
