@@ -6,6 +6,8 @@ import baton.steps.run.Execution;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
@@ -14,6 +16,8 @@ public final class Code {
   public static final Type OBJECT = Type.getType(Object.class);
   public static final Type STRING = Type.getType(String.class);
   public static final String EXECUTION = Type.getInternalName(Execution.class);
+
+  private static final Map<List<Object>, MethodInsnNode> RUNTIME_CALLS = new ConcurrentHashMap<>();
 
   private final InsnList instructions = new InsnList();
 
@@ -140,16 +144,26 @@ public final class Code {
     return add(new MethodInsnNode(fitting, owner.name, name, descriptor, isInterface));
   }
 
-  /** Calls the one public method of that name in a class of the runtime. */
+  /** Calls the one public method of that name that a class of the runtime declares. */
   public Code call(Class<?> owner, String name) {
-    var named = Arrays.stream(owner.getMethods()).filter(m -> m.getName().equals(name)).toList();
+    MethodInsnNode call =
+        RUNTIME_CALLS.computeIfAbsent(List.of(owner, name), _ -> findCall(owner, name));
+    return add(new MethodInsnNode(call.getOpcode(), call.owner, call.name, call.desc));
+  }
+
+  private static MethodInsnNode findCall(Class<?> owner, String name) {
+    var named =
+        Arrays.stream(owner.getDeclaredMethods())
+            .filter(
+                method -> method.getName().equals(name) && Modifier.isPublic(method.getModifiers()))
+            .toList();
     if (named.size() != 1) {
       throw new IllegalArgumentException(owner + " has " + named.size() + " methods " + name);
     }
     var method = named.getFirst();
     int opcode = Modifier.isStatic(method.getModifiers()) ? INVOKESTATIC : INVOKEVIRTUAL;
     String descriptor = Type.getMethodDescriptor(method);
-    return add(new MethodInsnNode(opcode, Type.getInternalName(owner), name, descriptor));
+    return new MethodInsnNode(opcode, Type.getInternalName(owner), name, descriptor);
   }
 
   /** Pushes the current {@link Execution}. */
