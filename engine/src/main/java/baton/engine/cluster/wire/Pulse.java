@@ -1,6 +1,10 @@
 package baton.engine.cluster.wire;
 
+import baton.engine.cluster.format.Codec;
 import baton.engine.cluster.port.Member;
+import baton.engine.cluster.wire.Frame.Ping;
+import baton.engine.cluster.wire.Frame.Pong;
+import baton.steps.bytes.MalformedBytes;
 
 /** Answers pings without the worker's thread, so that a busy worker is not taken for a dead one. */
 public final class Pulse {
@@ -11,6 +15,13 @@ public final class Pulse {
    * Returns a frame to send straight back, or null.
    */
   public static byte[] answer(Member self, byte[] frame) {
-    return null;
+    if (!Codec.holds(frame, Ping.class)) {
+      return null;
+    }
+    try {
+      return Frame.CODEC.encode(new Pong((Ping) Frame.CODEC.decode(frame), self.incarnation()));
+    } catch (MalformedBytes _) {
+      return null; // The worker reports it.
+    }
   }
 }

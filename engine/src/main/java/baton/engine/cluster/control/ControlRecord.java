@@ -1,0 +1,61 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Streams;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.List;
+
+/** One record of the control stream. Each is harmless if it lands late, or twice. */
+public sealed interface ControlRecord {
+  int FORMAT_VERSION = 1;
+  Codec<ControlRecord> CODEC = Codec.of(ControlRecord.class);
+
+  /** Counts only if that generation is still the latest, so the first of several claims wins. */
+  record Claim(long deposes, Member claimant) implements ControlRecord {}
+
+  /**
+   * Counts only if its generation is the latest and {@code previous} is the offset of the last
+   * record that counted. A leader names only a record that it has seen count, so even a link that
+   * does not count vouches for that one.
+   */
+  record Link(long generation, long previous, List<Entry> entries) implements ControlRecord {}
+
+  /** Asks a leader that cannot be reached to show that it is alive, by appending a link. */
+  record Knock() implements ControlRecord {}
+
+  /** Aborts a position that has not settled. No link counts from here until the next claim. */
+  record Condemn(long position) implements ControlRecord {}
+
+  /** Blocks, and returns the offset. */
+  default long appendTo(Log log) {
+    return log.append(Streams.CONTROL, List.of(toBytes()))[0];
+  }
+
+  default byte[] toBytes() {
+    byte[] body = CODEC.encode(this);
+    byte[] versioned = new ByteWriter().writeByte(FORMAT_VERSION).writeRaw(body, 0, body.length).toByteArray();
+    return new ByteWriter()
+        .writeInt(Blobs.checksum(versioned, 0))
+        .writeRaw(versioned, 0, versioned.length)
+        .toByteArray();
+  }
+
+  /** A damaged record is never skipped, since it may have counted. */
+  static ControlRecord from(Log.Entry logged) {
+    ByteReader in = new ByteReader(logged.bytes());
+    if (in.remaining() <= Integer.BYTES || in.readInt() != Blobs.checksum(logged.bytes(), Integer.BYTES)) {
+      throw new LogUnavailable("the control log is damaged at offset " + logged.offset());
+    }
+    int version = in.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new Halt("The log has format " + version + ", which this version of Baton cannot read.");
+    }
+    return CODEC.decode(in);
+  }
+}

@@ -1,0 +1,189 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.control.ControlRecord.Claim;
+import baton.engine.cluster.control.ControlRecord.Condemn;
+import baton.engine.cluster.control.ControlRecord.Knock;
+import baton.engine.cluster.control.ControlRecord.Link;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Streams;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What the control stream says, from one reading of all that is left of it. */
+public final class History {
+  public static final long NO_GENERATION = -1;
+
+  private final List<Manifest> manifests = new ArrayList<>();
+  private final TreeSet<Long> condemned = new TreeSet<>();
+  private long generation = NO_GENERATION;
+  private long lastCounted = NO_GENERATION;
+  private long nextOffset;
+  private long settledPosition;
+  private boolean fenced;
+  private boolean knocked;
+  private Member leader;
+  private Roster roster;
+  private Snapshot snapshot;
+
+  private History() {}
+
+  /** Blocks. */
+  public static History read(Log log) {
+    List<Log.Entry> logged = log.readFrom(Streams.CONTROL, 0);
+    History history = new History();
+    if (logged.isEmpty()) {
+      return history;
+    }
+    long start = logged.getFirst().offset();
+    List<ControlRecord> records = logged.stream().map(ControlRecord::from).toList();
+    history.nextOffset = start == 0 ? 0 : history.anchor(records, start);
+    for (long end = start + records.size(); history.nextOffset < end; history.nextOffset++) {
+      history.follow(records.get((int) (history.nextOffset - start)), history.nextOffset);
+    }
+    history.checkWhole(start);
+    return history;
+  }
+
+  public long generation() {
+    return generation;
+  }
+
+  /** Empty before the first claim. */
+  public Optional<Member> leader() {
+    return Optional.ofNullable(leader);
+  }
+
+  /** The offset of the last claim or link that counts. */
+  public long lastCounted() {
+    return lastCounted;
+  }
+
+  public long nextOffset() {
+    return nextOffset;
+  }
+
+  /** Whether the latest generation is that member's, and has nothing in it yet. */
+  public boolean isFreshlyClaimedBy(Member member) {
+    return member.equals(leader) && lastCounted == generation && !fenced;
+  }
+
+  public boolean hasUnansweredKnock() {
+    return knocked;
+  }
+
+  /** Empty in a new cluster. */
+  public Optional<Roster> roster() {
+    return Optional.ofNullable(roster);
+  }
+
+  /** Empty in a new cluster. */
+  public Optional<Snapshot> snapshot() {
+    return Optional.ofNullable(snapshot);
+  }
+
+  /** The batches after the snapshot, in order. */
+  public List<Manifest> manifests() {
+    return Collections.unmodifiableList(manifests);
+  }
+
+  public Set<Long> condemned() {
+    return Collections.unmodifiableSet(condemned);
+  }
+
+  /** Whether the position is in a batch that exists, and that is not known to have settled. */
+  public boolean isUnsettled(long position) {
+    return position >= settledPosition && !manifests.isEmpty() && position < manifests.getLast().endPosition();
+  }
+
+  /** After a trim, starts from the earliest record that a later link vouches for. */
+  private long anchor(List<ControlRecord> records, long start) {
+    long offset =
+        records.stream()
+            .mapToLong(record -> record instanceof Link link ? link.previous() : -1)
+            .filter(previous -> previous >= start && previous < start + records.size())
+            .min()
+            .orElseThrow(History::trimmedMeanwhile);
+    switch (records.get((int) (offset - start))) {
+      case Claim claim -> generation = claim.deposes();
+      case Link link -> {
+        generation = link.generation();
+        lastCounted = link.previous();
+      }
+      case Knock _, Condemn _ -> throw new LogUnavailable("no link can follow offset " + offset);
+    }
+    return offset;
+  }
+
+  private void follow(ControlRecord record, long offset) {
+    switch (record) {
+      case Claim claim when claim.deposes() == generation -> {
+        generation = offset;
+        leader = claim.claimant();
+        fenced = false;
+        counted(offset);
+      }
+      case Link link when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
+        link.entries().forEach(this::take);
+        counted(offset);
+      }
+      case Claim _, Link _ -> {}
+      case Knock _ -> knocked = true;
+      case Condemn(long position) -> {
+        fenced = true;
+        if (isUnsettled(position)) {
+          condemned.add(position);
+        }
+      }
+    }
+  }
+
+  private void counted(long offset) {
+    lastCounted = offset;
+    knocked = false;
+  }
+
+  private void take(Entry entry) {
+    switch (entry) {
+      case Manifest manifest -> {
+        manifests.add(manifest);
+        settledPosition = Math.max(settledPosition, manifest.settledPosition());
+      }
+      case Roster next -> {
+        roster = next;
+        leader = next.member(0);
+      }
+      case Snapshot next -> {
+        snapshot = next;
+        settledPosition = Math.max(settledPosition, next.position());
+        manifests.removeIf(manifest -> manifest.endPosition() <= next.position());
+        condemned.headSet(next.position()).clear();
+      }
+    }
+  }
+
+  private void checkWhole(long start) {
+    if (snapshot == null || roster == null) {
+      if (start > 0) {
+        throw trimmedMeanwhile();
+      }
+      return;
+    }
+    long position = snapshot.position();
+    for (Manifest manifest : manifests) {
+      if (manifest.span().firstPosition() != position) {
+        throw trimmedMeanwhile();
+      }
+      position = manifest.endPosition();
+    }
+  }
+
+  private static LogUnavailable trimmedMeanwhile() {
+    return new LogUnavailable("the control log lacks its last snapshot or a manifest after it");
+  }
+}

@@ -1,0 +1,43 @@
+package baton.engine.cluster.control;
+
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Streams;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The state of every partition at one position: a base, and the deltas numbered after it.
+ *
+ * @param generation the one that cut its delta
+ * @param recentIndexes the indexes of the last few deltas, newest first; each leads further back
+ * @param marks for each stream, an offset that everything written after this cut lies beyond
+ * @param spare the base before. Deltas after it are kept, for restores that are still reading them.
+ */
+public record Snapshot(
+    long clusterId,
+    long number,
+    long generation,
+    long position,
+    long timeMillis,
+    long digest,
+    List<Receipt> recentIndexes,
+    List<Long> marks,
+    Base base,
+    Base spare,
+    long bytesSinceBase)
+    implements Entry {
+  private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
+
+  /**
+   * A full copy, begun once the snapshot of that number counted. It was read from disks that went
+   * on applying deltas, so it is exact only with the later deltas on top.
+   */
+  public record Base(long number, Receipt index, long bytes, List<Long> marks) {
+    public static final Base EMPTY = new Base(0, Receipt.NONE, 0, NO_MARKS);
+  }
+
+  /** The empty state that a cluster is born with. */
+  public static Snapshot first(long clusterId, long generation) {
+    return new Snapshot(clusterId, 0, generation, 0, 0, 0, List.of(), NO_MARKS, Base.EMPTY, Base.EMPTY, 0);
+  }
+}

@@ -1,0 +1,99 @@
+package baton.engine.cluster.format;
+
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/** Keeps byte strings of any size in the log. Everything here blocks, so it belongs in a job. */
+public final class Blobs {
+  private Blobs() {}
+
+  public static Receipt write(Log log, int stream, byte[] blob) {
+    return write(log, stream, List.of(blob)).getFirst();
+  }
+
+  /** Writes them all in one append. */
+  public static List<Receipt> write(Log log, int stream, List<byte[]> blobs) {
+    List<byte[]> fragments = new ArrayList<>();
+    blobs.forEach(blob -> fragments.addAll(split(blob)));
+    long[] offsets = fragments.isEmpty() ? new long[0] : log.append(stream, fragments);
+    List<Receipt> receipts = new ArrayList<>();
+    int first = 0;
+    for (byte[] blob : blobs) {
+      int end = first + Math.ceilDiv(blob.length, Log.MAX_RECORD_BYTES);
+      List<Long> own = Arrays.stream(offsets, first, end).boxed().toList();
+      receipts.add(new Receipt(stream, own, blob.length, checksum(blob, 0)));
+      first = end;
+    }
+    return receipts;
+  }
+
+  public static byte[] read(Log log, Receipt receipt) {
+    return read(log, List.of(receipt)).getFirst();
+  }
+
+  /** Reads them all with one call for each stream. */
+  public static List<byte[]> read(Log log, List<Receipt> receipts) {
+    Map<Integer, TreeSet<Long>> wanted = new TreeMap<>();
+    for (Receipt receipt : receipts) {
+      for (long offset : receipt.offsets()) {
+        wanted.computeIfAbsent(receipt.stream(), _ -> new TreeSet<>()).add(offset);
+      }
+    }
+    Map<Integer, Map<Long, byte[]>> found = new HashMap<>();
+    wanted.forEach((stream, offsets) -> found.put(stream, fetch(log, stream, offsets)));
+    return receipts.stream().map(receipt -> join(receipt, found.get(receipt.stream()))).toList();
+  }
+
+  /** The checksum of everything from that index on. */
+  public static int checksum(byte[] bytes, int from) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, from, bytes.length - from);
+    return (int) checksum.getValue();
+  }
+
+  private static List<byte[]> split(byte[] blob) {
+    List<byte[]> fragments = new ArrayList<>();
+    for (int start = 0; start < blob.length; start += Log.MAX_RECORD_BYTES) {
+      int end = Math.min(blob.length, start + Log.MAX_RECORD_BYTES);
+      fragments.add(end - start == blob.length ? blob : Arrays.copyOfRange(blob, start, end));
+    }
+    return fragments;
+  }
+
+  private static Map<Long, byte[]> fetch(Log log, int stream, TreeSet<Long> offsets) {
+    long[] ascending = offsets.stream().mapToLong(Long::longValue).toArray();
+    List<byte[]> records = log.read(stream, ascending);
+    Map<Long, byte[]> byOffset = new HashMap<>();
+    for (int i = 0; i < ascending.length; i++) {
+      byOffset.put(ascending[i], records.get(i));
+    }
+    return byOffset;
+  }
+
+  private static byte[] join(Receipt receipt, Map<Long, byte[]> fragments) {
+    byte[] blob;
+    if (receipt.offsets().size() == 1) {
+      blob = fragments.get(receipt.offsets().getFirst());
+    } else {
+      ByteWriter joined = new ByteWriter();
+      for (long offset : receipt.offsets()) {
+        joined.writeRaw(fragments.get(offset), 0, fragments.get(offset).length);
+      }
+      blob = joined.toByteArray();
+    }
+    if (blob.length != receipt.length() || checksum(blob, 0) != receipt.checksum()) {
+      throw new LogUnavailable(
+          "the log's stream %d is damaged at offsets %s".formatted(receipt.stream(), receipt.offsets()));
+    }
+    return blob;
+  }
+}

@@ -1,0 +1,52 @@
+package baton.engine.cluster.format;
+
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+
+/**
+ * The binary form of a record, or of a sealed family of records, derived from its declaration.
+ * Fields are written in order and a family's members are told apart by name, so renaming a logged
+ * record or changing its fields changes the log's format.
+ */
+public final class Codec<T> {
+  private final Class<T> type;
+  private final Form form;
+
+  private Codec(Class<T> type) {
+    this.type = type;
+    form = Forms.of(type);
+  }
+
+  public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type);
+  }
+
+  /** Whether the bytes of a family hold that member, found without decoding them. */
+  public static boolean holds(byte[] bytes, Class<?> member) {
+    return bytes.length >= 2 && Forms.readTag(new ByteReader(bytes)) == Forms.tagOf(member);
+  }
+
+  public byte[] encode(T value) {
+    return encode(value, 64);
+  }
+
+  public byte[] encode(T value, int expectedBytes) {
+    ByteWriter out = new ByteWriter(expectedBytes);
+    form.write(out, value);
+    return out.toByteArray();
+  }
+
+  /** Throws {@link MalformedBytes} at anything that {@link #encode} would not have written. */
+  public T decode(byte[] bytes) {
+    return decode(new ByteReader(bytes));
+  }
+
+  public T decode(ByteReader in) {
+    T value = type.cast(form.read(in));
+    if (in.hasMore()) {
+      throw new MalformedBytes(in.remaining() + " bytes follow a " + type.getSimpleName());
+    }
+    return value;
+  }
+}

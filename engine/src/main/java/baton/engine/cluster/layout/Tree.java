@@ -1,0 +1,49 @@
+package baton.engine.cluster.layout;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The paths of broadcasts and reports. They use only the grid's connections: the leader speaks to
+ * its own row and to the first worker of every other row, and those to the rest of theirs.
+ */
+public final class Tree {
+  public static final int LEADER = 0;
+
+  private final int workerCount;
+  private final int width;
+  private final int groupSize;
+
+  public Tree(int workerCount) {
+    this.workerCount = workerCount;
+    int root = (int) Math.ceil(Math.sqrt(workerCount));
+    width = workerCount <= 24 ? workerCount : root;
+    groupSize = width == workerCount ? root : width;
+  }
+
+  /** Not for the leader, which has none. */
+  public int parentOf(int worker) {
+    return worker % width == 0 ? LEADER : worker - worker % width;
+  }
+
+  public List<Integer> childrenOf(int worker) {
+    return IntStream.range(1, workerCount).filter(other -> parentOf(other) == worker).boxed().toList();
+  }
+
+  /** The others in its row and its column. */
+  public List<Integer> neighboursOf(int worker) {
+    return IntStream.range(0, workerCount)
+        .filter(other -> other != worker)
+        .filter(other -> other / width == worker / width || other % width == worker % width)
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * The worker that appends its pieces to the log. Every append is a sync on three brokers, so a
+   * batch gets about as many as the square root of the number of workers.
+   */
+  public int scribeOf(int worker) {
+    return worker - worker % groupSize;
+  }
+}

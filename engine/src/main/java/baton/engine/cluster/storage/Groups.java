@@ -1,0 +1,26 @@
+package baton.engine.cluster.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** Cuts a long transfer into steps, which bounds its memory and the time of each call to the log. */
+final class Groups {
+  private static final int GROUP_BYTES = 8 << 20;
+
+  private Groups() {}
+
+  static <T> List<List<T>> of(List<T> items, ToIntFunction<T> bytesOf) {
+    List<List<T>> groups = new ArrayList<>();
+    long bytes = GROUP_BYTES;
+    for (T item : items) {
+      if (bytes >= GROUP_BYTES) {
+        groups.add(new ArrayList<>());
+        bytes = 0;
+      }
+      groups.getLast().add(item);
+      bytes += bytesOf.applyAsInt(item);
+    }
+    return groups;
+  }
+}

@@ -1,0 +1,282 @@
+package baton.engine.cluster.storage;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.storage.Stamps.Label;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.state.Change;
+import baton.engine.state.Partitions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Keeps the wanted partitions of this worker's disk at the latest counted snapshot, from deltas in
+ * memory where it can and from the log where it must. It outlives generations, and is the only
+ * writer of the disk. No two of its jobs touch the same partition.
+ */
+public final class Shelf {
+  private static final int HELD_SNAPSHOTS = 3;
+
+  /** How long a standby waits for its copy of a delta before it turns to the log. */
+  private static final long GRACE_MILLIS = 250;
+
+  /** One job at a time. */
+  private static final class Lane {
+    boolean busy;
+    long failingSince = Long.MAX_VALUE;
+  }
+
+  private final Environment environment;
+  private final Jobs jobs;
+  private final Runnable progressed;
+  private final List<HeldDelta> held = new ArrayList<>();
+  private final TreeMap<Long, Long> generationOfCounted = new TreeMap<>();
+  private final BitSet inUse = new BitSet();
+  private final Lane applying = new Lane();
+  private final Lane restoringOwned = new Lane();
+  private final Lane restoringOthers = new Lane();
+  private final Lane stamping = new Lane();
+  private BitSet owned = new BitSet();
+  private BitSet wanted = new BitSet();
+  private Snapshot target;
+  private long targetSince;
+  private Stamps stamps;
+  private boolean stampsChanged;
+  private boolean mayHaveWork;
+
+  public Shelf(Environment environment, Runnable progressed) {
+    this.environment = environment;
+    this.progressed = progressed;
+    jobs = new Jobs(environment);
+  }
+
+  /** Owned partitions are restored first, since the cluster waits for them. */
+  public void want(BitSet owned, BitSet others) {
+    this.owned = owned;
+    wanted = (BitSet) owned.clone();
+    wanted.or(others);
+    mayHaveWork = true;
+  }
+
+  /** The snapshot must have counted. */
+  public void follow(Snapshot snapshot) {
+    if (target == null) {
+      open(snapshot.clusterId());
+    } else if (target.clusterId() != snapshot.clusterId()) {
+      throw new Halt("The log now belongs to another cluster than when this worker started.");
+    }
+    if (target == null || snapshot.number() > target.number()) {
+      target = snapshot;
+      targetSince = environment.now();
+      generationOfCounted.put(snapshot.number(), snapshot.generation());
+      generationOfCounted.headMap(snapshot.number() - HELD_SNAPSHOTS).clear();
+      held.removeIf(delta -> delta.number() < snapshot.number() - HELD_SNAPSHOTS);
+    }
+    advance();
+  }
+
+  public void hold(HeldDelta delta) {
+    held.removeIf(
+        other ->
+            other.number() == delta.number()
+                && other.generation() <= delta.generation()
+                && other.partitions().intersects(delta.partitions()));
+    held.add(delta);
+    advance();
+  }
+
+  /** The latest snapshot that all these partitions hold, or -1 until the disk has been opened. */
+  public long lowestStamp(BitSet partitions) {
+    return stamps == null ? -1 : Math.min(stamps.lowestOf(partitions), target.number());
+  }
+
+  /** Call it with a generation's first snapshot, which no disk can have got beyond. */
+  public void checkNotBeyond(Snapshot latest) {
+    if (stamps.highest() > latest.number()) {
+      throw new Halt(
+          "This worker's disk holds snapshot %d, but the log ends at snapshot %d. If the log was restored from a backup, empty every worker's data folder."
+              .formatted(stamps.highest(), latest.number()));
+    }
+  }
+
+  public long troubleMillis() {
+    long since = Math.min(restoringOwned.failingSince, restoringOthers.failingSince);
+    return Math.max(0, environment.now() - since);
+  }
+
+  public long ownedTroubleMillis() {
+    return Math.max(0, environment.now() - restoringOwned.failingSince);
+  }
+
+  public void tick() {
+    if (mayHaveWork) {
+      advance();
+    }
+  }
+
+  private void open(long clusterId) {
+    jobs.insist(
+        _ -> {
+          Optional<Label> found = Label.readFrom(environment.disk);
+          if (found.isEmpty() || found.get().clusterId() != clusterId) {
+            new Label(~clusterId, List.of()).writeTo(environment.disk);
+            environment.disk.erase(0, Partitions.COUNT);
+            new Label(clusterId, List.of()).writeTo(environment.disk);
+          }
+          return found;
+        },
+        found -> {
+          Optional<Label> ours = found.filter(label -> label.clusterId() == clusterId);
+          if (found.isPresent() && ours.isEmpty()) {
+            environment.notice(Notice.WIPED_DISK, "it held another cluster's data");
+          }
+          stamps = new Stamps(ours.orElse(new Label(clusterId, List.of())));
+          advance();
+          progressed.run();
+        });
+  }
+
+  private void advance() {
+    if (stamps == null) {
+      return;
+    }
+    held.removeIf(delta -> stamps.lowestOf(delta.partitions()) >= delta.number());
+    if (!applying.busy) {
+      applyHeld();
+    }
+    BitSet behind = free(stamps.between(0, target.number()));
+    mayHaveWork = !behind.isEmpty();
+    held.stream().filter(this::hasCounted).forEach(delta -> behind.andNot(readyFor(delta)));
+    BitSet urgent = (BitSet) behind.clone();
+    urgent.and(owned);
+    restore(restoringOwned, urgent);
+    behind.andNot(owned);
+    if (environment.now() - targetSince < GRACE_MILLIS) {
+      behind.and(stamps.between(0, target.number() - 1));
+    }
+    restore(restoringOthers, behind);
+    if (stampsChanged && !stamping.busy) {
+      stampAndTidy();
+    }
+  }
+
+  private boolean hasCounted(HeldDelta delta) {
+    return Long.valueOf(delta.generation()).equals(generationOfCounted.get(delta.number()));
+  }
+
+  private BitSet readyFor(HeldDelta delta) {
+    BitSet ready = free(stamps.between(delta.number() - 1, delta.number()));
+    ready.and(delta.partitions());
+    return ready;
+  }
+
+  private BitSet free(BitSet partitions) {
+    partitions.and(wanted);
+    partitions.andNot(inUse);
+    return partitions;
+  }
+
+  private void applyHeld() {
+    record Application(HeldDelta delta, BitSet partitions) {}
+    List<Application> applications = new ArrayList<>();
+    for (HeldDelta delta : held) {
+      BitSet ready = hasCounted(delta) ? readyFor(delta) : new BitSet();
+      if (!ready.isEmpty()) {
+        applications.add(new Application(delta, ready));
+        inUse.or(ready);
+      }
+    }
+    if (applications.isEmpty()) {
+      return;
+    }
+    applying.busy = true;
+    jobs.insist(
+        _ -> {
+          applications.forEach(each -> write(each.delta().changes().get(), each.partitions()));
+          return applications;
+        },
+        applied -> {
+          applied.forEach(each -> reached(each.partitions(), each.delta().number()));
+          finished(applying);
+        });
+  }
+
+  private void write(List<Change> changes, BitSet partitions) {
+    if (!changes.isEmpty()) {
+      environment.disk.write(changes.stream().filter(change -> partitions.get(change.partition())).toList());
+    }
+  }
+
+  private void restore(Lane lane, BitSet partitions) {
+    if (lane.busy) {
+      return;
+    }
+    if (partitions.isEmpty()) {
+      lane.failingSince = Long.MAX_VALUE;
+      return;
+    }
+    Snapshot goal = target;
+    Restore restore = new Restore(goal, partitions, stamps.toArray());
+    boolean isNews = restore.usesBase() || stamps.lowestOf(partitions) < goal.number() - HELD_SNAPSHOTS;
+    lane.busy = true;
+    inUse.or(partitions);
+    jobs.attempt(
+        () -> restore.run(environment.log, environment.disk),
+        bytes -> {
+          environment.count("restored_bytes", bytes);
+          if (isNews) {
+            environment.notice(
+                restore.usesBase() ? Notice.RESTORED_FROM_BASE : Notice.RESTORED_FROM_DELTAS,
+                "%d partitions to snapshot %d, from %d bytes".formatted(partitions.cardinality(), goal.number(), bytes));
+          }
+          lane.failingSince = Long.MAX_VALUE;
+          reached(partitions, goal.number());
+          finished(lane);
+        },
+        () -> {
+          lane.busy = false;
+          lane.failingSince = Math.min(lane.failingSince, environment.now());
+          inUse.andNot(partitions);
+          mayHaveWork = true;
+        });
+  }
+
+  /** A partition that is no longer wanted stays for as long as deltas could bring it back. */
+  private void stampAndTidy() {
+    BitSet useless = stamps.between(1, target.spare().number());
+    useless.andNot(wanted);
+    useless.andNot(inUse);
+    stamps.set(useless, 0);
+    inUse.or(useless);
+    Label label = stamps.toLabel();
+    stampsChanged = false;
+    stamping.busy = true;
+    jobs.insist(
+        _ -> {
+          label.writeTo(environment.disk);
+          Stamps.forEachRange(useless, environment.disk::erase);
+          return useless;
+        },
+        erased -> {
+          inUse.andNot(erased);
+          finished(stamping);
+        });
+  }
+
+  private void reached(BitSet partitions, long number) {
+    stamps.set(partitions, number);
+    stampsChanged = true;
+    inUse.andNot(partitions);
+  }
+
+  private void finished(Lane lane) {
+    lane.busy = false;
+    advance();
+    progressed.run();
+  }
+}

@@ -1,0 +1,101 @@
+package baton.engine.cluster.storage;
+
+import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.port.Disk;
+import baton.engine.state.Change;
+import baton.engine.state.Partitions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * For each partition of a disk, a snapshot whose every change it is known to hold. Stamps are
+ * written after the data, so they may be behind but never ahead. An empty disk holds snapshot zero.
+ */
+public final class Stamps {
+  private static final byte[] KEY = {(byte) 0xFF, (byte) 0xFF, 's'};
+  private static final Codec<Label> CODEC = Codec.of(Label.class);
+
+  /** The stamps as a disk holds them. */
+  public record Label(long clusterId, List<Group> groups) {
+    /** Blocks. */
+    static Optional<Label> readFrom(Disk disk) {
+      return Optional.ofNullable(disk.read(KEY)).map(CODEC::decode);
+    }
+
+    /** Blocks. */
+    void writeTo(Disk disk) {
+      disk.write(List.of(new Change(KEY, CODEC.encode(this))));
+    }
+  }
+
+  /** The partitions that have one stamp. */
+  public record Group(long number, BitSet partitions) {}
+
+  private final long clusterId;
+  private final TreeMap<Long, BitSet> partitionsByNumber = new TreeMap<>();
+
+  Stamps(Label label) {
+    clusterId = label.clusterId();
+    BitSet all = new BitSet();
+    all.set(0, Partitions.COUNT);
+    partitionsByNumber.put(0L, all);
+    label.groups().forEach(group -> set(group.partitions(), group.number()));
+  }
+
+  void set(BitSet partitions, long number) {
+    partitionsByNumber.values().forEach(others -> others.andNot(partitions));
+    partitionsByNumber.computeIfAbsent(number, _ -> new BitSet()).or(partitions);
+    partitionsByNumber.values().removeIf(BitSet::isEmpty);
+  }
+
+  /** The partitions whose stamp is at least the first number and below the second. */
+  BitSet between(long from, long to) {
+    BitSet found = new BitSet();
+    partitionsByNumber.subMap(from, Math.max(from, to)).values().forEach(found::or);
+    return found;
+  }
+
+  /** The largest long if there are no partitions. */
+  long lowestOf(BitSet partitions) {
+    for (Map.Entry<Long, BitSet> group : partitionsByNumber.entrySet()) {
+      if (group.getValue().intersects(partitions)) {
+        return group.getKey();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  long highest() {
+    return partitionsByNumber.lastKey();
+  }
+
+  long[] toArray() {
+    long[] stamps = new long[Partitions.COUNT];
+    partitionsByNumber.forEach(
+        (number, partitions) -> forEachRange(partitions, (from, to) -> Arrays.fill(stamps, from, to, number)));
+    return stamps;
+  }
+
+  Label toLabel() {
+    List<Group> groups = new ArrayList<>();
+    partitionsByNumber.forEach((number, partitions) -> groups.add(new Group(number, (BitSet) partitions.clone())));
+    return new Label(clusterId, groups);
+  }
+
+  static void forEachRange(BitSet partitions, RangeVisitor visitor) {
+    for (int start = partitions.nextSetBit(0); start >= 0; ) {
+      int end = partitions.nextClearBit(start);
+      visitor.visit(start, end);
+      start = partitions.nextSetBit(end);
+    }
+  }
+
+  interface RangeVisitor {
+    void visit(int from, int to);
+  }
+}

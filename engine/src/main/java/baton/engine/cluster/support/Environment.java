@@ -1,0 +1,81 @@
+package baton.engine.cluster.support;
+
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Effects;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Programs;
+import baton.engine.cluster.port.Settings;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One worker's surroundings. Jobs may use the final fields, and nothing else. */
+public final class Environment {
+  /** No tick counts for more, so a worker that was itself stalled blames nobody for the silence. */
+  private static final long MAX_TICK_MILLIS = 4L * Settings.TICK_MILLIS;
+
+  public final Member self;
+  public final Settings settings;
+  public final Effects effects;
+  public final Log log;
+  public final Disk disk;
+  public final Programs programs;
+
+  private final Map<String, Long> counters = new TreeMap<>();
+  private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+  private long lastTickMillis;
+  private long attentiveMillis;
+
+  public Environment(Member self, Settings settings, Ports ports) {
+    this.self = self;
+    this.settings = settings;
+    effects = ports.effects();
+    log = ports.log();
+    disk = ports.disk();
+    programs = ports.programs();
+    lastTickMillis = realMillis();
+  }
+
+  /** The time that this worker has spent paying attention. Every timeout uses it. */
+  public long now() {
+    return attentiveMillis;
+  }
+
+  public long realMillis() {
+    return effects.monotonicNanos() / 1_000_000;
+  }
+
+  public void tick() {
+    long millis = realMillis();
+    attentiveMillis += Math.clamp(millis - lastTickMillis, 0, MAX_TICK_MILLIS);
+    lastTickMillis = millis;
+  }
+
+  /** Runs the event after the present one, so that no part is entered twice at once. */
+  public void defer(Runnable event) {
+    deferred.add(event);
+  }
+
+  public void runDeferred() {
+    for (Runnable event = deferred.poll(); event != null; event = deferred.poll()) {
+      event.run();
+    }
+  }
+
+  public void notice(Notice notice, String detail) {
+    count(notice.name().toLowerCase(Locale.ROOT), 1);
+    effects.notice(notice, detail);
+  }
+
+  public void count(String counter, long amount) {
+    counters.merge(counter, amount, Long::sum);
+  }
+
+  public Map<String, Long> counters() {
+    return new TreeMap<>(counters);
+  }
+}

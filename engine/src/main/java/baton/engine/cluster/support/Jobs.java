@@ -1,0 +1,110 @@
+package baton.engine.cluster.support;
+
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Notice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** The background work of one part of a worker. Once it is closed, results are thrown away. */
+public final class Jobs {
+  private static final long RETRY_MILLIS = 50;
+  private static final long NOTICE_MILLIS = 2_000;
+
+  private final Environment environment;
+  private final List<Retry<?>> failing = new ArrayList<>();
+  private long nextNoticeAt;
+  private boolean closed;
+
+  public Jobs(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Runs the work once. */
+  public <T> void attempt(Supplier<T> work, Consumer<T> done, Runnable logFailed) {
+    environment.effects.start(
+        () -> {
+          try {
+            T result = work.get();
+            return unlessClosed(() -> done.accept(result));
+          } catch (LogUnavailable failure) {
+            return unlessClosed(
+                () -> {
+                  complain(failure);
+                  logFailed.run();
+                });
+          }
+        });
+  }
+
+  /** Runs the work until the log lets it succeed. It is told how often it has failed. */
+  public <T> void insist(IntFunction<T> work, Consumer<T> done) {
+    new Retry<>(work, done, environment.now()).start();
+  }
+
+  public void tick() {
+    for (int i = 0; i < failing.size(); i++) {
+      if (failing.get(i).dueAt <= environment.now()) {
+        failing.get(i).start();
+      }
+    }
+  }
+
+  /** For how long the oldest work that has failed at least once has been trying. */
+  public long troubleMillis() {
+    return failing.isEmpty() ? 0 : environment.now() - failing.getFirst().startedAt;
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  private Runnable unlessClosed(Runnable event) {
+    return () -> {
+      if (!closed) {
+        event.run();
+      }
+    };
+  }
+
+  private void complain(LogUnavailable failure) {
+    if (environment.now() >= nextNoticeAt) {
+      nextNoticeAt = environment.now() + NOTICE_MILLIS;
+      environment.notice(Notice.LOG_TROUBLE, failure.getMessage());
+    }
+  }
+
+  private final class Retry<T> {
+    final IntFunction<T> work;
+    final Consumer<T> done;
+    final long startedAt;
+    int failures;
+    long dueAt;
+
+    Retry(IntFunction<T> work, Consumer<T> done, long startedAt) {
+      this.work = work;
+      this.done = done;
+      this.startedAt = startedAt;
+    }
+
+    void start() {
+      dueAt = Long.MAX_VALUE;
+      int failuresSoFar = failures;
+      attempt(() -> work.apply(failuresSoFar), this::succeeded, this::failed);
+    }
+
+    void succeeded(T result) {
+      failing.remove(this);
+      done.accept(result);
+    }
+
+    void failed() {
+      if (failures++ == 0) {
+        failing.add(this);
+      }
+      dueAt = environment.now() + RETRY_MILLIS;
+    }
+  }
+}

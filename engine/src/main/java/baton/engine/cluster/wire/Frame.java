@@ -1,0 +1,60 @@
+package baton.engine.cluster.wire;
+
+import baton.engine.cluster.control.Code;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.port.Member;
+import java.util.BitSet;
+import java.util.List;
+
+/** Everything on the wire. Any frame may be lost or repeated. */
+public sealed interface Frame {
+  Codec<Frame> CODEC = Codec.of(Frame.class);
+
+  /** Means nothing outside its generation, whose roster gives the workers their numbers. */
+  sealed interface Inner extends Frame {
+    long generation();
+  }
+
+  /** The message with that number, counted from one, between two workers. */
+  record Numbered(long generation, int from, long number, Message message) implements Inner {}
+
+  /** Tells how many messages came before it, so that the loss of the last one shows. */
+  record Ping(long generation, int from, int to, long sent, long sentAtMillis) implements Inner {}
+
+  record Pong(Ping ping, long incarnation) implements Frame {}
+
+  /** Answers a ping: that worker is not, or no longer, in the generation. */
+  record Stranger(long generation, int worker) implements Inner {}
+
+  /** Asks the leader for a new generation, without the accused if there are any. */
+  record Suspect(long generation, int from, List<Integer> accused) implements Inner {}
+
+  /** A delta's changes to the partitions that a standby keeps for the sender. */
+  record Copy(long generation, long number, BitSet partitions, List<byte[]> chunks) implements Inner {}
+
+  record Leave(long generation, int from) implements Inner {}
+
+  record Deploy(long generation, String replacedHash, Code code) implements Inner {}
+
+  /** The generation has drained, and the plan's first member should start the next. */
+  record Handover(long generation, Roster plan) implements Inner {}
+
+  /** A roster has counted. Passed down its tree, and to those that it leaves out. */
+  record Enter(Roster roster, Snapshot snapshot) implements Frame {}
+
+  /** A new leader that does not know who is alive calls on the last members. */
+  record Summon(long generation, Member leader) implements Frame {}
+
+  /** Repeated by an outsider. One that is not eager comes only if a cluster is starting afresh. */
+  record Join(long generation, Member member, boolean eager) implements Frame {}
+
+  /** Answers a join from a worker that does not lead that generation, and never will again. */
+  record NotLeading(long generation) implements Frame {}
+
+  /** Asks a worker to fetch the partitions and the code that a plan would give it. */
+  record Warm(long generation, int plan, BitSet partitions, Snapshot snapshot, Code code) implements Frame {}
+
+  record Warmed(long generation, int plan, Member member, long snapshotNumber) implements Inner {}
+}

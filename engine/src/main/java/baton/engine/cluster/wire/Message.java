@@ -1,0 +1,71 @@
+package baton.engine.cluster.wire;
+
+import baton.engine.batch.Batch;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.storage.Part;
+import baton.steps.Limits;
+import java.util.List;
+
+/** Arrives once and in order, or else the generation ends. */
+public sealed interface Message {
+  /** Passed down the tree unchanged. */
+  sealed interface Broadcast extends Message {}
+
+  /** For the leader's own part, from the root of the tree or straight from a scribe. */
+  sealed interface Upward extends Message {}
+
+  /** The scheduler's. */
+  record Packet(byte[] bytes) implements Message {}
+
+  /** Something below has submissions that it did not offer in that round. */
+  record Want(long round) implements Upward {}
+
+  /** Asks how many submissions each worker has for the next batch. */
+  record Seal(long round) implements Broadcast {}
+
+  record Offer(int count) implements Upward {}
+
+  /**
+   * Opens a batch, and grants a subtree some of its positions.
+   *
+   * @param groupCount the submissions of all the workers that share the receiver's scribe
+   */
+  record Open(Batch.Span span, long endPosition, Limits limits, long grantStart, int grantCount, int groupCount)
+      implements Message {}
+
+  /** A worker's piece, for its scribe. */
+  record Contribution(long batchStart, int count, int groupCount, byte[] piece) implements Message {}
+
+  /** That many of a batch's submissions are in the log. */
+  record Logged(long batchStart, int count, Receipt receipt) implements Upward {}
+
+  /** The manifests up to that position have counted. */
+  record Durable(long position) implements Broadcast {}
+
+  /** Logged batches, joined into one. */
+  record Replay(List<Batch.Span> spans, long endPosition, Limits limits, List<Long> condemned, List<Receipt> pieces)
+      implements Broadcast {}
+
+  /** Every worker has its partitions and the code, so batches may run. */
+  record Go() implements Broadcast {}
+
+  /** What follows is new work. */
+  record Serve() implements Broadcast {}
+
+  /** Asks for a delta, after the batches that have been opened so far. */
+  record Cut(long number) implements Broadcast {}
+
+  record Counted(Snapshot snapshot) implements Broadcast {}
+
+  record WriteBase(long number) implements Broadcast {}
+
+  /** A whole subtree has finished a task. */
+  record Report(Task task, long number, List<Part> parts) implements Upward {}
+
+  enum Task {
+    RESTORE,
+    DELTA,
+    BASE
+  }
+}
