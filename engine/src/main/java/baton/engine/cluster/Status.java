@@ -1,6 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.port.Member;
+import baton.engine.schedule.SchedulerCounters.HotKey;
 import java.util.List;
 import java.util.Map;
 
@@ -23,7 +24,8 @@ public record Status(
     List<Integer> partitionCounts,
     String codeHash,
     Map<String, Long> counters,
-    Map<String, Long> gauges) {
+    Map<String, Long> gauges,
+    List<HotKey> hottestKeys) {
   public enum Phase {
     /** Looking for the leader, or warming up until the leader takes it in. */
     JOINING,

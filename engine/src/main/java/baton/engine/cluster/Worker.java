@@ -2,11 +2,25 @@ package baton.engine.cluster;
 
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
+import baton.engine.cluster.batching.Admission;
+import baton.engine.cluster.code.Deployment;
+import baton.engine.cluster.code.Library;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.membership.Standing;
+import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.storage.Shelf;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Every;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Post;
+import baton.steps.bytes.MalformedBytes;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -15,37 +29,177 @@ import java.util.function.Consumer;
  * callback. If any of that throws, the process must stop.
  */
 public final class Worker {
+  private static final long DEPLOY_PATIENCE_MILLIS = 60_000;
+
+  private final Environment environment;
+  private final Post post;
+  private final Admission admission;
+  private final Shelf shelf;
+  private final Library library;
+  private final Dashboard dashboard;
+  private final Career career;
+  private final Every leaveReminder;
+  private final List<Runnable> leaveCallbacks = new ArrayList<>();
+  private Deployment deployment;
+  private long deployDeadline;
+  private boolean hasServed;
+
   /**
    * @param code the compiled application that the process was started with, or null to run whatever
    *     the log holds
    */
-  public Worker(Member self, Settings settings, byte[] code, Ports ports) {}
+  public Worker(Member self, Settings settings, byte[] code, Ports ports) {
+    environment = new Environment(self, settings, ports);
+    post = new Post(environment, frame -> route(self.address(), frame));
+    admission = new Admission(environment);
+    shelf = new Shelf(environment, this::progressed);
+    library = new Library(environment, code, this::progressed);
+    Household household = new Household(environment, post, admission, shelf, library, new Standing(environment));
+    dashboard = new Dashboard(household);
+    career = new Career(household, this::deployStartCode, dashboard::ended);
+    leaveReminder = new Every(environment);
+  }
 
   /** Call it every {@link Settings#TICK_MILLIS}, in turn with the frames that have arrived. */
-  public void tick() {}
+  public void tick() {
+    environment.tick();
+    admission.tick();
+    shelf.tick();
+    library.tick();
+    career.tick();
+    environment.runDeferred();
+    hasServed |= phase() == Status.Phase.SERVING;
+    advanceDeployment();
+    advanceLeaving();
+  }
 
   /** Call it after each run of events, before waiting for more. Work gathered so far moves on. */
-  public void flush() {}
+  public void flush() {
+    do {
+      environment.runDeferred();
+      career.generation().ifPresent(generation -> generation.duties().flush());
+    } while (environment.hasDeferred());
+  }
 
-  public void receive(String fromAddress, byte[] frame) {}
+  public void receive(String fromAddress, byte[] frame) {
+    Frame decoded;
+    try {
+      decoded = Frame.CODEC.decode(frame);
+    } catch (MalformedBytes e) {
+      environment.notice(Notice.BAD_FRAME, "from " + fromAddress + ": " + e.getMessage());
+      return;
+    }
+    route(fromAddress, decoded);
+    environment.runDeferred();
+  }
 
   /** Nothing listens at that address. Report a refused connection, not a merely broken one. */
-  public void refused(String address) {}
+  public void refused(String address) {
+    career.generation().ifPresent(generation -> generation.refused(address));
+  }
 
   /**
    * Calls back once, with a reply for each submission in order. A null reply means "retry": the
    * submission was refused or timed out, and may or may not run.
    */
-  public void submit(List<Submission> submissions, Consumer<Reply[]> replies) {}
+  public void submit(List<Submission> submissions, Consumer<Reply[]> replies) {
+    if (isAccepting() && !submissions.isEmpty()) {
+      admission.admit(submissions, replies);
+    } else {
+      environment.count("submissions_refused", submissions.size());
+      replies.accept(new Reply[submissions.size()]);
+    }
+  }
 
   /** Calls back with nothing once every worker runs that code, or else with the reason. */
-  public void deploy(byte[] code, Consumer<Optional<String>> refusal) {}
+  public void deploy(byte[] code, Consumer<Optional<String>> refusal) {
+    if (deployment != null && !deployment.isDone()) {
+      refusal.accept(Optional.of("This worker is in the middle of another deploy."));
+      return;
+    }
+    deployment = new Deployment(environment, post, code, false, refusal);
+    deployDeadline = environment.now() + DEPLOY_PATIENCE_MILLIS;
+  }
 
   /** Hands this worker's partitions over, and calls back when the process may exit. */
-  public void leave(Runnable left) {}
+  public void leave(Runnable left) {
+    leaveCallbacks.add(left);
+  }
+
+  /** Cheaper than {@link #status}. */
+  public Status.Phase phase() {
+    if (career.hasRetired()) {
+      return Status.Phase.LEFT;
+    }
+    if (career.generation().filter(Generation::isServing).isPresent()) {
+      return Status.Phase.SERVING;
+    }
+    return career.isInside() ? Status.Phase.RECOVERING : Status.Phase.JOINING;
+  }
 
   public Status status() {
-    return new Status(
-        Status.Phase.JOINING, false, -1, List.of(), List.of(), "", Map.of(), Map.of());
+    return dashboard.status(phase(), isAccepting(), career.generation());
+  }
+
+  private boolean isAccepting() {
+    return career.isInside() && leaveCallbacks.isEmpty() && admission.hasRoom();
+  }
+
+  private void route(String fromAddress, Frame frame) {
+    career.receive(fromAddress, frame);
+  }
+
+  private void progressed() {
+    career.generation().ifPresent(generation -> generation.duties().progressed());
+  }
+
+  /** A leader that has only just started, and with a changed application, deploys it first. */
+  private boolean deployStartCode(Roster roster) {
+    String hash = library.startHash();
+    if (hasServed || library.startCode().isEmpty() || hash.equals(roster.code().startHash()) || hash.equals(roster.code().hash())) {
+      return false;
+    }
+    if (deployDeadline != Long.MAX_VALUE || deployment.isDone()) {
+      if (deployment != null && !deployment.isDone()) {
+        deployment.finish(Optional.of("The cluster is starting with another application."));
+      }
+      deployment = new Deployment(environment, post, library.startCode().get(), true, Worker::haltIfRefused);
+      deployDeadline = Long.MAX_VALUE;
+    }
+    return true;
+  }
+
+  private static void haltIfRefused(Optional<String> refusal) {
+    if (refusal.isPresent()) {
+      throw new Halt("This application cannot replace the one in the log. " + refusal.get());
+    }
+  }
+
+  private void advanceDeployment() {
+    if (deployment == null || deployment.isDone()) {
+      return;
+    }
+    if (environment.now() >= deployDeadline) {
+      deployment.finish(Optional.of("The deploy has not finished within a minute. It may still take effect."));
+    } else if (career.generation().isPresent()) {
+      Generation generation = career.generation().get();
+      generation.duties().runningCode().ifPresent(running -> deployment.tick(generation.roster(), running.code(), generation.isServing()));
+    }
+  }
+
+  private void advanceLeaving() {
+    if (leaveCallbacks.isEmpty()) {
+      return;
+    }
+    Optional<Generation> generation = career.generation();
+    boolean isLast = generation.filter(own -> own.roster().size() == 1).isPresent() && admission.heldCount() == 0;
+    if (isLast || !career.isInside()) {
+      career.retire();
+      leaveCallbacks.forEach(Runnable::run);
+      leaveCallbacks.clear();
+    } else if (generation.isPresent() && leaveReminder.isDue(environment.settings.heartbeatMillis)) {
+      Roster roster = generation.get().roster();
+      post.send(roster.member(Tree.LEADER), new Frame.Leave(roster.generation(), generation.get().self()));
+    }
   }
 }

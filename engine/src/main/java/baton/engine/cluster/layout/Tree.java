@@ -1,5 +1,6 @@
 package baton.engine.cluster.layout;
 
+import baton.engine.grid.Grid;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,9 +17,8 @@ public final class Tree {
 
   public Tree(int workerCount) {
     this.workerCount = workerCount;
-    int root = (int) Math.ceil(Math.sqrt(workerCount));
-    width = workerCount <= 24 ? workerCount : root;
-    groupSize = width == workerCount ? root : width;
+    width = Grid.of(workerCount).columnCount();
+    groupSize = width == workerCount ? (int) Math.ceil(Math.sqrt(workerCount)) : width;
   }
 
   /** Not for the leader, which has none. */
@@ -45,5 +45,15 @@ public final class Tree {
    */
   public int scribeOf(int worker) {
     return worker - worker % groupSize;
+  }
+
+  /** The number of its scribe among the scribes. */
+  public int groupOf(int worker) {
+    return worker / groupSize;
+  }
+
+  /** Whether every worker speaks to the leader directly. */
+  public boolean isFlat() {
+    return width == workerCount;
   }
 }

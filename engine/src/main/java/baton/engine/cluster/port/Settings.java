@@ -1,5 +1,6 @@
 package baton.engine.cluster.port;
 
+import baton.engine.schedule.Tuning;
 import baton.steps.Limits;
 
 /** A worker's bounds and timeouts. Set them before making the worker, and then leave them. */
@@ -9,6 +10,8 @@ public final class Settings {
 
   /** The limits of the batches that this worker opens while it leads. */
   public Limits limits = Limits.DEFAULT;
+
+  public Tuning tuning = Tuning.DEFAULT;
 
   /** A cluster that starts from cold waits a little longer while it has fewer workers than this. */
   public int expectedWorkers = 1;

@@ -60,6 +60,10 @@ public final class Environment {
     deferred.add(event);
   }
 
+  public boolean hasDeferred() {
+    return !deferred.isEmpty();
+  }
+
   public void runDeferred() {
     for (Runnable event = deferred.poll(); event != null; event = deferred.poll()) {
       event.run();

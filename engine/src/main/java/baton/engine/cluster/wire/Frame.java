@@ -21,7 +21,7 @@ public sealed interface Frame {
   record Numbered(long generation, int from, long number, Message message) implements Inner {}
 
   /** Tells how many messages came before it, so that the loss of the last one shows. */
-  record Ping(long generation, int from, int to, long sent, long sentAtMillis) implements Inner {}
+  record Ping(long generation, int from, int to, boolean toChild, long sent, long sentAtMillis) implements Inner {}
 
   record Pong(Ping ping, long incarnation) implements Frame {}
 

@@ -31,6 +31,7 @@ public final class Links {
 
   private static final class Link {
     final int worker;
+    boolean isChild;
     boolean watched;
     long sent;
     long confirmed;
@@ -74,20 +75,19 @@ public final class Links {
 
   /** Pings that worker from now on, even while nothing is sent to it. */
   public void watch(int worker) {
-    if (!link(worker).watched) {
-      link(worker).watched = true;
-      ping(link(worker));
-    }
+    link(worker).watched = true;
+    ping(link(worker));
+  }
+
+  /** A child's pings follow its roster, so it must know the generation when they arrive. */
+  public void watchChild(int worker) {
+    link(worker).isChild = true;
+    watch(worker);
   }
 
   /** Whether it has answered a ping that was sent at or after that real time. */
   public boolean hasAnsweredSince(int worker, long realMillis) {
     return link(worker).lastAnsweredPingMillis >= realMillis;
-  }
-
-  public void pingNow(int worker) {
-    link(worker).watched = true;
-    ping(link(worker));
   }
 
   public void send(int worker, Message message) {
@@ -160,7 +160,7 @@ public final class Links {
     link.unansweredSince = Math.min(link.unansweredSince, environment.now());
     post.send(
         roster.member(link.worker),
-        new Ping(roster.generation(), self, link.worker, link.sent, environment.realMillis()));
+        new Ping(roster.generation(), self, link.worker, link.isChild, link.sent, environment.realMillis()));
   }
 
   private void expect(Link link, long number) {

@@ -1,0 +1,80 @@
+package baton.engine.cluster;
+
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.support.Environment;
+import baton.engine.schedule.Counter;
+import baton.engine.schedule.Scheduler;
+import baton.engine.schedule.SchedulerCounters;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+
+/** Puts a {@link Status} together. */
+final class Dashboard {
+  private final Household household;
+  private final Environment environment;
+
+  Dashboard(Household household) {
+    this.household = household;
+    environment = household.environment();
+  }
+
+  /** Each generation has its own scheduler, and the totals must outlive it. */
+  void ended(Generation generation) {
+    addSchedulerCounters(generation, environment::count);
+  }
+
+  Status status(Status.Phase phase, boolean accepting, Optional<Generation> current) {
+    Map<String, Long> counters = environment.counters();
+    Map<String, Long> gauges = new TreeMap<>();
+    gauges.put("queued_submissions", (long) household.admission().queuedCount());
+    gauges.put("unanswered_submissions", (long) household.admission().heldCount());
+    if (current.isEmpty()) {
+      return new Status(phase, accepting, -1, List.of(), List.of(), "", counters, gauges, List.of());
+    }
+    Generation generation = current.get();
+    Roster roster = generation.roster();
+    addSchedulerCounters(generation, (name, amount) -> counters.merge(name, amount, Long::sum));
+    addGauges(generation, gauges);
+    return new Status(
+        phase,
+        accepting,
+        roster.generation(),
+        roster.members(),
+        roster.shares().stream().map(share -> share.owned().cardinality()).toList(),
+        roster.code().hash(),
+        counters,
+        gauges,
+        countersOf(generation).map(SchedulerCounters::hottestKeys).orElse(List.of()));
+  }
+
+  private void addGauges(Generation generation, Map<String, Long> gauges) {
+    Snapshot snapshot = generation.duties().latestSnapshot();
+    long ageMillis = snapshot.number() == 0 ? 0 : environment.effects.wallMillis() - snapshot.timeMillis();
+    gauges.put("snapshot_number", snapshot.number());
+    gauges.put("snapshot_position", snapshot.position());
+    gauges.put("snapshot_age_millis", Math.max(0, ageMillis));
+    gauges.put("base_bytes", snapshot.base().bytes());
+    gauges.put("delta_bytes_since_base", snapshot.bytesSinceBase());
+    gauges.put("standby_snapshots_behind", snapshot.number() - household.shelf().lowestStamp(generation.share().standby()));
+    gauges.put("continuations_in_flight", countersOf(generation).map(SchedulerCounters::continuationsInFlight).orElse(0L));
+  }
+
+  private static void addSchedulerCounters(Generation generation, ObjLongConsumer<String> totals) {
+    countersOf(generation)
+        .ifPresent(
+            counters -> {
+              for (Counter counter : Counter.values()) {
+                totals.accept(counter.name().toLowerCase(Locale.ROOT), counters.get(counter));
+              }
+            });
+  }
+
+  private static Optional<SchedulerCounters> countersOf(Generation generation) {
+    return generation.duties().scheduler().map(Scheduler::counters);
+  }
+}

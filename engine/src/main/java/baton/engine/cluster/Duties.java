@@ -1,0 +1,141 @@
+package baton.engine.cluster;
+
+import baton.engine.cluster.batching.Agenda;
+import baton.engine.cluster.batching.Scribe;
+import baton.engine.cluster.batching.Sealer;
+import baton.engine.cluster.code.Library;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.snapshot.BaseWriter;
+import baton.engine.cluster.snapshot.DeltaWriter;
+import baton.engine.cluster.snapshot.Reports;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Message;
+import baton.engine.schedule.Scheduler;
+import java.util.List;
+import java.util.Optional;
+
+/** The work of every member of a generation: restoring, batches and snapshots. */
+final class Duties {
+  private final Household household;
+  private final Environment environment;
+  private final Channel channel;
+  private final Scheduler.Effects schedulerEffects;
+  private final Snapshot firstSnapshot;
+  private final Agenda agenda;
+  private final Scribe scribe;
+  private final Sealer sealer;
+  private final Reports reports;
+  private final DeltaWriter deltaWriter;
+  private final BaseWriter baseWriter;
+  private Library.Loaded code;
+  private Scheduler scheduler;
+  private Snapshot latestSnapshot;
+  private boolean going;
+  private boolean serving;
+
+  Duties(Household household, Jobs jobs, Channel channel, Scheduler.Effects schedulerEffects, Snapshot snapshot) {
+    this.household = household;
+    this.channel = channel;
+    this.schedulerEffects = schedulerEffects;
+    environment = household.environment();
+    firstSnapshot = snapshot;
+    latestSnapshot = snapshot;
+    agenda = new Agenda(environment, jobs, channel, household.admission());
+    scribe = new Scribe(environment, jobs, channel);
+    sealer = new Sealer(channel, household.admission(), scribe, agenda);
+    reports = new Reports(environment, channel);
+    deltaWriter = new DeltaWriter(environment, jobs, channel, household.shelf(), reports);
+    baseWriter = new BaseWriter(environment, jobs, channel, household.shelf(), reports);
+  }
+
+  Agenda agenda() {
+    return agenda;
+  }
+
+  Reports reports() {
+    return reports;
+  }
+
+  Optional<Scheduler> scheduler() {
+    return Optional.ofNullable(scheduler);
+  }
+
+  /** Empty until every member has restored its partitions and loaded this code. */
+  Optional<Library.Loaded> runningCode() {
+    return going ? Optional.of(code) : Optional.empty();
+  }
+
+  Snapshot latestSnapshot() {
+    return latestSnapshot;
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  void flush() {
+    sealer.flush();
+  }
+
+  /** The disk or the library has got further. */
+  void progressed() {
+    if (scheduler == null) {
+      reportIfRestored();
+    } else {
+      deltaWriter.diskProgressed();
+      baseWriter.diskProgressed();
+    }
+  }
+
+  /** A broadcast has already been passed on. */
+  void receive(int from, Message message) {
+    switch (message) {
+      case Message.Packet(byte[] bytes) -> scheduler.receive(from, bytes);
+      case Message.Want(long round) -> sealer.want(round);
+      case Message.Seal(long round) -> sealer.seal(round);
+      case Message.Offer(int count) -> sealer.offered(from, count);
+      case Message.Open open -> sealer.open(open);
+      case Message.Contribution contribution -> scribe.collect(contribution);
+      case Message.Logged logged -> channel.sendUp(logged);
+      case Message.Durable(long position) -> agenda.durable(position);
+      case Message.Replay replay -> agenda.replay(replay);
+      case Message.Go() -> go();
+      case Message.Serve() -> agenda.between(this::serve);
+      case Message.Cut(long number) -> agenda.between(() -> deltaWriter.cut(scheduler, number));
+      case Message.Counted(Snapshot snapshot) -> {
+        latestSnapshot = snapshot;
+        household.shelf().follow(snapshot);
+        progressed();
+      }
+      case Message.WriteBase(long number) -> baseWriter.write(number);
+      case Message.Report report -> reports.add(from, report);
+    }
+  }
+
+  private void reportIfRestored() {
+    Roster roster = channel.roster();
+    Optional<Library.Loaded> loaded = household.library().get(roster.code());
+    long stamp = household.shelf().lowestStamp(roster.shares().get(channel.self()).owned());
+    if (loaded.isPresent() && stamp >= firstSnapshot.number()) {
+      household.shelf().checkNotBeyond(firstSnapshot);
+      code = loaded.get();
+      scheduler = new Scheduler(environment.settings.tuning, code.program(), roster.placement(), channel.self(), environment.disk, schedulerEffects);
+      environment.effects.programChanged(code.program(), code.code());
+      reports.add(channel.self(), new Message.Report(Message.Task.RESTORE, firstSnapshot.number(), List.of()));
+    }
+  }
+
+  private void go() {
+    going = true;
+    agenda.go(scheduler);
+  }
+
+  private void serve() {
+    serving = true;
+    environment.notice(Notice.SERVING, "in generation " + channel.roster().generation());
+  }
+}

@@ -1,0 +1,230 @@
+package baton.engine.cluster;
+
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Share;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.membership.Founding.Charter;
+import baton.engine.cluster.membership.Succession;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.HeldDelta;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Links;
+import baton.engine.cluster.wire.Message;
+import baton.engine.schedule.Scheduler;
+import baton.engine.schedule.Settlement;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** This worker's membership of one generation. It routes events, and all of it ends together. */
+final class Generation implements Channel, Scheduler.Effects {
+  private final Household household;
+  private final Environment environment;
+  private final Roster roster;
+  private final int self;
+  private final Tree tree;
+  private final List<Integer> children;
+  private final Jobs jobs;
+  private final Succession succession;
+  private final Links links;
+  private final Duties duties;
+
+  /** Null on every worker but the leader. */
+  private Leadership leadership;
+
+  private boolean closed;
+
+  Generation(Household household, Roster roster, Snapshot snapshot, Succession.Outcomes outcomes) {
+    this.household = household;
+    this.roster = roster;
+    environment = household.environment();
+    self = roster.indexOf(environment.self);
+    tree = new Tree(roster.size());
+    children = tree.childrenOf(self);
+    jobs = new Jobs(environment);
+    succession = new Succession(environment, household.post(), jobs, household.standing(), roster, outcomes);
+    links = new Links(environment, household.post(), roster, self, succession);
+    duties = new Duties(household, jobs, this, this, snapshot);
+  }
+
+  void start() {
+    children.forEach(child -> household.post().send(roster.member(child), new Frame.Enter(roster, duties.latestSnapshot())));
+    household.shelf().want(share().owned(), share().standby());
+    household.shelf().follow(duties.latestSnapshot());
+    succession.watch(links, tree);
+    duties.progressed();
+  }
+
+  void lead(Charter charter, boolean awaitsDeploy) {
+    leadership = new Leadership(environment, household.post(), jobs, this, charter, awaitsDeploy);
+  }
+
+  void close() {
+    closed = true;
+    jobs.close();
+    asLeader(leader -> leader.chain().close());
+    duties.scheduler().ifPresent(Scheduler::discard);
+  }
+
+  Duties duties() {
+    return duties;
+  }
+
+  Share share() {
+    return roster.shares().get(self);
+  }
+
+  boolean isServing() {
+    return duties.isServing() && !succession.isTroubled();
+  }
+
+  void tick() {
+    jobs.tick();
+    links.tick();
+    duties.reports().blameLaggards(succession);
+    asLeader(Leadership::tick);
+    if (leadership != null && leadership.chain().hasEnded()) {
+      succession.broken("the log has ended this generation");
+    }
+    if (logTroubleMillis() > environment.settings.logPatienceMillis) {
+      succession.suspect(self, Notice.CUT_OFF_FROM_LOG);
+    }
+    succession.tick();
+  }
+
+  void receive(Frame.Inner frame) {
+    switch (frame) {
+      case Frame.Numbered numbered -> {
+        if (links.accept(numbered)) {
+          handle(numbered.from(), numbered.message());
+        }
+      }
+      case Frame.Ping ping -> links.pinged(ping);
+      case Frame.Stranger(_, int worker) when worker == Tree.LEADER -> succession.suspect(worker, Notice.LEADER_MOVED_ON);
+      case Frame.Stranger(_, int worker) -> succession.broken(roster.member(worker).name() + " is not in this generation");
+      case Frame.Suspect report -> asLeader(_ -> succession.told(report));
+      case Frame.Copy copy -> household.shelf().hold(hold(copy));
+      case Frame.Leave(_, int from) -> asLeader(leader -> leader.steward().leaving(from));
+      case Frame.Deploy request -> asLeader(leader -> leader.steward().deploy(request));
+      case Frame.Warmed report -> asLeader(leader -> leader.warmed(report));
+      case Frame.Handover(_, Roster plan) -> succession.takeOver(plan);
+    }
+  }
+
+  void answered(Frame.Pong pong) {
+    links.answered(pong);
+    succession.claimIfSupported();
+  }
+
+  void applied(Member applicant) {
+    asLeader(leader -> leader.steward().applied(applicant));
+  }
+
+  void refused(String address) {
+    for (int worker = 0; worker < roster.size(); worker++) {
+      if (worker != self && roster.member(worker).address().equals(address)) {
+        succession.suspect(worker, Notice.SUSPECTED_GONE);
+      }
+    }
+  }
+
+  @Override
+  public Roster roster() {
+    return roster;
+  }
+
+  @Override
+  public Tree tree() {
+    return tree;
+  }
+
+  @Override
+  public int self() {
+    return self;
+  }
+
+  @Override
+  public List<Integer> children() {
+    return children;
+  }
+
+  @Override
+  public void send(int worker, Message message) {
+    if (worker == self) {
+      defer(() -> handle(self, message));
+    } else {
+      links.send(worker, message);
+    }
+  }
+
+  @Override
+  public void sendUp(Message.Upward message) {
+    if (self == Tree.LEADER) {
+      defer(() -> leadership.receive(message));
+    } else {
+      links.send(tree.parentOf(self), message);
+    }
+  }
+
+  @Override
+  public void send(int worker, byte[] packet) {
+    links.send(worker, new Message.Packet(packet));
+  }
+
+  @Override
+  public void closing() {
+    long endPosition = duties.agenda().runningEndPosition();
+    asLeader(leader -> leader.closing(endPosition));
+  }
+
+  @Override
+  public void settled(Settlement settlement) {
+    asLeader(leader -> leader.settled(settlement));
+    duties.agenda().settled(settlement);
+    defer(duties.agenda()::advance);
+  }
+
+  private void handle(int from, Message message) {
+    if (message instanceof Message.Broadcast) {
+      children.forEach(child -> links.send(child, message));
+    }
+    duties.receive(from, message);
+    if (message instanceof Message.Counted) {
+      asLeader(Leadership::drainForPlan);
+    }
+  }
+
+  private long logTroubleMillis() {
+    long shared = Math.max(household.shelf().ownedTroubleMillis(), household.library().troubleMillis());
+    long own = Math.max(jobs.troubleMillis(), leadership == null ? 0 : leadership.chain().troubleMillis());
+    return Math.max(shared, own);
+  }
+
+  private static HeldDelta hold(Frame.Copy copy) {
+    return new HeldDelta(
+        copy.generation(),
+        copy.number(),
+        copy.partitions(),
+        () -> copy.chunks().stream().flatMap(bytes -> Chunk.decode(bytes).stream()).toList());
+  }
+
+  private void asLeader(Consumer<Leadership> action) {
+    if (leadership != null) {
+      action.accept(leadership);
+    }
+  }
+
+  private void defer(Runnable event) {
+    environment.defer(
+        () -> {
+          if (!closed) {
+            event.run();
+          }
+        });
+  }
+}

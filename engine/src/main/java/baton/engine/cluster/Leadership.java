@@ -1,0 +1,115 @@
+package baton.engine.cluster;
+
+import baton.engine.cluster.batching.Sequencer;
+import baton.engine.cluster.control.Chain;
+import baton.engine.cluster.control.Marks;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.membership.Founding.Charter;
+import baton.engine.cluster.membership.Steward;
+import baton.engine.cluster.snapshot.Archivist;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Every;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Message;
+import baton.engine.cluster.wire.Post;
+import baton.engine.schedule.Settlement;
+
+/** What worker zero does besides being a member. It speaks to the root of the tree: itself. */
+final class Leadership {
+  private final Environment environment;
+  private final Post post;
+  private final Channel channel;
+  private final Chain chain;
+  private final Sequencer sequencer;
+  private final Archivist archivist;
+  private final Steward steward;
+  private final Every handover;
+  private final boolean awaitsDeploy;
+  private boolean going;
+
+  /** {@code awaitsDeploy}: whether to replay and then serve nothing, as the code is about to change. */
+  Leadership(Environment environment, Post post, Jobs jobs, Channel channel, Charter charter, boolean awaitsDeploy) {
+    this.environment = environment;
+    this.post = post;
+    this.channel = channel;
+    this.awaitsDeploy = awaitsDeploy;
+    chain = charter.chain();
+    Marks marks = new Marks(charter.snapshot());
+    sequencer = new Sequencer(environment, channel, chain, marks, charter.snapshot(), charter.history());
+    archivist = new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
+    steward = new Steward(environment, post, charter.roster());
+    handover = new Every(environment);
+  }
+
+  Chain chain() {
+    return chain;
+  }
+
+  Steward steward() {
+    return steward;
+  }
+
+  void receive(Message.Upward message) {
+    switch (message) {
+      case Message.Want(long round) -> sequencer.wanted(round);
+      case Message.Offer(int count) -> sequencer.offered(count);
+      case Message.Logged logged -> sequencer.logged(logged, archivist::advance);
+      case Message.Report report -> {
+        switch (report.task()) {
+          case RESTORE -> go();
+          case DELTA -> archivist.deltaWritten(report.parts());
+          case BASE -> archivist.baseWritten(report.parts());
+        }
+      }
+    }
+  }
+
+  void warmed(Frame.Warmed report) {
+    steward.warmed(report, archivist.latest());
+    drainForPlan();
+  }
+
+  void closing(long endPosition) {
+    sequencer.closing(endPosition);
+  }
+
+  void settled(Settlement settlement) {
+    sequencer.settled(settlement.batch().endPosition(), settlement.digest());
+    archivist.advance();
+  }
+
+  void tick() {
+    chain.tick();
+    if (going) {
+      archivist.tick();
+      steward.tick(archivist.latest());
+      drainForPlan();
+    }
+  }
+
+  /** Call it when a snapshot has counted, too. */
+  void drainForPlan() {
+    if (steward.readyPlan().isEmpty()) {
+      return;
+    }
+    Roster plan = steward.readyPlan().get();
+    sequencer.allowBatches(false);
+    if (!sequencer.isDrained()) {
+      archivist.cutNow();
+    } else if (handover.isDue(environment.settings.heartbeatMillis)) {
+      post.send(plan.member(Tree.LEADER), new Frame.Handover(channel.roster().generation(), plan));
+    }
+  }
+
+  private void go() {
+    going = true;
+    channel.send(Tree.LEADER, new Message.Go());
+    if (!awaitsDeploy) {
+      channel.send(Tree.LEADER, new Message.Serve());
+      sequencer.allowBatches(true);
+    }
+  }
+}

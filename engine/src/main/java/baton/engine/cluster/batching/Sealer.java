@@ -1,0 +1,109 @@
+package baton.engine.cluster.batching;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.Piece;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Message.Offer;
+import baton.engine.cluster.wire.Message.Open;
+import baton.engine.cluster.wire.Message.Want;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A worker's part in forming batches: it adds up its subtree's offers, and divides its grant. */
+public final class Sealer {
+  private final Channel channel;
+  private final Admission admission;
+  private final Scribe scribe;
+  private final Agenda agenda;
+
+  /** This worker, and then its children. */
+  private final List<Integer> branches = new ArrayList<>();
+
+  private final int[] offers;
+  private int missingOffers;
+  private long round;
+  private long wantedRound = -1;
+
+  public Sealer(Channel channel, Admission admission, Scribe scribe, Agenda agenda) {
+    this.channel = channel;
+    this.admission = admission;
+    this.scribe = scribe;
+    this.agenda = agenda;
+    branches.add(channel.self());
+    branches.addAll(channel.children());
+    offers = new int[branches.size()];
+  }
+
+  /** Asks for another round if this worker has something for it. */
+  public void flush() {
+    if (admission.hasUnoffered()) {
+      want(round);
+    }
+  }
+
+  /** Passes up only the first want of each round. */
+  public void want(long afterRound) {
+    if (afterRound > wantedRound) {
+      wantedRound = afterRound;
+      channel.sendUp(new Want(afterRound));
+    }
+  }
+
+  public void seal(long nextRound) {
+    round = nextRound;
+    missingOffers = branches.size();
+    offered(channel.self(), admission.offer());
+  }
+
+  public void offered(int worker, int count) {
+    offers[branches.indexOf(worker)] = count;
+    if (--missingOffers == 0) {
+      channel.sendUp(new Offer(Arrays.stream(offers).sum()));
+    }
+  }
+
+  public void open(Open open) {
+    int[] grants = divide(open.grantCount(), offers);
+    Map<Integer, Integer> groupCounts = new HashMap<>();
+    for (int i = 0; i < grants.length; i++) {
+      groupCounts.merge(channel.tree().scribeOf(branches.get(i)), grants[i], Integer::sum);
+    }
+    long position = open.grantStart() + grants[0];
+    for (int i = 1; i < grants.length; position += grants[i++]) {
+      int child = branches.get(i);
+      int groupCount = groupCounts.get(channel.tree().scribeOf(child));
+      channel.send(child, new Open(open.span(), open.endPosition(), open.limits(), position, grants[i], groupCount));
+    }
+    Piece piece = new Piece(open.grantStart(), admission.take(grants[0]));
+    if (grants[0] > 0) {
+      int groupCount = grants.length == 1 ? open.groupCount() : groupCounts.get(channel.self());
+      scribe.contribute(open.span().firstPosition(), piece, groupCount);
+    }
+    Batch batch = new Batch(List.of(open.span()), open.endPosition(), open.limits(), Set.of());
+    agenda.run(batch, grants[0] > 0 ? List.of(piece) : List.of());
+  }
+
+  /** In proportion to the offers, after one each, so that a small offer is never starved. */
+  static int[] divide(int total, int[] offers) {
+    int[] grants = new int[offers.length];
+    long left = total;
+    long unmet = 0;
+    for (int i = 0; i < offers.length; i++) {
+      grants[i] = offers[i] > 0 && left > 0 ? 1 : 0;
+      left -= grants[i];
+      unmet += offers[i] - grants[i];
+    }
+    for (int i = 0; i < offers.length && left > 0; i++) {
+      long asked = offers[i] - grants[i];
+      long more = asked * left / unmet;
+      grants[i] += (int) more;
+      left -= more;
+      unmet -= asked;
+    }
+    return grants;
+  }
+}

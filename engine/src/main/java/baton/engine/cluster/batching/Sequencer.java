@@ -1,0 +1,206 @@
+package baton.engine.cluster.batching;
+
+import baton.engine.batch.Batch;
+import baton.engine.cluster.control.Chain;
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Marks;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Message.Durable;
+import baton.engine.cluster.wire.Message.Logged;
+import baton.engine.cluster.wire.Message.Open;
+import baton.engine.cluster.wire.Message.Seal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The leader's part in batches: when to seal, the facts of each batch, and its manifest. */
+public final class Sequencer {
+  private static final int BATCHES_JOINED_AT_REPLAY = 4;
+
+  /** A batch whose pieces are on their way to the log. */
+  private static final class Unlogged {
+    final Open open;
+    final long openedNanos;
+    final List<Receipt> pieces = new ArrayList<>();
+    int missingCount;
+
+    Unlogged(Open open, long openedNanos) {
+      this.open = open;
+      this.openedNanos = openedNanos;
+      missingCount = open.grantCount();
+    }
+  }
+
+  private final Environment environment;
+  private final Channel channel;
+  private final Chain chain;
+  private final Marks marks;
+  private final ReplayPlan replay;
+  private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
+
+  // Positions, from the furthest ahead. Settling and becoming durable may come in either order.
+  private long opened;
+  private long closing;
+  private long settled;
+  private long durable;
+  private long snapshotted;
+
+  private long digest;
+  private long timeMillis;
+  private int undurableCount;
+  private long round;
+  private long wantedRound = -1;
+  private long sealedNanos;
+  private boolean sealing;
+  private boolean allowed;
+
+  public Sequencer(Environment environment, Channel channel, Chain chain, Marks marks, Snapshot snapshot, History history) {
+    this.environment = environment;
+    this.channel = channel;
+    this.chain = chain;
+    this.marks = marks;
+    replay = new ReplayPlan(history);
+    opened = closing = settled = snapshotted = snapshot.position();
+    digest = snapshot.digest();
+    timeMillis = snapshot.timeMillis();
+    for (Manifest manifest : history.manifests()) {
+      opened = manifest.endPosition();
+      timeMillis = manifest.span().timeMillis();
+      manifest.pieces().forEach(marks::note);
+    }
+    durable = opened;
+    replay
+        .batches((long) BATCHES_JOINED_AT_REPLAY * environment.settings.maxBatchSize)
+        .forEach(batch -> channel.send(Tree.LEADER, batch));
+    if (opened > snapshotted) {
+      environment.count("positions_replayed", opened - snapshotted);
+      environment.notice(Notice.REPLAYING, "positions %d to %d".formatted(snapshotted, opened));
+    }
+  }
+
+  public long openedPosition() {
+    return opened;
+  }
+
+  public long settledPosition() {
+    return settled;
+  }
+
+  public long durablePosition() {
+    return durable;
+  }
+
+  /** Of everything up to the settled position. */
+  public long digest() {
+    return digest;
+  }
+
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  /** Whether a counted snapshot holds everything, and no batch will come unless it is allowed. */
+  public boolean isDrained() {
+    return !allowed && !sealing && snapshotted == opened;
+  }
+
+  public void allowBatches(boolean allow) {
+    allowed = allow;
+    sealIfDue();
+  }
+
+  public void wanted(long afterRound) {
+    wantedRound = Math.max(wantedRound, afterRound);
+    sealIfDue();
+  }
+
+  /** The batch that ends there is nearly done, so the next can be formed meanwhile. */
+  public void closing(long endPosition) {
+    closing = Math.max(closing, endPosition);
+    sealIfDue();
+  }
+
+  public void settled(long endPosition, long batchDigest) {
+    settled = endPosition;
+    digest += batchDigest;
+    replay.check(settled, digest);
+    closing(endPosition);
+  }
+
+  public void snapshotted(long position) {
+    snapshotted = position;
+    sealIfDue();
+  }
+
+  public void offered(int count) {
+    sealing = false;
+    if (count > 0) {
+      open(Math.min(count, environment.settings.maxBatchSize));
+    }
+    if (count > environment.settings.maxBatchSize) {
+      wantedRound = round;
+    }
+    sealIfDue();
+  }
+
+  /** Manifests are recorded in the order of their batches. */
+  public void logged(Logged logged, Runnable becameDurable) {
+    Unlogged batch = unlogged.get(logged.batchStart());
+    batch.pieces.add(logged.receipt());
+    batch.missingCount -= logged.count();
+    marks.note(logged.receipt());
+    while (!unlogged.isEmpty() && unlogged.firstEntry().getValue().missingCount == 0) {
+      Unlogged whole = unlogged.pollFirstEntry().getValue();
+      Open open = whole.open;
+      Manifest manifest = new Manifest(open.span(), open.endPosition(), open.limits(), whole.pieces, settled, digest);
+      chain.record(
+          List.of(manifest),
+          () -> {
+            counted(whole);
+            becameDurable.run();
+          });
+    }
+  }
+
+  private void sealIfDue() {
+    if (allowed
+        && !sealing
+        && wantedRound >= round
+        && closing == opened
+        && settled >= replay.checkedPosition()
+        && undurableCount < environment.settings.maxUndurableBatches
+        && opened - snapshotted < environment.settings.maxUnsnapshotted) {
+      sealing = true;
+      sealedNanos = environment.effects.monotonicNanos();
+      channel.send(Tree.LEADER, new Seal(++round));
+    }
+  }
+
+  private void open(int count) {
+    timeMillis = Math.max(timeMillis, environment.effects.wallMillis());
+    Batch.Span span = new Batch.Span(opened, timeMillis, environment.effects.secretRandom(), environment.effects.secretRandom());
+    Open open = new Open(span, opened + count, environment.settings.limits, opened, count, count);
+    long nanos = environment.effects.monotonicNanos();
+    unlogged.put(opened, new Unlogged(open, nanos));
+    opened += count;
+    undurableCount++;
+    environment.count("batches_opened", 1);
+    environment.count("positions_opened", count);
+    environment.count("seal_nanos", nanos - sealedNanos);
+    channel.send(Tree.LEADER, open);
+  }
+
+  private void counted(Unlogged batch) {
+    durable = batch.open.endPosition();
+    undurableCount--;
+    environment.count("log_nanos", environment.effects.monotonicNanos() - batch.openedNanos);
+    channel.send(Tree.LEADER, new Durable(durable));
+    sealIfDue();
+  }
+}

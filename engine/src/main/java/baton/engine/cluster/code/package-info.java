@@ -1,0 +1,2 @@
+/** Compiled applications: reading them from the log, and asking for a change of code. */
+package baton.engine.cluster.code;

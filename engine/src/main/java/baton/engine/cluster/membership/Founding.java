@@ -1,0 +1,144 @@
+package baton.engine.cluster.membership;
+
+import baton.engine.cluster.code.Library;
+import baton.engine.cluster.control.Chain;
+import baton.engine.cluster.control.Code;
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Share;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.layout.Planner;
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Every;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Timeouts;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Post;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The winner of a claim, until its roster counts. */
+public final class Founding {
+  /** All that the leader of a new generation starts from. */
+  public record Charter(Roster roster, Snapshot snapshot, History history, Chain chain) {}
+
+  private final Environment environment;
+  private final Post post;
+  private final Jobs jobs;
+  private final Library library;
+  private final History history;
+  private final Chain chain;
+  private final Consumer<Charter> founded;
+  private final List<Member> lastMembers;
+  private final Timeouts timeouts;
+  private final Every summons;
+  private final Map<String, Member> gathered = new TreeMap<>();
+  private boolean gathering;
+  private long lastArrivalAt;
+  private Code code;
+
+  public Founding(Environment environment, Post post, Library library, Victory victory, Consumer<Charter> founded) {
+    this.environment = environment;
+    this.post = post;
+    this.library = library;
+    this.founded = founded;
+    jobs = new Jobs(environment);
+    history = victory.history();
+    chain = new Chain(environment, history);
+    lastMembers = history.roster().map(Roster::members).orElse(List.of());
+    timeouts = Timeouts.of(environment.settings, lastMembers.size());
+    summons = new Every(environment);
+    code = history.roster().map(Roster::code).orElse(null);
+    switch (victory) {
+      case Victory.Cold _ -> gather();
+      case Victory.Failover(_, List<Member> survivors) -> record(Planner.afterFailure(history.roster(), survivors));
+      case Victory.Planned(_, Roster plan) -> {
+        // Replay must use the code that first ran, so code changes only right at a snapshot.
+        code = history.manifests().isEmpty() ? plan.code() : code;
+        record(plan.shares());
+      }
+    }
+  }
+
+  public long generation() {
+    return history.generation();
+  }
+
+  public boolean hasFailed() {
+    return chain.hasEnded() || Math.max(chain.troubleMillis(), jobs.troubleMillis()) > environment.settings.logPatienceMillis;
+  }
+
+  public void joined(Member member) {
+    if (gathering && !member.name().equals(environment.self.name()) && !member.equals(gathered.get(member.name()))) {
+      gathered.values().removeIf(other -> other.address().equals(member.address()));
+      gathered.put(member.name(), member);
+      lastArrivalAt = environment.now();
+      finishGathering();
+    }
+  }
+
+  public void tick() {
+    jobs.tick();
+    chain.tick();
+    if (gathering && summons.isDue(timeouts.silenceMillis())) {
+      missing().forEach(member -> post.send(member, new Frame.Summon(generation(), environment.self)));
+    }
+    finishGathering();
+  }
+
+  /** Not needed once the charter has been handed over. */
+  public void abandon() {
+    jobs.close();
+    chain.close();
+  }
+
+  private void gather() {
+    gathering = true;
+    lastArrivalAt = environment.now();
+    if (code == null) {
+      byte[] bytes = library.startCode().orElseThrow(() -> new Halt("The log is empty, so this worker needs an application to start with."));
+      jobs.insist(
+          _ -> Blobs.write(environment.log, Streams.CODE, bytes),
+          receipt -> {
+            code = new Code(receipt, library.startHash(), library.startHash());
+            finishGathering();
+          });
+    } else if (code.hash().equals(library.startHash())) {
+      code = new Code(code.receipt(), code.hash(), code.hash());
+    }
+  }
+
+  private List<Member> missing() {
+    return lastMembers.stream()
+        .filter(member -> !gathered.containsKey(member.name()) && !member.name().equals(environment.self.name()))
+        .toList();
+  }
+
+  private void finishGathering() {
+    if (!gathering || code == null) {
+      return;
+    }
+    boolean allHere = gathered.size() + 1 >= environment.settings.expectedWorkers && missing().isEmpty();
+    if (allHere || environment.now() - lastArrivalAt >= timeouts.patienceMillis()) {
+      gathering = false;
+      List<Member> members = new ArrayList<>(List.of(environment.self));
+      members.addAll(gathered.values());
+      record(Planner.afterFailure(history.roster(), members));
+    }
+  }
+
+  private void record(List<Share> shares) {
+    Roster roster = new Roster(generation(), shares, code);
+    Snapshot snapshot = history.snapshot().orElseGet(() -> Snapshot.first(environment.effects.secretRandom(), generation()));
+    chain.record(
+        history.snapshot().isPresent() ? List.of(roster) : List.of(roster, snapshot),
+        () -> founded.accept(new Charter(roster, snapshot, history, chain)));
+  }
+}

@@ -1,0 +1,165 @@
+package baton.engine.cluster.membership;
+
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Every;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Timeouts;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Links;
+import baton.engine.cluster.wire.Post;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A worker outside any generation. It finds the leader in the log and asks to join. Silence is no
+ * ground for a claim, since it may be this worker that is cut off: it knocks through the log, and
+ * claims only if the leader does not answer there either.
+ */
+public final class Seeker {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int PROMPT_PINGS_TO_RETURN = 10;
+  private static final long LONGEST_PROBATION_MILLIS = 60_000;
+
+  private final Environment environment;
+  private final Post post;
+  private final Jobs jobs;
+  private final Standing standing;
+  private final Consumer<Victory> won;
+  private final Every heartbeat;
+  private final long startedAt;
+  private Timeouts timeouts;
+  private long generation = History.NO_GENERATION;
+  private Member leader;
+  private long heardAt;
+  private boolean leaderIsGone;
+  private int promptPings;
+  private long readAt;
+  private boolean busy;
+  private long lastCounted = History.NO_GENERATION;
+  private long knockSeenAt = NEVER;
+  private long knockAt;
+
+  public Seeker(Environment environment, Post post, Standing standing, Consumer<Victory> won) {
+    this.environment = environment;
+    this.post = post;
+    this.standing = standing;
+    this.won = won;
+    jobs = new Jobs(environment);
+    heartbeat = new Every(environment);
+    timeouts = Timeouts.of(environment.settings, 1);
+    startedAt = environment.now();
+  }
+
+  /** {@code canWarm}: whether this worker can read what it is asked to warm up with. */
+  public void tick(boolean canWarm) {
+    if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
+      post.send(leader, new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, environment.realMillis()));
+      post.send(leader, new Frame.Join(generation, environment.self, canWarm && isEager()));
+    }
+    if (!busy && environment.now() >= readAt && (leader == null || leaderIsGone || isSilent())) {
+      consult(() -> History.read(environment.log));
+    }
+  }
+
+  /** Follows that leader from now on, unless a later one is known. */
+  public void follow(long itsGeneration, Member itsLeader) {
+    if (itsGeneration > generation) {
+      generation = itsGeneration;
+      leader = itsLeader;
+      leaderIsGone = itsLeader.address().equals(environment.self.address());
+      heardAt = environment.now();
+      promptPings = 0;
+      standing.heardOf(itsGeneration);
+      post.send(leader, new Frame.Join(generation, environment.self, isEager()));
+    }
+  }
+
+  public void answered(String address, Frame.Pong pong) {
+    if (leader == null || !leader.address().equals(address)) {
+      return;
+    }
+    if (pong.incarnation() != leader.incarnation()) {
+      notLeading(generation);
+      return;
+    }
+    heardAt = environment.now();
+    boolean prompt = environment.realMillis() - pong.ping().sentAtMillis() <= Links.PROMPT_MILLIS;
+    promptPings = prompt ? promptPings + 1 : 0;
+  }
+
+  public void notLeading(long itsGeneration) {
+    if (itsGeneration == generation && !leaderIsGone) {
+      leaderIsGone = true;
+      readAt = environment.now();
+    }
+  }
+
+  public void close() {
+    jobs.close();
+  }
+
+  private boolean isSilent() {
+    return environment.now() - heardAt >= timeouts.silenceMillis();
+  }
+
+  /** One that keeps being thrown out waits longer each time, and until it has stopped being slow. */
+  private boolean isEager() {
+    long waitedMillis = environment.now() - startedAt;
+    return !standing.isOnProbation()
+        || waitedMillis >= LONGEST_PROBATION_MILLIS
+        || (waitedMillis >= standing.penaltyMillis() && promptPings >= PROMPT_PINGS_TO_RETURN);
+  }
+
+  private void consult(Supplier<History> work) {
+    busy = true;
+    jobs.attempt(
+        work,
+        history -> {
+          rest();
+          judge(history);
+        },
+        () -> {
+          rest();
+          knockSeenAt = NEVER; // The leader may have been just as unable to reach the log.
+        });
+  }
+
+  private void rest() {
+    busy = false;
+    readAt = environment.now() + 2 * timeouts.heartbeatMillis();
+  }
+
+  private void judge(History history) {
+    if (history.generation() < generation) {
+      return;
+    }
+    if (standing.mayLead(history)) {
+      won.accept(new Victory.Cold(history));
+      return;
+    }
+    history.roster().ifPresent(roster -> timeouts = Timeouts.of(environment.settings, roster.size()));
+    history.leader().ifPresent(member -> follow(history.generation(), member));
+    if (history.lastCounted() != lastCounted) {
+      lastCounted = history.lastCounted();
+      knockSeenAt = NEVER;
+    }
+    if (leader == null || leaderIsGone || (isSilent() && environment.now() - knockSeenAt >= timeouts.patienceMillis())) {
+      appendAndRead(new ControlRecord.Claim(history.generation(), environment.self));
+    } else if (history.hasUnansweredKnock()) {
+      knockSeenAt = Math.min(knockSeenAt, environment.now());
+    } else if (isSilent() && environment.now() >= knockAt) {
+      knockAt = environment.now() + timeouts.patienceMillis();
+      environment.notice(Notice.KNOCKED, leader.name() + " does not answer");
+      appendAndRead(new ControlRecord.Knock());
+    }
+  }
+
+  private void appendAndRead(ControlRecord record) {
+    busy = true;
+    jobs.attempt(() -> record.appendTo(environment.log), _ -> consult(() -> History.read(environment.log)), this::rest);
+  }
+}

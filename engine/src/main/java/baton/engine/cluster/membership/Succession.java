@@ -1,0 +1,198 @@
+package baton.engine.cluster.membership;
+
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Every;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Timeouts;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Links;
+import baton.engine.cluster.wire.Post;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What a member does when its generation is in trouble. It tells the leader, who claims the next
+ * one. If the trouble is the leader, it claims itself. Either way only a worker that can still
+ * reach half of its neighbours claims, so that one which is cut off does not take the cluster along.
+ */
+public final class Succession implements Links.Trouble {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final long STAGGER_MILLIS = 60;
+  private static final int LAST_RANK = 8;
+  private static final long TIE_MILLIS = 200;
+
+  public interface Outcomes {
+    void won(Victory victory);
+
+    /** This worker must become an outsider. */
+    void gaveUp(String why);
+  }
+
+  private final Environment environment;
+  private final Post post;
+  private final Jobs jobs;
+  private final Standing standing;
+  private final Roster roster;
+  private final int self;
+  private final Outcomes outcomes;
+  private final Timeouts timeouts;
+  private final Every reminder;
+  private final Set<Integer> accused = new TreeSet<>();
+  private final Accusations accusations = new Accusations();
+  private Links links;
+  private List<Integer> neighbours;
+  private long troubledSince = NEVER;
+  private long canvassedAt = NEVER;
+  private long canvassedRealMillis;
+  private Roster plan;
+  private boolean claimed;
+  private boolean claiming;
+
+  public Succession(Environment environment, Post post, Jobs jobs, Standing standing, Roster roster, Outcomes outcomes) {
+    this.environment = environment;
+    this.post = post;
+    this.jobs = jobs;
+    this.standing = standing;
+    this.roster = roster;
+    this.outcomes = outcomes;
+    self = roster.indexOf(environment.self);
+    timeouts = Timeouts.of(environment.settings, roster.size());
+    reminder = new Every(environment);
+  }
+
+  /** Watches the tree's links, and one sibling, against which a slow parent stands out. */
+  public void watch(Links generationLinks, Tree tree) {
+    links = generationLinks;
+    neighbours = tree.neighboursOf(self);
+    tree.childrenOf(self).forEach(links::watchChild);
+    if (self != Tree.LEADER) {
+      List<Integer> siblings = tree.childrenOf(tree.parentOf(self));
+      links.watch(tree.parentOf(self));
+      if (siblings.size() > 1) {
+        links.watch(siblings.get((siblings.indexOf(self) + 1) % siblings.size()));
+      }
+    }
+  }
+
+  public boolean isTroubled() {
+    return troubledSince != NEVER;
+  }
+
+  @Override
+  public void suspect(int worker, Notice why) {
+    if (worker == Tree.LEADER && self == Tree.LEADER) {
+      outcomes.gaveUp("it is unfit to lead");
+    } else if (accused.add(worker)) {
+      environment.notice(why, roster.member(worker).name());
+      accusations.add(self, worker);
+      alarm();
+    }
+  }
+
+  @Override
+  public void broken(String why) {
+    if (!isTroubled()) {
+      environment.notice(Notice.LINK_BROKEN, why);
+      alarm();
+    }
+  }
+
+  /** Another member's report, at the leader. */
+  public void told(Frame.Suspect report) {
+    report.accused().forEach(worker -> accusations.add(report.from(), worker));
+    alarm();
+  }
+
+  public void takeOver(Roster handedPlan) {
+    if (!claimed) {
+      plan = handedPlan;
+      troubledSince = Math.min(troubledSince, environment.now());
+      claim();
+    }
+  }
+
+  public void tick() {
+    if (!isTroubled() || claiming) {
+      return;
+    }
+    if (environment.now() - troubledSince >= timeouts.patienceMillis()) {
+      outcomes.gaveUp(canvassedAt == NEVER || claimed ? "no next generation came" : "it reaches too few others");
+    } else if (reminder.isDue(timeouts.heartbeatMillis())) {
+      report();
+    }
+    claimIfSupported();
+  }
+
+  /** Call it on each pong too, so that a claim waits for no tick. */
+  public void claimIfSupported() {
+    if (canvassedAt == NEVER || claimed) {
+      return;
+    }
+    long supporters =
+        1 + neighbours.stream().filter(worker -> links.hasAnsweredSince(worker, canvassedRealMillis)).count();
+    long margin = 2 * supporters - (neighbours.size() + 1);
+    long delayMillis = STAGGER_MILLIS * Math.clamp(self - 1, 0, LAST_RANK) + (margin == 0 ? TIE_MILLIS : 0);
+    if (margin >= 0 && environment.now() - canvassedAt >= delayMillis) {
+      claim();
+    }
+  }
+
+  private void alarm() {
+    troubledSince = Math.min(troubledSince, environment.now());
+    if (canvassedAt == NEVER && (self == Tree.LEADER || accused.contains(Tree.LEADER))) {
+      canvassedAt = environment.now();
+      canvassedRealMillis = environment.realMillis();
+      neighbours.forEach(links::watch);
+    }
+    report();
+    claimIfSupported();
+  }
+
+  private void report() {
+    if (canvassedAt == NEVER && plan == null) {
+      post.send(roster.member(Tree.LEADER), new Frame.Suspect(roster.generation(), self, List.copyOf(accused)));
+    }
+  }
+
+  private void claim() {
+    claimed = true;
+    claiming = true;
+    ControlRecord claim = new ControlRecord.Claim(roster.generation(), environment.self);
+    Runnable failed = () -> outcomes.gaveUp("it cannot reach the log");
+    jobs.attempt(
+        () -> claim.appendTo(environment.log),
+        _ -> jobs.attempt(() -> History.read(environment.log), this::judge, failed),
+        failed);
+  }
+
+  private void judge(History history) {
+    claiming = false;
+    if (!standing.mayLead(history)) {
+      environment.notice(Notice.CLAIM_LOST, "generation " + history.generation() + " came first");
+    } else if (plan != null && accused.isEmpty()) {
+      outcomes.won(new Victory.Planned(history, plan));
+    } else {
+      outcomes.won(new Victory.Failover(history, survivors()));
+    }
+  }
+
+  private List<Member> survivors() {
+    Set<Integer> culprits = accusations.culprits(self);
+    List<Member> survivors = new ArrayList<>();
+    for (int step = 0; step < roster.size(); step++) {
+      int worker = (self + step) % roster.size();
+      if (!culprits.contains(worker)) {
+        survivors.add(roster.member(worker));
+      }
+    }
+    return survivors;
+  }
+}

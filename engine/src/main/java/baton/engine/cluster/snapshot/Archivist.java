@@ -1,0 +1,172 @@
+package baton.engine.cluster.snapshot;
+
+import baton.engine.cluster.batching.Sequencer;
+import baton.engine.cluster.control.Chain;
+import baton.engine.cluster.control.Marks;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Snapshot.Base;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Part;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Timeouts;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Message.Counted;
+import baton.engine.cluster.wire.Message.Cut;
+import baton.engine.cluster.wire.Message.WriteBase;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The leader's part in snapshots. It has one delta and one base under way at most. */
+public final class Archivist {
+  /** A part takes a restore at least as long as reading this many bytes, however small it is. */
+  private static final int PART_COST_BYTES = 4096;
+
+  /** A snapshot under way. */
+  private static final class Draft {
+    long position;
+    long timeMillis;
+    List<Long> marks;
+    Long digest;
+    Receipt index;
+    long bytes;
+    boolean recorded;
+  }
+
+  private final Environment environment;
+  private final Jobs jobs;
+  private final Channel channel;
+  private final Chain chain;
+  private final Marks marks;
+  private final Sequencer sequencer;
+  private final Trimmer trimmer;
+  private final long periodMillis;
+  private Snapshot latest;
+  private Draft draft;
+  private long lastCutMillis;
+  private Snapshot baseStart;
+  private Base uncountedBase;
+
+  public Archivist(Environment environment, Jobs jobs, Channel channel, Chain chain, Marks marks, Sequencer sequencer, Snapshot latest) {
+    this.environment = environment;
+    this.jobs = jobs;
+    this.channel = channel;
+    this.chain = chain;
+    this.marks = marks;
+    this.sequencer = sequencer;
+    this.latest = latest;
+    trimmer = new Trimmer(environment, jobs);
+    periodMillis = Timeouts.of(environment.settings, channel.roster().size()).snapshotMillis();
+    lastCutMillis = environment.realMillis();
+  }
+
+  public Snapshot latest() {
+    return latest;
+  }
+
+  public void tick() {
+    long uncut = sequencer.openedPosition() - latest.position();
+    if (environment.realMillis() - lastCutMillis >= periodMillis || 2 * uncut >= environment.settings.maxUnsnapshotted) {
+      cutNow();
+    }
+    trimmer.tick();
+  }
+
+  /** Unless a snapshot is under way, or there is nothing new for it. */
+  public void cutNow() {
+    if (draft != null || (sequencer.openedPosition() == latest.position() && uncountedBase == null)) {
+      return;
+    }
+    draft = new Draft();
+    draft.position = sequencer.openedPosition();
+    draft.timeMillis = sequencer.timeMillis();
+    draft.marks = marks.take(chain);
+    lastCutMillis = environment.realMillis();
+    channel.send(Tree.LEADER, new Cut(latest.number() + 1));
+    advance();
+  }
+
+  public void deltaWritten(List<Part> parts) {
+    draft.bytes = bytesOf(parts);
+    parts.forEach(part -> marks.note(part.receipt()));
+    write(
+        new Index(latest.number() + 1, latest.recentIndexes(), parts),
+        receipt -> {
+          marks.note(receipt);
+          draft.index = receipt;
+          advance();
+        });
+  }
+
+  public void baseWritten(List<Part> parts) {
+    Snapshot start = baseStart;
+    write(
+        new Index(start.number(), List.of(), parts),
+        receipt -> uncountedBase = new Base(start.number(), receipt, bytesOf(parts), start.marks()));
+  }
+
+  /** Call it whenever a batch settles or becomes durable. */
+  public void advance() {
+    if (draft == null || draft.recorded) {
+      return;
+    }
+    if (sequencer.settledPosition() == draft.position) {
+      draft.digest = sequencer.digest();
+    }
+    if (draft.digest != null && draft.index != null && sequencer.durablePosition() >= draft.position) {
+      draft.recorded = true;
+      Snapshot next = finish(draft);
+      // The roster is said again, so that the records before this one can be trimmed.
+      chain.record(List.of(channel.roster(), next), () -> counted(next));
+    }
+  }
+
+  private Snapshot finish(Draft done) {
+    boolean rebased = uncountedBase != null;
+    return new Snapshot(
+        latest.clusterId(),
+        latest.number() + 1,
+        channel.roster().generation(),
+        done.position,
+        done.timeMillis,
+        done.digest,
+        Stream.concat(Stream.of(done.index), latest.recentIndexes().stream()).limit(Index.REACH).toList(),
+        done.marks,
+        rebased ? uncountedBase : latest.base(),
+        rebased ? latest.base() : latest.spare(),
+        done.bytes + latest.bytesSinceBase() - (rebased ? baseStart.bytesSinceBase() : 0));
+  }
+
+  private void counted(Snapshot next) {
+    if (next.base().number() != latest.base().number()) {
+      environment.notice(Notice.BASE_COUNTED, "%d bytes at snapshot %d".formatted(next.base().bytes(), next.base().number()));
+      uncountedBase = null;
+      baseStart = null;
+    }
+    trimmer.counted(latest, next);
+    latest = next;
+    draft = null;
+    environment.count("snapshots_counted", 1);
+    environment.count("snapshot_millis", environment.realMillis() - lastCutMillis);
+    channel.send(Tree.LEADER, new Counted(next));
+    sequencer.snapshotted(next.position());
+    if (baseStart == null && next.bytesSinceBase() >= Math.max(environment.settings.minBytesBetweenBases, 2 * next.base().bytes())) {
+      baseStart = next;
+      channel.send(Tree.LEADER, new WriteBase(next.number()));
+    }
+  }
+
+  private void write(Index index, Consumer<Receipt> written) {
+    jobs.insist(_ -> Blobs.write(environment.log, Streams.CATALOG, Index.CODEC.encode(index)), written);
+  }
+
+  private static long bytesOf(List<Part> parts) {
+    return parts.stream().mapToLong(part -> Math.max(PART_COST_BYTES, part.receipt().length())).sum();
+  }
+}

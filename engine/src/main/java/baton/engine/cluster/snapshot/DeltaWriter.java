@@ -1,0 +1,117 @@
+package baton.engine.cluster.snapshot;
+
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Share;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.HeldDelta;
+import baton.engine.cluster.storage.Shelf;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Message.Report;
+import baton.engine.cluster.wire.Message.Task;
+import baton.engine.schedule.Scheduler;
+import baton.engine.state.Change;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Takes this worker's cuts to the log, and a copy straight to each standby. A standby that read the
+ * log instead would fetch every other standby's changes along with its own.
+ */
+public final class DeltaWriter {
+  /** A larger copy would hold up pings and rounds, so that standby is left to read the log. */
+  private static final int MAX_COPY_BYTES = 16 << 20;
+
+  private record Packed(List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
+
+  private final Environment environment;
+  private final Jobs jobs;
+  private final Channel channel;
+  private final Shelf shelf;
+  private final Reports reports;
+  private final long generation;
+  private final BitSet owned;
+  private final int[] standbys;
+  private final Map<Integer, BitSet> partitionsByStandby = new TreeMap<>();
+  private Scheduler scheduler;
+  private long cutNumber;
+  private long storedNumber;
+  private Report unsent;
+
+  public DeltaWriter(Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
+    this.environment = environment;
+    this.jobs = jobs;
+    this.channel = channel;
+    this.shelf = shelf;
+    this.reports = reports;
+    generation = channel.roster().generation();
+    owned = channel.roster().shares().get(channel.self()).owned();
+    standbys = channel.roster().holders(Share::standby);
+    owned.stream().forEach(partition -> partitionsByStandby.computeIfAbsent(standbys[partition], _ -> new BitSet()).set(partition));
+  }
+
+  /** Call it between batches. */
+  public void cut(Scheduler from, long number) {
+    if (scheduler == null) {
+      storedNumber = number - 1;
+    }
+    scheduler = from;
+    cutNumber = number;
+    List<Change> changes = scheduler.cut();
+    shelf.hold(new HeldDelta(generation, number, owned, () -> changes));
+    jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
+  }
+
+  /** A report waits until the disk has the delta before, so memory holds two cuts at most. */
+  public void diskProgressed() {
+    long stamp = shelf.lowestStamp(owned);
+    for (; storedNumber < Math.min(stamp, cutNumber); storedNumber++) {
+      scheduler.stored();
+    }
+    if (unsent != null && stamp >= unsent.number() - 1) {
+      reports.add(channel.self(), unsent);
+      unsent = null;
+    }
+  }
+
+  private void send(long number, Packed packed) {
+    packed.copiesByStandby().forEach((standby, frame) -> environment.effects.send(channel.roster().member(standby).address(), frame));
+    List<Chunk> chunks = packed.chunks();
+    int choice = channel.self();
+    environment.count("delta_bytes", bytesOf(chunks));
+    jobs.insist(
+        failures -> Chunk.appendAll(environment.log, Streams.state(choice + failures), chunks),
+        parts -> {
+          unsent = new Report(Task.DELTA, number, parts);
+          diskProgressed();
+        });
+  }
+
+  /** Runs in a job. */
+  private Packed pack(long number, List<Change> changes) {
+    Map<Integer, Chunk.Packer> packers = new TreeMap<>();
+    partitionsByStandby.keySet().forEach(standby -> packers.put(standby, new Chunk.Packer()));
+    changes.forEach(change -> packers.get(standbys[change.partition()]).add(change));
+    Packed packed = new Packed(new ArrayList<>(), new TreeMap<>());
+    packers.forEach(
+        (standby, packer) -> {
+          List<Chunk> chunks = packer.take();
+          packed.chunks().addAll(chunks);
+          if (standby != Roster.NOBODY && bytesOf(chunks) <= MAX_COPY_BYTES) {
+            Frame copy = new Frame.Copy(generation, number, partitionsByStandby.get(standby), chunks.stream().map(Chunk::bytes).toList());
+            packed.copiesByStandby().put(standby, Frame.CODEC.encode(copy, (int) bytesOf(chunks) + 1024));
+          }
+        });
+    return packed;
+  }
+
+  private static long bytesOf(List<Chunk> chunks) {
+    return chunks.stream().mapToLong(chunk -> chunk.bytes().length).sum();
+  }
+}

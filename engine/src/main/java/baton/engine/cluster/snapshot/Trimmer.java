@@ -1,0 +1,71 @@
+package baton.engine.cluster.snapshot;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Every;
+import baton.engine.cluster.support.Jobs;
+
+/**
+ * Trims the log with one to spare: input below the snapshot before the latest, and deltas below the
+ * base before the latest. Both have counted, so even a deposed leader trims safely.
+ */
+final class Trimmer {
+  private final Environment environment;
+  private final Jobs jobs;
+  private final Every turn;
+  private final long[] allowed = new long[Streams.COUNT];
+  private long[] trimmed = new long[Streams.COUNT];
+  private boolean changed;
+  private boolean busy;
+
+  Trimmer(Environment environment, Jobs jobs) {
+    this.environment = environment;
+    this.jobs = jobs;
+    turn = new Every(environment);
+  }
+
+  void counted(Snapshot previous, Snapshot latest) {
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (Streams.isReplayed(stream)) {
+        allowed[stream] = previous.marks().get(stream);
+      } else if (Streams.isRestored(stream)) {
+        allowed[stream] = latest.spare().marks().get(stream);
+      }
+    }
+    changed = true;
+  }
+
+  void tick() {
+    if (busy || !changed || !turn.isDue(environment.settings.trimMillis)) {
+      return;
+    }
+    long[] from = trimmed;
+    long[] to = allowed.clone();
+    busy = true;
+    changed = false;
+    jobs.attempt(
+        () -> trim(from, to),
+        count -> {
+          environment.count("streams_trimmed", count);
+          trimmed = to;
+          busy = false;
+        },
+        () -> {
+          changed = true;
+          busy = false;
+        });
+  }
+
+  /** Runs in a job. */
+  private int trim(long[] from, long[] to) {
+    int count = 0;
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (to[stream] > from[stream]) {
+        environment.log.trim(stream, to[stream]);
+        count++;
+      }
+    }
+    return count;
+  }
+}
