@@ -17,7 +17,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** A worker is an outsider, a founder or a member. This moves it between those, and routes frames. */
+/**
+ * A worker is an outsider, a founder or a member. This moves it between those, and routes frames.
+ */
 final class Career implements Succession.Outcomes {
   private final Household household;
   private final Environment environment;
@@ -86,7 +88,8 @@ final class Career implements Succession.Outcomes {
       case Frame.Enter(Roster roster, Snapshot snapshot) -> entered(roster, snapshot);
       case Frame.Summon(long itsGeneration, Member leader) -> follow(itsGeneration, leader);
       case Frame.Join join -> joined(join);
-      case Frame.NotLeading(long itsGeneration) -> asOutsider(outsider -> outsider.notLeading(itsGeneration));
+      case Frame.NotLeading(long itsGeneration) ->
+          asOutsider(outsider -> outsider.notLeading(itsGeneration));
       case Frame.Warm warm -> warm(from, warm);
     }
   }
@@ -99,7 +102,8 @@ final class Career implements Succession.Outcomes {
     endRole();
     standing.use(victory.history().generation());
     environment.notice(Notice.CLAIM_WON, "generation " + victory.history().generation());
-    founding = new Founding(environment, household.post(), household.library(), victory, this::founded);
+    founding =
+        new Founding(environment, household.post(), household.library(), victory, this::founded);
   }
 
   /** Deferred, since it may be decided deep inside the role that it ends. */
@@ -129,7 +133,8 @@ final class Career implements Succession.Outcomes {
     enter(roster, charter.snapshot());
     generation.lead(charter, awaitsDeploy.test(roster));
     for (Member last : charter.history().roster().map(Roster::members).orElse(roster.members())) {
-      if (roster.shares().stream().noneMatch(share -> share.member().address().equals(last.address()))) {
+      if (roster.shares().stream()
+          .noneMatch(share -> share.member().address().equals(last.address()))) {
         household.post().send(last, new Frame.Summon(roster.generation(), environment.self));
       }
     }
@@ -150,7 +155,11 @@ final class Career implements Succession.Outcomes {
     environment.notice(
         Notice.ENTERED_GENERATION,
         "%d, with %d workers led by %s, from snapshot %d"
-            .formatted(roster.generation(), roster.size(), roster.member(Tree.LEADER).name(), snapshot.number()));
+            .formatted(
+                roster.generation(),
+                roster.size(),
+                roster.member(Tree.LEADER).name(),
+                snapshot.number()));
     generation = new Generation(household, roster, snapshot, this);
     generation.start();
   }
@@ -164,7 +173,9 @@ final class Career implements Succession.Outcomes {
     }
   }
 
-  /** A claim of this worker's may have counted without its knowing yet, so silence is the default. */
+  /**
+   * A claim of this worker's may have counted without its knowing yet, so silence is the default.
+   */
   private void joined(Frame.Join join) {
     if (founding != null && founding.generation() == join.generation()) {
       founding.joined(join.member());
@@ -191,7 +202,11 @@ final class Career implements Succession.Outcomes {
     }
     long stamp = household.shelf().lowestStamp(warm.partitions());
     if (household.library().get(warm.code()).isPresent() && stamp >= 0) {
-      household.post().send(leaderAddress, new Frame.Warmed(warm.generation(), warm.plan(), environment.self, stamp));
+      household
+          .post()
+          .send(
+              leaderAddress,
+              new Frame.Warmed(warm.generation(), warm.plan(), environment.self, stamp));
     }
   }
 

@@ -26,6 +26,7 @@ final class Dashboard {
   /** Each generation has its own scheduler, and the totals must outlive it. */
   void ended(Generation generation) {
     addSchedulerCounters(generation, environment::count);
+    environment.count("recoveries", 1);
   }
 
   Status status(Status.Phase phase, boolean accepting, Optional<Generation> current) {
@@ -34,7 +35,8 @@ final class Dashboard {
     gauges.put("queued_submissions", (long) household.admission().queuedCount());
     gauges.put("unanswered_submissions", (long) household.admission().heldCount());
     if (current.isEmpty()) {
-      return new Status(phase, accepting, -1, List.of(), List.of(), "", counters, gauges, List.of());
+      return new Status(
+          phase, accepting, -1, List.of(), List.of(), "", counters, gauges, List.of());
     }
     Generation generation = current.get();
     Roster roster = generation.roster();
@@ -54,14 +56,21 @@ final class Dashboard {
 
   private void addGauges(Generation generation, Map<String, Long> gauges) {
     Snapshot snapshot = generation.duties().latestSnapshot();
-    long ageMillis = snapshot.number() == 0 ? 0 : environment.effects.wallMillis() - snapshot.timeMillis();
+    long ageMillis =
+        snapshot.number() == 0 ? 0 : environment.effects.wallMillis() - snapshot.timeMillis();
+    gauges.put(
+        "position", Math.max(snapshot.position(), generation.duties().agenda().settledPosition()));
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));
     gauges.put("base_bytes", snapshot.base().bytes());
     gauges.put("delta_bytes_since_base", snapshot.bytesSinceBase());
-    gauges.put("standby_snapshots_behind", snapshot.number() - household.shelf().lowestStamp(generation.share().standby()));
-    gauges.put("continuations_in_flight", countersOf(generation).map(SchedulerCounters::continuationsInFlight).orElse(0L));
+    gauges.put(
+        "standby_snapshots_behind",
+        snapshot.number() - household.shelf().lowestStamp(generation.share().standby()));
+    gauges.put(
+        "continuations_in_flight",
+        countersOf(generation).map(SchedulerCounters::continuationsInFlight).orElse(0L));
   }
 
   private static void addSchedulerCounters(Generation generation, ObjLongConsumer<String> totals) {

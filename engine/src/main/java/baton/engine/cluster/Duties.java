@@ -37,7 +37,12 @@ final class Duties {
   private boolean going;
   private boolean serving;
 
-  Duties(Household household, Jobs jobs, Channel channel, Scheduler.Effects schedulerEffects, Snapshot snapshot) {
+  Duties(
+      Household household,
+      Jobs jobs,
+      Channel channel,
+      Scheduler.Effects schedulerEffects,
+      Snapshot snapshot) {
     this.household = household;
     this.channel = channel;
     this.schedulerEffects = schedulerEffects;
@@ -123,9 +128,18 @@ final class Duties {
     if (loaded.isPresent() && stamp >= firstSnapshot.number()) {
       household.shelf().checkNotBeyond(firstSnapshot);
       code = loaded.get();
-      scheduler = new Scheduler(environment.settings.tuning, code.program(), roster.placement(), channel.self(), environment.disk, schedulerEffects);
+      scheduler =
+          new Scheduler(
+              environment.settings.tuning,
+              code.program(),
+              roster.placement(),
+              channel.self(),
+              environment.disk,
+              schedulerEffects);
       environment.effects.programChanged(code.program(), code.code());
-      reports.add(channel.self(), new Message.Report(Message.Task.RESTORE, firstSnapshot.number(), List.of()));
+      reports.add(
+          channel.self(),
+          new Message.Report(Message.Task.RESTORE, firstSnapshot.number(), List.of()));
     }
   }
 

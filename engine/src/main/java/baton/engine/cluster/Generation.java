@@ -47,13 +47,18 @@ final class Generation implements Channel, Scheduler.Effects {
     tree = new Tree(roster.size());
     children = tree.childrenOf(self);
     jobs = new Jobs(environment);
-    succession = new Succession(environment, household.post(), jobs, household.standing(), roster, outcomes);
+    succession =
+        new Succession(environment, household.post(), jobs, household.standing(), roster, outcomes);
     links = new Links(environment, household.post(), roster, self, succession);
     duties = new Duties(household, jobs, this, this, snapshot);
   }
 
   void start() {
-    children.forEach(child -> household.post().send(roster.member(child), new Frame.Enter(roster, duties.latestSnapshot())));
+    children.forEach(
+        child ->
+            household
+                .post()
+                .send(roster.member(child), new Frame.Enter(roster, duties.latestSnapshot())));
     household.shelf().want(share().owned(), share().standby());
     household.shelf().follow(duties.latestSnapshot());
     succession.watch(links, tree);
@@ -105,8 +110,11 @@ final class Generation implements Channel, Scheduler.Effects {
         }
       }
       case Frame.Ping ping -> links.pinged(ping);
-      case Frame.Stranger(_, int worker) when worker == Tree.LEADER -> succession.suspect(worker, Notice.LEADER_MOVED_ON);
-      case Frame.Stranger(_, int worker) -> succession.broken(roster.member(worker).name() + " is not in this generation");
+      case Frame.Received receipt -> links.confirmed(receipt);
+      case Frame.Stranger(_, int worker) when worker == Tree.LEADER ->
+          succession.suspect(worker, Notice.LEADER_MOVED_ON);
+      case Frame.Stranger(_, int worker) ->
+          succession.broken(roster.member(worker).name() + " is not in this generation");
       case Frame.Suspect report -> asLeader(_ -> succession.told(report));
       case Frame.Copy copy -> household.shelf().hold(hold(copy));
       case Frame.Leave(_, int from) -> asLeader(leader -> leader.steward().leaving(from));
@@ -200,8 +208,10 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   private long logTroubleMillis() {
-    long shared = Math.max(household.shelf().ownedTroubleMillis(), household.library().troubleMillis());
-    long own = Math.max(jobs.troubleMillis(), leadership == null ? 0 : leadership.chain().troubleMillis());
+    long shared =
+        Math.max(household.shelf().ownedTroubleMillis(), household.library().troubleMillis());
+    long own =
+        Math.max(jobs.troubleMillis(), leadership == null ? 0 : leadership.chain().troubleMillis());
     return Math.max(shared, own);
   }
 

@@ -8,4 +8,10 @@ import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.wire.Post;
 
 /** The parts of a worker that outlive its generations. */
-record Household(Environment environment, Post post, Admission admission, Shelf shelf, Library library, Standing standing) {}
+record Household(
+    Environment environment,
+    Post post,
+    Admission admission,
+    Shelf shelf,
+    Library library,
+    Standing standing) {}

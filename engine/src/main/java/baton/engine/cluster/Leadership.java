@@ -30,16 +30,26 @@ final class Leadership {
   private final boolean awaitsDeploy;
   private boolean going;
 
-  /** {@code awaitsDeploy}: whether to replay and then serve nothing, as the code is about to change. */
-  Leadership(Environment environment, Post post, Jobs jobs, Channel channel, Charter charter, boolean awaitsDeploy) {
+  /**
+   * {@code awaitsDeploy}: whether to replay and then serve nothing, as the code is about to change.
+   */
+  Leadership(
+      Environment environment,
+      Post post,
+      Jobs jobs,
+      Channel channel,
+      Charter charter,
+      boolean awaitsDeploy) {
     this.environment = environment;
     this.post = post;
     this.channel = channel;
     this.awaitsDeploy = awaitsDeploy;
     chain = charter.chain();
     Marks marks = new Marks(charter.snapshot());
-    sequencer = new Sequencer(environment, channel, chain, marks, charter.snapshot(), charter.history());
-    archivist = new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
+    sequencer =
+        new Sequencer(environment, channel, chain, marks, charter.snapshot(), charter.history());
+    archivist =
+        new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
     steward = new Steward(environment, post, charter.roster());
     handover = new Every(environment);
   }

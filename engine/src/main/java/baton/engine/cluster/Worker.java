@@ -54,7 +54,8 @@ public final class Worker {
     admission = new Admission(environment);
     shelf = new Shelf(environment, this::progressed);
     library = new Library(environment, code, this::progressed);
-    Household household = new Household(environment, post, admission, shelf, library, new Standing(environment));
+    Household household =
+        new Household(environment, post, admission, shelf, library, new Standing(environment));
     dashboard = new Dashboard(household);
     career = new Career(household, this::deployStartCode, dashboard::ended);
     leaveReminder = new Every(environment);
@@ -156,14 +157,18 @@ public final class Worker {
   /** A leader that has only just started, and with a changed application, deploys it first. */
   private boolean deployStartCode(Roster roster) {
     String hash = library.startHash();
-    if (hasServed || library.startCode().isEmpty() || hash.equals(roster.code().startHash()) || hash.equals(roster.code().hash())) {
+    if (hasServed
+        || library.startCode().isEmpty()
+        || hash.equals(roster.code().startHash())
+        || hash.equals(roster.code().hash())) {
       return false;
     }
     if (deployDeadline != Long.MAX_VALUE || deployment.isDone()) {
       if (deployment != null && !deployment.isDone()) {
         deployment.finish(Optional.of("The cluster is starting with another application."));
       }
-      deployment = new Deployment(environment, post, library.startCode().get(), true, Worker::haltIfRefused);
+      deployment =
+          new Deployment(environment, post, library.startCode().get(), true, Worker::haltIfRefused);
       deployDeadline = Long.MAX_VALUE;
     }
     return true;
@@ -180,10 +185,16 @@ public final class Worker {
       return;
     }
     if (environment.now() >= deployDeadline) {
-      deployment.finish(Optional.of("The deploy has not finished within a minute. It may still take effect."));
+      deployment.finish(
+          Optional.of("The deploy has not finished within a minute. It may still take effect."));
     } else if (career.generation().isPresent()) {
       Generation generation = career.generation().get();
-      generation.duties().runningCode().ifPresent(running -> deployment.tick(generation.roster(), running.code(), generation.isServing()));
+      generation
+          .duties()
+          .runningCode()
+          .ifPresent(
+              running ->
+                  deployment.tick(generation.roster(), running.code(), generation.isServing()));
     }
   }
 
@@ -192,14 +203,19 @@ public final class Worker {
       return;
     }
     Optional<Generation> generation = career.generation();
-    boolean isLast = generation.filter(own -> own.roster().size() == 1).isPresent() && admission.heldCount() == 0;
+    boolean isLast =
+        generation.filter(own -> own.roster().size() == 1).isPresent()
+            && admission.heldCount() == 0;
     if (isLast || !career.isInside()) {
       career.retire();
       leaveCallbacks.forEach(Runnable::run);
       leaveCallbacks.clear();
-    } else if (generation.isPresent() && leaveReminder.isDue(environment.settings.heartbeatMillis)) {
+    } else if (generation.isPresent()
+        && leaveReminder.isDue(environment.settings.heartbeatMillis)) {
       Roster roster = generation.get().roster();
-      post.send(roster.member(Tree.LEADER), new Frame.Leave(roster.generation(), generation.get().self()));
+      post.send(
+          roster.member(Tree.LEADER),
+          new Frame.Leave(roster.generation(), generation.get().self()));
     }
   }
 }

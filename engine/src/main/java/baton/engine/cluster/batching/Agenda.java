@@ -50,6 +50,7 @@ public final class Agenda {
   private Scheduler scheduler;
   private Run running;
   private long runningSinceNanos;
+  private long settledPosition;
   private long durablePosition;
 
   public Agenda(Environment environment, Jobs jobs, Channel channel, Admission admission) {
@@ -74,12 +75,18 @@ public final class Agenda {
 
   /** Each worker reads its own stretch of the pieces. */
   public void replay(Replay replay) {
-    Batch batch = new Batch(replay.spans(), replay.endPosition(), replay.limits(), Set.copyOf(replay.condemned()));
+    Batch batch =
+        new Batch(
+            replay.spans(), replay.endPosition(), replay.limits(), Set.copyOf(replay.condemned()));
     long count = replay.pieces().size();
     long workers = channel.roster().size();
     Run run = new Run(batch, true);
     run.unread =
-        replay.pieces().subList((int) (count * channel.self() / workers), (int) (count * (channel.self() + 1) / workers));
+        replay
+            .pieces()
+            .subList(
+                (int) (count * channel.self() / workers),
+                (int) (count * (channel.self() + 1) / workers));
     items.add(run);
     advance();
   }
@@ -87,6 +94,11 @@ public final class Agenda {
   public void between(Runnable action) {
     items.add(new Interlude(action));
     advance();
+  }
+
+  /** Zero until a batch has settled in this generation. */
+  public long settledPosition() {
+    return settledPosition;
   }
 
   public long runningEndPosition() {
@@ -98,8 +110,10 @@ public final class Agenda {
     long nanos = environment.effects.monotonicNanos();
     environment.count(running.isReplay ? "replay_nanos" : "run_nanos", nanos - runningSinceNanos);
     if (!running.isReplay && !running.pieces.isEmpty()) {
-      undurable.add(new Answers(running.batch.endPosition(), settlement.replies().getFirst(), nanos));
+      undurable.add(
+          new Answers(running.batch.endPosition(), settlement.replies().getFirst(), nanos));
     }
+    settledPosition = running.batch.endPosition();
     running = null;
     durable(durablePosition);
   }
@@ -109,7 +123,8 @@ public final class Agenda {
     while (!undurable.isEmpty() && undurable.getFirst().endPosition() <= position) {
       Answers answers = undurable.remove();
       environment.count("pieces_answered", 1);
-      environment.count("durability_wait_nanos", environment.effects.monotonicNanos() - answers.settledNanos());
+      environment.count(
+          "durability_wait_nanos", environment.effects.monotonicNanos() - answers.settledNanos());
       admission.answer(answers.replies());
     }
   }
@@ -153,7 +168,10 @@ public final class Agenda {
       return;
     }
     jobs.insist(
-        _ -> Blobs.read(environment.log, receipts).stream().flatMap(bytes -> Pieces.decode(bytes).stream()).toList(),
+        _ ->
+            Blobs.read(environment.log, receipts).stream()
+                .flatMap(bytes -> Pieces.decode(bytes).stream())
+                .toList(),
         pieces -> {
           run.pieces = pieces;
           advance();

@@ -10,14 +10,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Joins the logged batches after a snapshot into a few large ones, and checks how they come out. */
+/**
+ * Joins the logged batches after a snapshot into a few large ones, and checks how they come out.
+ */
 final class ReplayPlan {
   private final History history;
   private final TreeMap<Long, Long> loggedDigests = new TreeMap<>();
 
   ReplayPlan(History history) {
     this.history = history;
-    history.manifests().forEach(manifest -> loggedDigests.put(manifest.settledPosition(), manifest.settledDigest()));
+    history
+        .manifests()
+        .forEach(
+            manifest -> loggedDigests.put(manifest.settledPosition(), manifest.settledDigest()));
   }
 
   /** Nothing new may run before the replay has got here and been found the same. */
@@ -55,7 +60,9 @@ final class ReplayPlan {
     List<Receipt> pieces =
         manifests.stream()
             .flatMap(manifest -> manifest.pieces().stream())
-            .sorted(Comparator.comparingInt(Receipt::stream).thenComparing(piece -> piece.offsets().getFirst()))
+            .sorted(
+                Comparator.comparingInt(Receipt::stream)
+                    .thenComparing(piece -> piece.offsets().getFirst()))
             .toList();
     return new Replay(
         manifests.stream().map(Manifest::span).toList(),

@@ -31,7 +31,8 @@ public final class Scribe {
   /** A worker whose piece is its group's only one is its own scribe, which saves a hop. */
   void contribute(long batchStart, Piece piece, int groupCount) {
     int count = piece.submissions().size();
-    Contribution contribution = new Contribution(batchStart, count, groupCount, Pieces.encode(piece));
+    Contribution contribution =
+        new Contribution(batchStart, count, groupCount, Pieces.encode(piece));
     int scribe = channel.tree().scribeOf(channel.self());
     if (scribe == channel.self() || (count == groupCount && channel.tree().isFlat())) {
       collect(contribution);
@@ -42,7 +43,8 @@ public final class Scribe {
 
   public void collect(Contribution contribution) {
     long batchStart = contribution.batchStart();
-    List<Contribution> group = contributionsByBatch.computeIfAbsent(batchStart, _ -> new ArrayList<>());
+    List<Contribution> group =
+        contributionsByBatch.computeIfAbsent(batchStart, _ -> new ArrayList<>());
     group.add(contribution);
     int count = group.stream().mapToInt(Contribution::count).sum();
     if (count == contribution.groupCount()) {

@@ -76,7 +76,10 @@ public final class Sealer {
     for (int i = 1; i < grants.length; position += grants[i++]) {
       int child = branches.get(i);
       int groupCount = groupCounts.get(channel.tree().scribeOf(child));
-      channel.send(child, new Open(open.span(), open.endPosition(), open.limits(), position, grants[i], groupCount));
+      channel.send(
+          child,
+          new Open(
+              open.span(), open.endPosition(), open.limits(), position, grants[i], groupCount));
     }
     Piece piece = new Piece(open.grantStart(), admission.take(grants[0]));
     if (grants[0] > 0) {

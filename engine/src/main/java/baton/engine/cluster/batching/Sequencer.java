@@ -60,7 +60,13 @@ public final class Sequencer {
   private boolean sealing;
   private boolean allowed;
 
-  public Sequencer(Environment environment, Channel channel, Chain chain, Marks marks, Snapshot snapshot, History history) {
+  public Sequencer(
+      Environment environment,
+      Channel channel,
+      Chain chain,
+      Marks marks,
+      Snapshot snapshot,
+      History history) {
     this.environment = environment;
     this.channel = channel;
     this.chain = chain;
@@ -158,7 +164,9 @@ public final class Sequencer {
     while (!unlogged.isEmpty() && unlogged.firstEntry().getValue().missingCount == 0) {
       Unlogged whole = unlogged.pollFirstEntry().getValue();
       Open open = whole.open;
-      Manifest manifest = new Manifest(open.span(), open.endPosition(), open.limits(), whole.pieces, settled, digest);
+      Manifest manifest =
+          new Manifest(
+              open.span(), open.endPosition(), open.limits(), whole.pieces, settled, digest);
       chain.record(
           List.of(manifest),
           () -> {
@@ -184,7 +192,12 @@ public final class Sequencer {
 
   private void open(int count) {
     timeMillis = Math.max(timeMillis, environment.effects.wallMillis());
-    Batch.Span span = new Batch.Span(opened, timeMillis, environment.effects.secretRandom(), environment.effects.secretRandom());
+    Batch.Span span =
+        new Batch.Span(
+            opened,
+            timeMillis,
+            environment.effects.secretRandom(),
+            environment.effects.secretRandom());
     Open open = new Open(span, opened + count, environment.settings.limits, opened, count, count);
     long nanos = environment.effects.monotonicNanos();
     unlogged.put(opened, new Unlogged(open, nanos));

@@ -35,7 +35,8 @@ final class Ticket {
     unresolved = submissions.size();
     long total = 0;
     for (Submission submission : submissions) {
-      total += OVERHEAD_BYTES + (submission instanceof Submission.Call call ? call.call().length : 0);
+      total +=
+          OVERHEAD_BYTES + (submission instanceof Submission.Call call ? call.call().length : 0);
     }
     bytes = total;
   }

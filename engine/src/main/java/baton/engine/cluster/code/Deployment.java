@@ -37,7 +37,12 @@ public final class Deployment {
   private boolean done;
 
   /** {@code isStart}: whether the code is what the cluster has just been started with. */
-  public Deployment(Environment environment, Post post, byte[] bytes, boolean isStart, Consumer<Optional<String>> callback) {
+  public Deployment(
+      Environment environment,
+      Post post,
+      byte[] bytes,
+      boolean isStart,
+      Consumer<Optional<String>> callback) {
     this.environment = environment;
     this.post = post;
     this.bytes = bytes;
@@ -68,7 +73,8 @@ public final class Deployment {
     } else if (!present.hash().equals(replacedHash)) {
       finish(Optional.of("Another deploy came first."));
     } else if (reminder.isDue(environment.settings.heartbeatMillis)) {
-      post.send(roster.member(Tree.LEADER), new Frame.Deploy(roster.generation(), replacedHash, code));
+      post.send(
+          roster.member(Tree.LEADER), new Frame.Deploy(roster.generation(), replacedHash, code));
     }
   }
 
@@ -100,6 +106,10 @@ public final class Deployment {
     } catch (RuntimeException e) {
       return new Refused("The code cannot be loaded: " + e.getMessage());
     }
-    return new Accepted(new Code(Blobs.write(environment.log, Streams.CODE, bytes), hash, isStart ? hash : present.startHash()));
+    return new Accepted(
+        new Code(
+            Blobs.write(environment.log, Streams.CODE, bytes),
+            hash,
+            isStart ? hash : present.startHash()));
   }
 }

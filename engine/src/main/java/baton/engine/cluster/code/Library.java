@@ -81,7 +81,8 @@ public final class Library {
 
   /** Runs in a job. */
   private Loaded load(Code code) {
-    byte[] bytes = code.hash().equals(startHash) ? startCode : Blobs.read(environment.log, code.receipt());
+    byte[] bytes =
+        code.hash().equals(startHash) ? startCode : Blobs.read(environment.log, code.receipt());
     try {
       return new Loaded(bytes, environment.programs.load(bytes));
     } catch (RuntimeException e) {

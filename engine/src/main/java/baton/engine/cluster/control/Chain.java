@@ -38,7 +38,8 @@ public final class Chain {
     this.environment = environment;
     jobs = new Jobs(environment);
     generation = history.generation();
-    view = new View(history.lastCounted(), history.nextOffset(), history.hasUnansweredKnock(), false);
+    view =
+        new View(history.lastCounted(), history.nextOffset(), history.hasUnansweredKnock(), false);
     lookAt = environment.now() + QUIET_MILLIS;
   }
 
@@ -144,7 +145,9 @@ public final class Chain {
           || (record instanceof Claim claim && claim.deposes() == generation)) {
         return new View(lastCounted, nextOffset, false, true);
       }
-      if (record instanceof Link link && link.generation() == generation && link.previous() == lastCounted) {
+      if (record instanceof Link link
+          && link.generation() == generation
+          && link.previous() == lastCounted) {
         lastCounted = logged.offset();
         knocked = false;
       }

@@ -39,7 +39,8 @@ public sealed interface ControlRecord {
 
   default byte[] toBytes() {
     byte[] body = CODEC.encode(this);
-    byte[] versioned = new ByteWriter().writeByte(FORMAT_VERSION).writeRaw(body, 0, body.length).toByteArray();
+    byte[] versioned =
+        new ByteWriter().writeByte(FORMAT_VERSION).writeRaw(body, 0, body.length).toByteArray();
     return new ByteWriter()
         .writeInt(Blobs.checksum(versioned, 0))
         .writeRaw(versioned, 0, versioned.length)
@@ -49,12 +50,14 @@ public sealed interface ControlRecord {
   /** A damaged record is never skipped, since it may have counted. */
   static ControlRecord from(Log.Entry logged) {
     ByteReader in = new ByteReader(logged.bytes());
-    if (in.remaining() <= Integer.BYTES || in.readInt() != Blobs.checksum(logged.bytes(), Integer.BYTES)) {
+    if (in.remaining() <= Integer.BYTES
+        || in.readInt() != Blobs.checksum(logged.bytes(), Integer.BYTES)) {
       throw new LogUnavailable("the control log is damaged at offset " + logged.offset());
     }
     int version = in.readByte();
     if (version != FORMAT_VERSION) {
-      throw new Halt("The log has format " + version + ", which this version of Baton cannot read.");
+      throw new Halt(
+          "The log has format " + version + ", which this version of Baton cannot read.");
     }
     return CODEC.decode(in);
   }

@@ -98,7 +98,9 @@ public final class History {
 
   /** Whether the position is in a batch that exists, and that is not known to have settled. */
   public boolean isUnsettled(long position) {
-    return position >= settledPosition && !manifests.isEmpty() && position < manifests.getLast().endPosition();
+    return position >= settledPosition
+        && !manifests.isEmpty()
+        && position < manifests.getLast().endPosition();
   }
 
   /** After a trim, starts from the earliest record that a later link vouches for. */
@@ -128,7 +130,8 @@ public final class History {
         fenced = false;
         counted(offset);
       }
-      case Link link when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
+      case Link link
+          when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
         link.entries().forEach(this::take);
         counted(offset);
       }

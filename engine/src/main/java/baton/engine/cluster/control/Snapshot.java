@@ -38,6 +38,7 @@ public record Snapshot(
 
   /** The empty state that a cluster is born with. */
   public static Snapshot first(long clusterId, long generation) {
-    return new Snapshot(clusterId, 0, generation, 0, 0, 0, List.of(), NO_MARKS, Base.EMPTY, Base.EMPTY, 0);
+    return new Snapshot(
+        clusterId, 0, generation, 0, 0, 0, List.of(), NO_MARKS, Base.EMPTY, Base.EMPTY, 0);
   }
 }

@@ -92,7 +92,8 @@ public final class Blobs {
     }
     if (blob.length != receipt.length() || checksum(blob, 0) != receipt.checksum()) {
       throw new LogUnavailable(
-          "the log's stream %d is damaged at offsets %s".formatted(receipt.stream(), receipt.offsets()));
+          "the log's stream %d is damaged at offsets %s"
+              .formatted(receipt.stream(), receipt.offsets()));
     }
     return blob;
   }

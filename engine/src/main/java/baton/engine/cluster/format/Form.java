@@ -7,7 +7,8 @@ import java.util.function.Function;
 
 /** How the values of one type are written and read. */
 record Form(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader) {
-  static <T> Form of(Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
+  static <T> Form of(
+      Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
     return new Form((out, value) -> writer.accept(out, type.cast(value)), reader::apply);
   }
 

@@ -78,8 +78,10 @@ final class Forms {
 
   private static Form ofRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
-    Method[] accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-    Form[] fields = Arrays.stream(components).map(field -> of(field.getGenericType())).toArray(Form[]::new);
+    Method[] accessors =
+        Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
+    Form[] fields =
+        Arrays.stream(components).map(field -> of(field.getGenericType())).toArray(Form[]::new);
     Constructor<?> constructor = canonicalConstructor(type);
     return new Form(
         (out, value) -> {
@@ -124,7 +126,9 @@ final class Forms {
   private static Constructor<?> canonicalConstructor(Class<?> type) {
     try {
       return type.getConstructor(
-          Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new));
+          Arrays.stream(type.getRecordComponents())
+              .map(RecordComponent::getType)
+              .toArray(Class<?>[]::new));
     } catch (NoSuchMethodException e) {
       throw new IllegalArgumentException(type + " is not public", e);
     }

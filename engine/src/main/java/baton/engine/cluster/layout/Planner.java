@@ -91,7 +91,8 @@ public final class Planner {
     List<BitSet> owned = setsOf(owners);
     if (members.size() > 1) {
       int[] standbyLoads = new int[members.size()];
-      IntStream.range(0, members.size()).forEach(owner -> scatter(owner, owned.get(owner), standbyLoads));
+      IntStream.range(0, members.size())
+          .forEach(owner -> scatter(owner, owned.get(owner), standbyLoads));
     }
     List<BitSet> standby = setsOf(standbys);
     return IntStream.range(0, members.size())
@@ -119,7 +120,9 @@ public final class Planner {
     int quota = Math.ceilDiv(partitions.cardinality(), Math.min(SCATTER, members.size() - 1));
     int[] taken = new int[members.size()];
     BitSet uncovered = new BitSet();
-    for (int partition = partitions.nextSetBit(0); partition >= 0; partition = partitions.nextSetBit(partition + 1)) {
+    for (int partition = partitions.nextSetBit(0);
+        partition >= 0;
+        partition = partitions.nextSetBit(partition + 1)) {
       int standby = standbys[partition];
       if (standby == NOBODY
           || standby == owner
@@ -132,7 +135,9 @@ public final class Planner {
       }
     }
     int next = owner;
-    for (int partition = uncovered.nextSetBit(0); partition >= 0; partition = uncovered.nextSetBit(partition + 1)) {
+    for (int partition = uncovered.nextSetBit(0);
+        partition >= 0;
+        partition = uncovered.nextSetBit(partition + 1)) {
       while (next == owner || taken[next] >= quota) {
         next = (next + 1) % members.size();
       }

@@ -27,7 +27,10 @@ public final class Tree {
   }
 
   public List<Integer> childrenOf(int worker) {
-    return IntStream.range(1, workerCount).filter(other -> parentOf(other) == worker).boxed().toList();
+    return IntStream.range(1, workerCount)
+        .filter(other -> parentOf(other) == worker)
+        .boxed()
+        .toList();
   }
 
   /** The others in its row and its column. */

@@ -37,7 +37,8 @@ final class Accusations {
       weights.remove(spared);
       int culprit = Collections.max(weights.entrySet(), Map.Entry.comparingByValue()).getKey();
       culprits.add(culprit);
-      open.removeIf(accusation -> accusation.accuser() == culprit || accusation.accused() == culprit);
+      open.removeIf(
+          accusation -> accusation.accuser() == culprit || accusation.accused() == culprit);
     }
     return culprits;
   }

@@ -44,7 +44,12 @@ public final class Founding {
   private long lastArrivalAt;
   private Code code;
 
-  public Founding(Environment environment, Post post, Library library, Victory victory, Consumer<Charter> founded) {
+  public Founding(
+      Environment environment,
+      Post post,
+      Library library,
+      Victory victory,
+      Consumer<Charter> founded) {
     this.environment = environment;
     this.post = post;
     this.library = library;
@@ -58,7 +63,8 @@ public final class Founding {
     code = history.roster().map(Roster::code).orElse(null);
     switch (victory) {
       case Victory.Cold _ -> gather();
-      case Victory.Failover(_, List<Member> survivors) -> record(Planner.afterFailure(history.roster(), survivors));
+      case Victory.Failover(_, List<Member> survivors) ->
+          record(Planner.afterFailure(history.roster(), survivors));
       case Victory.Planned(_, Roster plan) -> {
         // Replay must use the code that first ran, so code changes only right at a snapshot.
         code = history.manifests().isEmpty() ? plan.code() : code;
@@ -72,11 +78,15 @@ public final class Founding {
   }
 
   public boolean hasFailed() {
-    return chain.hasEnded() || Math.max(chain.troubleMillis(), jobs.troubleMillis()) > environment.settings.logPatienceMillis;
+    return chain.hasEnded()
+        || Math.max(chain.troubleMillis(), jobs.troubleMillis())
+            > environment.settings.logPatienceMillis;
   }
 
   public void joined(Member member) {
-    if (gathering && !member.name().equals(environment.self.name()) && !member.equals(gathered.get(member.name()))) {
+    if (gathering
+        && !member.name().equals(environment.self.name())
+        && !member.equals(gathered.get(member.name()))) {
       gathered.values().removeIf(other -> other.address().equals(member.address()));
       gathered.put(member.name(), member);
       lastArrivalAt = environment.now();
@@ -88,7 +98,8 @@ public final class Founding {
     jobs.tick();
     chain.tick();
     if (gathering && summons.isDue(timeouts.silenceMillis())) {
-      missing().forEach(member -> post.send(member, new Frame.Summon(generation(), environment.self)));
+      missing()
+          .forEach(member -> post.send(member, new Frame.Summon(generation(), environment.self)));
     }
     finishGathering();
   }
@@ -103,7 +114,13 @@ public final class Founding {
     gathering = true;
     lastArrivalAt = environment.now();
     if (code == null) {
-      byte[] bytes = library.startCode().orElseThrow(() -> new Halt("The log is empty, so this worker needs an application to start with."));
+      byte[] bytes =
+          library
+              .startCode()
+              .orElseThrow(
+                  () ->
+                      new Halt(
+                          "The log is empty, so this worker needs an application to start with."));
       jobs.insist(
           _ -> Blobs.write(environment.log, Streams.CODE, bytes),
           receipt -> {
@@ -117,7 +134,10 @@ public final class Founding {
 
   private List<Member> missing() {
     return lastMembers.stream()
-        .filter(member -> !gathered.containsKey(member.name()) && !member.name().equals(environment.self.name()))
+        .filter(
+            member ->
+                !gathered.containsKey(member.name())
+                    && !member.name().equals(environment.self.name()))
         .toList();
   }
 
@@ -125,7 +145,8 @@ public final class Founding {
     if (!gathering || code == null) {
       return;
     }
-    boolean allHere = gathered.size() + 1 >= environment.settings.expectedWorkers && missing().isEmpty();
+    boolean allHere =
+        gathered.size() + 1 >= environment.settings.expectedWorkers && missing().isEmpty();
     if (allHere || environment.now() - lastArrivalAt >= timeouts.patienceMillis()) {
       gathering = false;
       List<Member> members = new ArrayList<>(List.of(environment.self));
@@ -136,7 +157,10 @@ public final class Founding {
 
   private void record(List<Share> shares) {
     Roster roster = new Roster(generation(), shares, code);
-    Snapshot snapshot = history.snapshot().orElseGet(() -> Snapshot.first(environment.effects.secretRandom(), generation()));
+    Snapshot snapshot =
+        history
+            .snapshot()
+            .orElseGet(() -> Snapshot.first(environment.effects.secretRandom(), generation()));
     chain.record(
         history.snapshot().isPresent() ? List.of(roster) : List.of(roster, snapshot),
         () -> founded.accept(new Charter(roster, snapshot, history, chain)));

@@ -57,7 +57,9 @@ public final class Seeker {
   /** {@code canWarm}: whether this worker can read what it is asked to warm up with. */
   public void tick(boolean canWarm) {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
-      post.send(leader, new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, environment.realMillis()));
+      post.send(
+          leader,
+          new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, 0, environment.realMillis()));
       post.send(leader, new Frame.Join(generation, environment.self, canWarm && isEager()));
     }
     if (!busy && environment.now() >= readAt && (leader == null || leaderIsGone || isSilent())) {
@@ -106,7 +108,9 @@ public final class Seeker {
     return environment.now() - heardAt >= timeouts.silenceMillis();
   }
 
-  /** One that keeps being thrown out waits longer each time, and until it has stopped being slow. */
+  /**
+   * One that keeps being thrown out waits longer each time, and until it has stopped being slow.
+   */
   private boolean isEager() {
     long waitedMillis = environment.now() - startedAt;
     return !standing.isOnProbation()
@@ -141,13 +145,17 @@ public final class Seeker {
       won.accept(new Victory.Cold(history));
       return;
     }
-    history.roster().ifPresent(roster -> timeouts = Timeouts.of(environment.settings, roster.size()));
+    history
+        .roster()
+        .ifPresent(roster -> timeouts = Timeouts.of(environment.settings, roster.size()));
     history.leader().ifPresent(member -> follow(history.generation(), member));
     if (history.lastCounted() != lastCounted) {
       lastCounted = history.lastCounted();
       knockSeenAt = NEVER;
     }
-    if (leader == null || leaderIsGone || (isSilent() && environment.now() - knockSeenAt >= timeouts.patienceMillis())) {
+    if (leader == null
+        || leaderIsGone
+        || (isSilent() && environment.now() - knockSeenAt >= timeouts.patienceMillis())) {
       appendAndRead(new ControlRecord.Claim(history.generation(), environment.self));
     } else if (history.hasUnansweredKnock()) {
       knockSeenAt = Math.min(knockSeenAt, environment.now());
@@ -160,6 +168,9 @@ public final class Seeker {
 
   private void appendAndRead(ControlRecord record) {
     busy = true;
-    jobs.attempt(() -> record.appendTo(environment.log), _ -> consult(() -> History.read(environment.log)), this::rest);
+    jobs.attempt(
+        () -> record.appendTo(environment.log),
+        _ -> consult(() -> History.read(environment.log)),
+        this::rest);
   }
 }

@@ -53,7 +53,9 @@ public final class Steward {
     this.post = post;
     this.roster = roster;
     members = Set.copyOf(roster.members());
-    roster.members().forEach(member -> namesAndAddresses.addAll(List.of(member.name(), member.address())));
+    roster
+        .members()
+        .forEach(member -> namesAndAddresses.addAll(List.of(member.name(), member.address())));
     timeouts = Timeouts.of(environment.settings, roster.size());
     turn = new Every(environment);
     lopsided = Planner.isLopsided(roster);
@@ -61,7 +63,8 @@ public final class Steward {
 
   /** A restarted member waits until its earlier self has been found dead. */
   public void applied(Member member) {
-    if (!namesAndAddresses.contains(member.name()) && !namesAndAddresses.contains(member.address())) {
+    if (!namesAndAddresses.contains(member.name())
+        && !namesAndAddresses.contains(member.address())) {
       applicants.values().removeIf(other -> other.member().address().equals(member.address()));
       applicants.put(member.name(), new Applicant(member, environment.now()));
     }
@@ -92,9 +95,15 @@ public final class Steward {
     if (readyPlan().isPresent() || !turn.isDue(timeouts.heartbeatMillis())) {
       return;
     }
-    applicants.values().removeIf(applicant -> environment.now() - applicant.heardAt() > timeouts.patienceMillis());
+    applicants
+        .values()
+        .removeIf(applicant -> environment.now() - applicant.heardAt() > timeouts.patienceMillis());
     replan();
-    cold.forEach((member, partitions) -> post.send(member, new Frame.Warm(roster.generation(), planNumber, partitions, latest, plan.code())));
+    cold.forEach(
+        (member, partitions) ->
+            post.send(
+                member,
+                new Frame.Warm(roster.generation(), planNumber, partitions, latest, plan.code())));
   }
 
   /** A deploy does not wait for anyone to fetch partitions, so it gets a plan of its own. */
@@ -141,6 +150,8 @@ public final class Steward {
         cold.put(share.member(), gained);
       }
     }
-    environment.notice(Notice.PLANNED_CHANGE, "%d workers, of which %d must warm up".formatted(shares.size(), cold.size()));
+    environment.notice(
+        Notice.PLANNED_CHANGE,
+        "%d workers, of which %d must warm up".formatted(shares.size(), cold.size()));
   }
 }

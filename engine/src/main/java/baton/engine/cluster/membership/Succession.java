@@ -21,7 +21,8 @@ import java.util.TreeSet;
 /**
  * What a member does when its generation is in trouble. It tells the leader, who claims the next
  * one. If the trouble is the leader, it claims itself. Either way only a worker that can still
- * reach half of its neighbours claims, so that one which is cut off does not take the cluster along.
+ * reach half of its neighbours claims, so that one which is cut off does not take the cluster
+ * along.
  */
 public final class Succession implements Links.Trouble {
   private static final long NEVER = Long.MAX_VALUE;
@@ -56,7 +57,13 @@ public final class Succession implements Links.Trouble {
   private boolean claimed;
   private boolean claiming;
 
-  public Succession(Environment environment, Post post, Jobs jobs, Standing standing, Roster roster, Outcomes outcomes) {
+  public Succession(
+      Environment environment,
+      Post post,
+      Jobs jobs,
+      Standing standing,
+      Roster roster,
+      Outcomes outcomes) {
     this.environment = environment;
     this.post = post;
     this.jobs = jobs;
@@ -124,7 +131,10 @@ public final class Succession implements Links.Trouble {
       return;
     }
     if (environment.now() - troubledSince >= timeouts.patienceMillis()) {
-      outcomes.gaveUp(canvassedAt == NEVER || claimed ? "no next generation came" : "it reaches too few others");
+      outcomes.gaveUp(
+          canvassedAt == NEVER || claimed
+              ? "no next generation came"
+              : "it reaches too few others");
     } else if (reminder.isDue(timeouts.heartbeatMillis())) {
       report();
     }
@@ -137,9 +147,13 @@ public final class Succession implements Links.Trouble {
       return;
     }
     long supporters =
-        1 + neighbours.stream().filter(worker -> links.hasAnsweredSince(worker, canvassedRealMillis)).count();
+        1
+            + neighbours.stream()
+                .filter(worker -> links.hasAnsweredSince(worker, canvassedRealMillis))
+                .count();
     long margin = 2 * supporters - (neighbours.size() + 1);
-    long delayMillis = STAGGER_MILLIS * Math.clamp(self - 1, 0, LAST_RANK) + (margin == 0 ? TIE_MILLIS : 0);
+    long delayMillis =
+        STAGGER_MILLIS * Math.clamp(self - 1, 0, LAST_RANK) + (margin == 0 ? TIE_MILLIS : 0);
     if (margin >= 0 && environment.now() - canvassedAt >= delayMillis) {
       claim();
     }
@@ -158,7 +172,9 @@ public final class Succession implements Links.Trouble {
 
   private void report() {
     if (canvassedAt == NEVER && plan == null) {
-      post.send(roster.member(Tree.LEADER), new Frame.Suspect(roster.generation(), self, List.copyOf(accused)));
+      post.send(
+          roster.member(Tree.LEADER),
+          new Frame.Suspect(roster.generation(), self, List.copyOf(accused)));
     }
   }
 

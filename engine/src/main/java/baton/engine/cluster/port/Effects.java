@@ -23,7 +23,10 @@ public interface Effects {
   /** For the seeds of batches, so clients must not be able to predict it. */
   long secretRandom();
 
-  /** The code that new calls will run. Comes before each generation serves, mostly with the same program. */
+  /**
+   * The code that new calls will run. Comes before each generation serves, mostly with the same
+   * program.
+   */
   void programChanged(Program program, byte[] code);
 
   /** Something worth a line in the operator's log. Never called for a single batch or request. */

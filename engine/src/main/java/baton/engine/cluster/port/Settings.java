@@ -41,6 +41,9 @@ public final class Settings {
   /** A worker that is far slower than its peers for this long is replaced. */
   public int slownessMillis = 10_000;
 
+  /** A worker whose process lives, but which takes in no message for this long, is replaced. */
+  public int stuckMillis = 60_000;
+
   /** A worker that cannot use the log for this long steps aside. */
   public int logPatienceMillis = 6_000;
 

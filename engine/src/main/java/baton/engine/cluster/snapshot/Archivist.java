@@ -53,7 +53,14 @@ public final class Archivist {
   private Snapshot baseStart;
   private Base uncountedBase;
 
-  public Archivist(Environment environment, Jobs jobs, Channel channel, Chain chain, Marks marks, Sequencer sequencer, Snapshot latest) {
+  public Archivist(
+      Environment environment,
+      Jobs jobs,
+      Channel channel,
+      Chain chain,
+      Marks marks,
+      Sequencer sequencer,
+      Snapshot latest) {
     this.environment = environment;
     this.jobs = jobs;
     this.channel = channel;
@@ -72,7 +79,8 @@ public final class Archivist {
 
   public void tick() {
     long uncut = sequencer.openedPosition() - latest.position();
-    if (environment.realMillis() - lastCutMillis >= periodMillis || 2 * uncut >= environment.settings.maxUnsnapshotted) {
+    if (environment.realMillis() - lastCutMillis >= periodMillis
+        || 2 * uncut >= environment.settings.maxUnsnapshotted) {
       cutNow();
     }
     trimmer.tick();
@@ -80,7 +88,8 @@ public final class Archivist {
 
   /** Unless a snapshot is under way, or there is nothing new for it. */
   public void cutNow() {
-    if (draft != null || (sequencer.openedPosition() == latest.position() && uncountedBase == null)) {
+    if (draft != null
+        || (sequencer.openedPosition() == latest.position() && uncountedBase == null)) {
       return;
     }
     draft = new Draft();
@@ -108,7 +117,8 @@ public final class Archivist {
     Snapshot start = baseStart;
     write(
         new Index(start.number(), List.of(), parts),
-        receipt -> uncountedBase = new Base(start.number(), receipt, bytesOf(parts), start.marks()));
+        receipt ->
+            uncountedBase = new Base(start.number(), receipt, bytesOf(parts), start.marks()));
   }
 
   /** Call it whenever a batch settles or becomes durable. */
@@ -119,7 +129,9 @@ public final class Archivist {
     if (sequencer.settledPosition() == draft.position) {
       draft.digest = sequencer.digest();
     }
-    if (draft.digest != null && draft.index != null && sequencer.durablePosition() >= draft.position) {
+    if (draft.digest != null
+        && draft.index != null
+        && sequencer.durablePosition() >= draft.position) {
       draft.recorded = true;
       Snapshot next = finish(draft);
       // The roster is said again, so that the records before this one can be trimmed.
@@ -136,7 +148,9 @@ public final class Archivist {
         done.position,
         done.timeMillis,
         done.digest,
-        Stream.concat(Stream.of(done.index), latest.recentIndexes().stream()).limit(Index.REACH).toList(),
+        Stream.concat(Stream.of(done.index), latest.recentIndexes().stream())
+            .limit(Index.REACH)
+            .toList(),
         done.marks,
         rebased ? uncountedBase : latest.base(),
         rebased ? latest.base() : latest.spare(),
@@ -145,7 +159,9 @@ public final class Archivist {
 
   private void counted(Snapshot next) {
     if (next.base().number() != latest.base().number()) {
-      environment.notice(Notice.BASE_COUNTED, "%d bytes at snapshot %d".formatted(next.base().bytes(), next.base().number()));
+      environment.notice(
+          Notice.BASE_COUNTED,
+          "%d bytes at snapshot %d".formatted(next.base().bytes(), next.base().number()));
       uncountedBase = null;
       baseStart = null;
     }
@@ -156,17 +172,22 @@ public final class Archivist {
     environment.count("snapshot_millis", environment.realMillis() - lastCutMillis);
     channel.send(Tree.LEADER, new Counted(next));
     sequencer.snapshotted(next.position());
-    if (baseStart == null && next.bytesSinceBase() >= Math.max(environment.settings.minBytesBetweenBases, 2 * next.base().bytes())) {
+    if (baseStart == null
+        && next.bytesSinceBase()
+            >= Math.max(environment.settings.minBytesBetweenBases, 2 * next.base().bytes())) {
       baseStart = next;
       channel.send(Tree.LEADER, new WriteBase(next.number()));
     }
   }
 
   private void write(Index index, Consumer<Receipt> written) {
-    jobs.insist(_ -> Blobs.write(environment.log, Streams.CATALOG, Index.CODEC.encode(index)), written);
+    jobs.insist(
+        _ -> Blobs.write(environment.log, Streams.CATALOG, Index.CODEC.encode(index)), written);
   }
 
   private static long bytesOf(List<Part> parts) {
-    return parts.stream().mapToLong(part -> Math.max(PART_COST_BYTES, part.receipt().length())).sum();
+    return parts.stream()
+        .mapToLong(part -> Math.max(PART_COST_BYTES, part.receipt().length()))
+        .sum();
   }
 }

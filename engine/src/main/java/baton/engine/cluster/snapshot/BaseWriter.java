@@ -30,7 +30,8 @@ public final class BaseWriter {
   private long number;
   private boolean waiting;
 
-  public BaseWriter(Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
+  public BaseWriter(
+      Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
     this.environment = environment;
     this.jobs = jobs;
     this.shelf = shelf;
@@ -70,7 +71,9 @@ public final class BaseWriter {
   private Step copy(int firstPartition, int stream) {
     Chunk.Packer packer = new Chunk.Packer();
     int partition = firstPartition;
-    for (; partition >= 0 && packer.fullChunks() < CHUNKS_IN_A_STEP; partition = owned.nextSetBit(partition + 1)) {
+    for (;
+        partition >= 0 && packer.fullChunks() < CHUNKS_IN_A_STEP;
+        partition = owned.nextSetBit(partition + 1)) {
       environment.disk.scan(partition, packer::add);
     }
     return new Step(Chunk.appendAll(environment.log, stream, packer.take()), partition);

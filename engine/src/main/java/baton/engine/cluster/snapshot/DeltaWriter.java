@@ -44,7 +44,8 @@ public final class DeltaWriter {
   private long storedNumber;
   private Report unsent;
 
-  public DeltaWriter(Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
+  public DeltaWriter(
+      Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
     this.environment = environment;
     this.jobs = jobs;
     this.channel = channel;
@@ -53,7 +54,12 @@ public final class DeltaWriter {
     generation = channel.roster().generation();
     owned = channel.roster().shares().get(channel.self()).owned();
     standbys = channel.roster().holders(Share::standby);
-    owned.stream().forEach(partition -> partitionsByStandby.computeIfAbsent(standbys[partition], _ -> new BitSet()).set(partition));
+    owned.stream()
+        .forEach(
+            partition ->
+                partitionsByStandby
+                    .computeIfAbsent(standbys[partition], _ -> new BitSet())
+                    .set(partition));
   }
 
   /** Call it between batches. */
@@ -81,7 +87,11 @@ public final class DeltaWriter {
   }
 
   private void send(long number, Packed packed) {
-    packed.copiesByStandby().forEach((standby, frame) -> environment.effects.send(channel.roster().member(standby).address(), frame));
+    packed
+        .copiesByStandby()
+        .forEach(
+            (standby, frame) ->
+                environment.effects.send(channel.roster().member(standby).address(), frame));
     List<Chunk> chunks = packed.chunks();
     int choice = channel.self();
     environment.count("delta_bytes", bytesOf(chunks));
@@ -104,8 +114,15 @@ public final class DeltaWriter {
           List<Chunk> chunks = packer.take();
           packed.chunks().addAll(chunks);
           if (standby != Roster.NOBODY && bytesOf(chunks) <= MAX_COPY_BYTES) {
-            Frame copy = new Frame.Copy(generation, number, partitionsByStandby.get(standby), chunks.stream().map(Chunk::bytes).toList());
-            packed.copiesByStandby().put(standby, Frame.CODEC.encode(copy, (int) bytesOf(chunks) + 1024));
+            Frame copy =
+                new Frame.Copy(
+                    generation,
+                    number,
+                    partitionsByStandby.get(standby),
+                    chunks.stream().map(Chunk::bytes).toList());
+            packed
+                .copiesByStandby()
+                .put(standby, Frame.CODEC.encode(copy, (int) bytesOf(chunks) + 1024));
           }
         });
     return packed;

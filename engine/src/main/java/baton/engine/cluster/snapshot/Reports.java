@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Joins this worker's report with its children's, and passes one up. One of each task at a time. */
+/**
+ * Joins this worker's report with its children's, and passes one up. One of each task at a time.
+ */
 public final class Reports {
   private static final int PATIENCE_FACTOR = 3;
 

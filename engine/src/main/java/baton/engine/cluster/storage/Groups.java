@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
-/** Cuts a long transfer into steps, which bounds its memory and the time of each call to the log. */
+/**
+ * Cuts a long transfer into steps, which bounds its memory and the time of each call to the log.
+ */
 final class Groups {
   private static final int GROUP_BYTES = 8 << 20;
 

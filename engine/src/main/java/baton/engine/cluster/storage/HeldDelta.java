@@ -11,4 +11,5 @@ import java.util.function.Supplier;
  *
  * @param changes called in a job
  */
-public record HeldDelta(long generation, long number, BitSet partitions, Supplier<List<Change>> changes) {}
+public record HeldDelta(
+    long generation, long number, BitSet partitions, Supplier<List<Change>> changes) {}

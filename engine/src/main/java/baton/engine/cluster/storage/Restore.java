@@ -57,11 +57,13 @@ final class Restore {
   }
 
   private List<List<Step>> deltaStepsNewestFirst(Log log) {
-    long oldest = partitions.stream().mapToLong(partition -> startNumbers[partition]).min().orElseThrow();
+    long oldest =
+        partitions.stream().mapToLong(partition -> startNumbers[partition]).min().orElseThrow();
     List<List<Step>> deltas = new ArrayList<>();
     List<Receipt> reachable = target.recentIndexes();
     for (long left = target.number() - oldest; left > 0; left -= Index.REACH) {
-      for (byte[] bytes : Blobs.read(log, reachable.subList(0, (int) Math.min(left, Index.REACH)))) {
+      for (byte[] bytes :
+          Blobs.read(log, reachable.subList(0, (int) Math.min(left, Index.REACH)))) {
         Index index = Index.CODEC.decode(bytes);
         deltas.add(stepsOf(index, lacking(index.number())));
         reachable = index.earlier();
@@ -72,7 +74,9 @@ final class Restore {
 
   private BitSet lacking(long number) {
     BitSet lacking = new BitSet();
-    for (int partition = partitions.nextSetBit(0); partition >= 0; partition = partitions.nextSetBit(partition + 1)) {
+    for (int partition = partitions.nextSetBit(0);
+        partition >= 0;
+        partition = partitions.nextSetBit(partition + 1)) {
       if (startNumbers[partition] < number) {
         lacking.set(partition);
       }

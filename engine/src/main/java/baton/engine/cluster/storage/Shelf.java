@@ -208,7 +208,8 @@ public final class Shelf {
 
   private void write(List<Change> changes, BitSet partitions) {
     if (!changes.isEmpty()) {
-      environment.disk.write(changes.stream().filter(change -> partitions.get(change.partition())).toList());
+      environment.disk.write(
+          changes.stream().filter(change -> partitions.get(change.partition())).toList());
     }
   }
 
@@ -222,7 +223,8 @@ public final class Shelf {
     }
     Snapshot goal = target;
     Restore restore = new Restore(goal, partitions, stamps.toArray());
-    boolean isNews = restore.usesBase() || stamps.lowestOf(partitions) < goal.number() - HELD_SNAPSHOTS;
+    boolean isNews =
+        restore.usesBase() || stamps.lowestOf(partitions) < goal.number() - HELD_SNAPSHOTS;
     lane.busy = true;
     inUse.or(partitions);
     jobs.attempt(
@@ -232,7 +234,8 @@ public final class Shelf {
           if (isNews) {
             environment.notice(
                 restore.usesBase() ? Notice.RESTORED_FROM_BASE : Notice.RESTORED_FROM_DELTAS,
-                "%d partitions to snapshot %d, from %d bytes".formatted(partitions.cardinality(), goal.number(), bytes));
+                "%d partitions to snapshot %d, from %d bytes"
+                    .formatted(partitions.cardinality(), goal.number(), bytes));
           }
           lane.failingSince = Long.MAX_VALUE;
           reached(partitions, goal.number());

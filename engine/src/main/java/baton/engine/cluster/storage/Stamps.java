@@ -77,13 +77,15 @@ public final class Stamps {
   long[] toArray() {
     long[] stamps = new long[Partitions.COUNT];
     partitionsByNumber.forEach(
-        (number, partitions) -> forEachRange(partitions, (from, to) -> Arrays.fill(stamps, from, to, number)));
+        (number, partitions) ->
+            forEachRange(partitions, (from, to) -> Arrays.fill(stamps, from, to, number)));
     return stamps;
   }
 
   Label toLabel() {
     List<Group> groups = new ArrayList<>();
-    partitionsByNumber.forEach((number, partitions) -> groups.add(new Group(number, (BitSet) partitions.clone())));
+    partitionsByNumber.forEach(
+        (number, partitions) -> groups.add(new Group(number, (BitSet) partitions.clone())));
     return new Label(clusterId, groups);
   }
 

@@ -21,9 +21,21 @@ public sealed interface Frame {
   record Numbered(long generation, int from, long number, Message message) implements Inner {}
 
   /** Tells how many messages came before it, so that the loss of the last one shows. */
-  record Ping(long generation, int from, int to, boolean toChild, long sent, long sentAtMillis) implements Inner {}
+  record Ping(
+      long generation,
+      int from,
+      int to,
+      boolean toChild,
+      long sent,
+      long confirmed,
+      long sentAtMillis)
+      implements Inner {}
 
+  /** Shows only that the process lives. */
   record Pong(Ping ping, long incarnation) implements Frame {}
+
+  /** Answers a ping from the worker's own thread, which has got that many messages. */
+  record Received(long generation, int from, long count) implements Inner {}
 
   /** Answers a ping: that worker is not, or no longer, in the generation. */
   record Stranger(long generation, int worker) implements Inner {}
@@ -32,7 +44,8 @@ public sealed interface Frame {
   record Suspect(long generation, int from, List<Integer> accused) implements Inner {}
 
   /** A delta's changes to the partitions that a standby keeps for the sender. */
-  record Copy(long generation, long number, BitSet partitions, List<byte[]> chunks) implements Inner {}
+  record Copy(long generation, long number, BitSet partitions, List<byte[]> chunks)
+      implements Inner {}
 
   record Leave(long generation, int from) implements Inner {}
 
@@ -54,7 +67,8 @@ public sealed interface Frame {
   record NotLeading(long generation) implements Frame {}
 
   /** Asks a worker to fetch the partitions and the code that a plan would give it. */
-  record Warm(long generation, int plan, BitSet partitions, Snapshot snapshot, Code code) implements Frame {}
+  record Warm(long generation, int plan, BitSet partitions, Snapshot snapshot, Code code)
+      implements Frame {}
 
   record Warmed(long generation, int plan, Member member, long snapshotNumber) implements Inner {}
 }

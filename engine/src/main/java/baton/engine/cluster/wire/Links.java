@@ -37,6 +37,7 @@ public final class Links {
     long confirmed;
     long received;
     long unansweredSince = NEVER;
+    long unconfirmedSince = NEVER;
     long lastAnsweredPingMillis = Long.MIN_VALUE;
     long roundTripsMillis;
     int roundTrips;
@@ -93,7 +94,8 @@ public final class Links {
   public void send(int worker, Message message) {
     Numbered frame = new Numbered(roster.generation(), self, ++link(worker).sent, message);
     int bodyBytes = message instanceof Message.Packet(byte[] bytes) ? bytes.length : 0;
-    environment.effects.send(roster.member(worker).address(), Frame.CODEC.encode(frame, bodyBytes + 64));
+    environment.effects.send(
+        roster.member(worker).address(), Frame.CODEC.encode(frame, bodyBytes + 64));
   }
 
   /** Whether the frame is the next on its link. */
@@ -108,7 +110,18 @@ public final class Links {
   }
 
   public void pinged(Ping ping) {
-    expect(link(ping.from()), ping.sent());
+    Link link = link(ping.from());
+    expect(link, ping.sent());
+    if (ping.confirmed() < link.received) {
+      post.send(
+          roster.member(link.worker), new Frame.Received(roster.generation(), self, link.received));
+    }
+  }
+
+  public void confirmed(Frame.Received receipt) {
+    Link link = link(receipt.from());
+    link.confirmed = Math.max(link.confirmed, receipt.count());
+    link.unconfirmedSince = NEVER;
   }
 
   public void answered(Pong pong) {
@@ -118,7 +131,7 @@ public final class Links {
       return;
     }
     link.unansweredSince = NEVER;
-    link.confirmed = Math.max(link.confirmed, pong.ping().sent());
+
     link.lastAnsweredPingMillis = Math.max(link.lastAnsweredPingMillis, pong.ping().sentAtMillis());
     link.roundTripsMillis += environment.realMillis() - pong.ping().sentAtMillis();
     link.roundTrips++;
@@ -131,6 +144,9 @@ public final class Links {
       if (environment.now() - link.unansweredSince >= timeouts.silenceMillis()) {
         trouble.suspect(link.worker, Notice.SUSPECTED_SILENT);
       }
+      if (environment.now() - link.unconfirmedSince >= environment.settings.stuckMillis) {
+        trouble.suspect(link.worker, Notice.SUSPECTED_SLOW);
+      }
       if (isBeat && (link.watched || link.confirmed < link.sent || link.unansweredSince != NEVER)) {
         ping(link);
       }
@@ -142,7 +158,8 @@ public final class Links {
 
   /** If this worker is the slow one, all its links look alike, and it accuses nobody. */
   private void findSlow() {
-    List<Link> measured = used.stream().filter(link -> link.watched && link.roundTrips > 0).toList();
+    List<Link> measured =
+        used.stream().filter(link -> link.watched && link.roundTrips > 0).toList();
     long[] means = measured.stream().mapToLong(Link::meanRoundTripMillis).sorted().toArray();
     for (Link link : measured) {
       long typicalMillis = means[(means.length - 1) / 2];
@@ -158,9 +175,19 @@ public final class Links {
 
   private void ping(Link link) {
     link.unansweredSince = Math.min(link.unansweredSince, environment.now());
+    if (link.confirmed < link.sent) {
+      link.unconfirmedSince = Math.min(link.unconfirmedSince, environment.now());
+    }
     post.send(
         roster.member(link.worker),
-        new Ping(roster.generation(), self, link.worker, link.isChild, link.sent, environment.realMillis()));
+        new Ping(
+            roster.generation(),
+            self,
+            link.worker,
+            link.isChild,
+            link.sent,
+            link.confirmed,
+            environment.realMillis()));
   }
 
   private void expect(Link link, long number) {

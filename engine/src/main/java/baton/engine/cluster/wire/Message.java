@@ -31,11 +31,18 @@ public sealed interface Message {
    *
    * @param groupCount the submissions of all the workers that share the receiver's scribe
    */
-  record Open(Batch.Span span, long endPosition, Limits limits, long grantStart, int grantCount, int groupCount)
+  record Open(
+      Batch.Span span,
+      long endPosition,
+      Limits limits,
+      long grantStart,
+      int grantCount,
+      int groupCount)
       implements Message {}
 
   /** A worker's piece, for its scribe. */
-  record Contribution(long batchStart, int count, int groupCount, byte[] piece) implements Message {}
+  record Contribution(long batchStart, int count, int groupCount, byte[] piece)
+      implements Message {}
 
   /** That many of a batch's submissions are in the log. */
   record Logged(long batchStart, int count, Receipt receipt) implements Upward {}
@@ -44,7 +51,12 @@ public sealed interface Message {
   record Durable(long position) implements Broadcast {}
 
   /** Logged batches, joined into one. */
-  record Replay(List<Batch.Span> spans, long endPosition, Limits limits, List<Long> condemned, List<Receipt> pieces)
+  record Replay(
+      List<Batch.Span> spans,
+      long endPosition,
+      Limits limits,
+      List<Long> condemned,
+      List<Receipt> pieces)
       implements Broadcast {}
 
   /** Every worker has its partitions and the code, so batches may run. */

@@ -10,12 +10,17 @@ import baton.steps.bytes.MalformedBytes;
 public final class Pulse {
   private Pulse() {}
 
+  /** A transport may send a copy of a ping ahead of the queue, to be answered by another thread. */
+  public static boolean isPing(byte[] frame) {
+    return Codec.holds(frame, Ping.class);
+  }
+
   /**
    * Call it on the network thread for every frame, before passing the frame to the worker as usual.
    * Returns a frame to send straight back, or null.
    */
   public static byte[] answer(Member self, byte[] frame) {
-    if (!Codec.holds(frame, Ping.class)) {
+    if (!isPing(frame)) {
       return null;
     }
     try {
