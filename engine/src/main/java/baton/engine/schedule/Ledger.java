@@ -5,6 +5,7 @@ import baton.engine.batch.Reply.Status;
 import baton.engine.batch.Submission;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.CallBytes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ final class Ledger {
   void submit(Submission submission, int transaction) {
     switch (submission) {
       case Submission.Call(String id, byte[] call) ->
-          outbox.claim(site.placement().ownerOf(id), transaction, id, Fingerprint.of(0, call));
+          outbox.claim(site.placement().ownerOf(id), transaction, id, fingerprintOf(call));
       case Submission.Lookup(String id) ->
           outbox.lookup(site.placement().ownerOf(id), transaction, id);
       case Submission.Inspect inspect ->
@@ -142,5 +143,9 @@ final class Ledger {
     RequestRecord record = RequestRecord.decode(stored);
     boolean isMisuse = question.kind == Kind.CLAIM && record.fingerprint() != question.fingerprint;
     return isMisuse ? window.replyOf(transaction, Status.CONFLICT, NO_BODY) : record.reply();
+  }
+
+  private static long fingerprintOf(byte[] call) {
+    return Fingerprint.of(0, CallBytes.identity(call));
   }
 }

@@ -1,0 +1,103 @@
+package baton.benchmarks.study;
+
+import baton.conformance.schedule.Scenario;
+import baton.conformance.schedule.SerialRun;
+import baton.conformance.schedule.Subject;
+import baton.engine.batch.Batch;
+import baton.engine.batch.Submission;
+import baton.engine.schedule.Counter;
+import baton.engine.schedule.Tuning;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.simulator.batch.BatchSimulator;
+import baton.testkit.Call;
+import baton.workloads.Plan;
+import baton.workloads.Profile;
+import baton.workloads.Workload;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+
+/** One batch of a profile on a loaded state, which each scheduler gets its own copy of. */
+final class Study {
+  private static final int LOADING_BATCH = 1_000;
+
+  private final Subject subject;
+  private final Placement placement;
+  private final Map<StateKey, byte[]> loaded = new HashMap<>();
+  private final List<Submission> submissions;
+  private final Batch batch;
+  private final SerialRun serial;
+
+  Study(Profile profile, Plan plan, int workerCount) {
+    Workload workload = profile.workload(plan);
+    subject = Subject.example(workload.application());
+    placement = Placement.even(workerCount);
+    List<Scenario.Request> requests = new ArrayList<>();
+    workload.setup().forEach(phase -> phase.calls().forEach(call -> requests.add(requestOf(call))));
+    int setupCount = requests.size();
+    LongStream.range(0, plan.requests()).forEach(i -> requests.add(requestOf(workload.request(i))));
+    List<Submission> log =
+        requests.stream().<Submission>map(it -> subject.submission(it.id(), it.call())).toList();
+    load(log.subList(0, setupCount));
+    submissions = log.subList(setupCount, log.size());
+    batch = SerialRun.batchOf(setupCount, log.size());
+    serial = new SerialRun(new Scenario(profile.toString(), subject, requests));
+  }
+
+  /** Runs the batch on the real engine, and checks every reply. */
+  BatchSimulator simulate(Tuning tuning) {
+    BatchSimulator cluster =
+        new BatchSimulator(subject.program(), placement, tuning, loaded, new SplittableRandom(1));
+    BatchSimulator.Result result = cluster.run(batch, submissions);
+    for (int i = 0; i < submissions.size(); i++) {
+      serial.check((int) batch.firstPosition() + i, result.replies().get(i));
+    }
+    return cluster;
+  }
+
+  static Cost costOf(BatchSimulator cluster) {
+    return new Cost(
+        cluster.countAt(0, Counter.ROUNDS),
+        cluster.acrossWorkers(Counter.CALLS).getSum(),
+        cluster.countAt(0, Counter.CRITICAL_PATH_WORK));
+  }
+
+  long serialCalls() {
+    IntFunction<SerialStore.Trace> commit = runner(new SerialStore(subject.program(), loaded), true);
+    return LongStream.range(0, submissions.size()).map(i -> commit.apply((int) i).calls()).sum();
+  }
+
+  Cost textbook() {
+    SerialStore store = new SerialStore(subject.program(), loaded);
+    return Textbook.run(placement, submissions.size(), runner(store, false), runner(store, true));
+  }
+
+  private IntFunction<SerialStore.Trace> runner(SerialStore store, boolean keepsEffects) {
+    return i ->
+        store.run(
+            (Submission.Call) submissions.get(i),
+            batch.factsAt(batch.firstPosition() + i),
+            keepsEffects);
+  }
+
+  private void load(List<Submission> setup) {
+    BatchSimulator loader =
+        new BatchSimulator(
+            subject.program(), Placement.even(1), Tuning.DEFAULT, loaded, new SplittableRandom(1));
+    for (int from = 0; from < setup.size(); from += LOADING_BATCH) {
+      int to = Math.min(setup.size(), from + LOADING_BATCH);
+      loader.run(SerialRun.batchOf(from, to), setup.subList(from, to));
+    }
+    loader.snapshot();
+  }
+
+  private static Scenario.Request requestOf(baton.workloads.Call call) {
+    return new Scenario.Request(
+        call.id(), new Call(call.type(), call.key(), call.method(), call.args()));
+  }
+}

@@ -1,0 +1,85 @@
+package baton.benchmarks.study;
+
+import baton.engine.schedule.Counter;
+import baton.engine.schedule.Policy;
+import baton.engine.schedule.Tuning;
+import baton.simulator.batch.BatchSimulator;
+import baton.steps.RunnerThread;
+import baton.workloads.Plan;
+import baton.workloads.Profile;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Prints a Markdown table, with a row for each profile and a column for each scheduler. */
+@Command(
+    name = "study",
+    description =
+        "Counts one batch in the simulator: rounds / calls for each transaction / work on the"
+            + " critical path for each transaction.")
+public final class StudyCommand implements Callable<Integer> {
+  @Option(names = "--profiles", split = ",", description = "As for bench.")
+  private List<String> profiles = List.of("checkout");
+
+  @Option(names = "--policies", split = ",", description = "${COMPLETION-CANDIDATES}")
+  private List<Policy> policies =
+      List.of(Policy.REPAIR_FIRST, Policy.HUDDLE_FIRST, Policy.HUDDLE_EARLY);
+
+  @Option(names = "--batch", description = "Requests in the batch.")
+  private int batchSize = 10_000;
+
+  @Option(names = "--workers", description = "Simulated workers.")
+  private int workerCount = 128;
+
+  @Option(names = "--scale", description = "1 is the profile's full population.")
+  private double scale = 0.025;
+
+  @Option(names = "--seed", description = "Decides the requests.")
+  private long seed = 1;
+
+  @Option(names = "--counters", description = "Also print every counter, in total and at most.")
+  private boolean printsCounters;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    FutureTask<Integer> table = new FutureTask<>(this::printTable, 0);
+    new RunnerThread("study", table).start();
+    return table.get();
+  }
+
+  private void printTable() {
+    StringJoiner heading = newRow().add("profile").add("serial calls").add("textbook");
+    policies.forEach(policy -> heading.add(policy.name()));
+    System.out.println(heading + "\n|" + " --- |".repeat(3 + policies.size()));
+    for (String profile : profiles) {
+      Study study = new Study(Profile.named(profile), Plan.of(seed, scale, batchSize), workerCount);
+      StringJoiner row = newRow().add(profile);
+      row.add("%.1f".formatted((double) study.serialCalls() / batchSize));
+      row.add(study.textbook().perTransaction(batchSize));
+      for (Policy policy : policies) {
+        BatchSimulator cluster = study.simulate(Tuning.DEFAULT.withPolicies(List.of(policy)));
+        row.add(Study.costOf(cluster).perTransaction(batchSize));
+        if (printsCounters) {
+          printCounters(policy, cluster);
+        }
+      }
+      System.out.println(row);
+    }
+  }
+
+  private static void printCounters(Policy policy, BatchSimulator cluster) {
+    for (Counter counter : Counter.values()) {
+      LongSummaryStatistics counts = cluster.acrossWorkers(counter);
+      System.out.printf("%s %-24s%,14d%,12d%n", policy, counter, counts.getSum(), counts.getMax());
+    }
+  }
+
+  private static StringJoiner newRow() {
+    return new StringJoiner(" | ", "| ", " |");
+  }
+}

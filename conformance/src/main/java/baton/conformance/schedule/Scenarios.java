@@ -1,0 +1,93 @@
+package baton.conformance.schedule;
+
+import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.Scenario.Request;
+import baton.testkit.Call;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Makes the scenario of each seed. Few objects and many requests, so that they conflict. */
+public final class Scenarios {
+  private static final Subject TANGLE =
+      Subject.of(ApplicationReader.fromSources(resource("/schedule/Tangle.java")));
+
+  private Scenarios() {}
+
+  public static Scenario of(long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    return seed % 2 == 0 ? tickets(random) : tangle(random);
+  }
+
+  /** Small events that sell out, thin wallets and low limits, so that every refund path runs. */
+  static Scenario tickets(SplittableRandom random) {
+    int events = 1 + random.nextInt(4);
+    int buyers = 2 + random.nextInt(random.nextBoolean() ? 10 : 100);
+    List<Call> calls = new ArrayList<>();
+    for (int event = 0; event < events; event++) {
+      calls.add(Call.of("Setup", "event", "e" + event, 2));
+      calls.add(Call.of("Setup", "sections", "e" + event, 0, 2));
+    }
+    for (int buyer = 0; buyer < buyers; buyer++) {
+      List<Long> balances = List.of(random.nextLong(8_000_000), random.nextLong(500_000));
+      calls.add(Call.of("Setup", "buyer", "b" + buyer, balances, random.nextInt(600)));
+    }
+    for (int left = random.nextInt(150); left > 0; left--) {
+      String buyer = "b" + random.nextInt(buyers + 1);
+      String event = "e" + random.nextInt(1 + random.nextInt(events));
+      calls.add(purchase(random, buyer, event, calls.size()));
+    }
+    return numbered("tickets", Subject.example("kestrel"), calls);
+  }
+
+  private static Call purchase(SplittableRandom random, String buyer, String event, int position) {
+    int wallet = random.nextInt(2);
+    String seat = "{\"section\":%d,\"number\":%d}".formatted(wallet, random.nextInt(500));
+    return switch (random.nextInt(10)) {
+      case 0 -> Call.of("Checkout", "express", buyer, wallet, event, 1 + random.nextInt(40));
+      case 1 -> Call.on("Order", "r" + random.nextInt(position), "cancel");
+      case 2 -> Call.on("Wallet", event + ".promoter", "balance");
+      case 3 ->
+          Call.parse(
+              "Checkout.pick [\"%s\",0,\"%s\",[%s,{\"section\":1,\"number\":%d}]]"
+                  .formatted(buyer, event, seat, random.nextInt(500)));
+      default -> Call.of("Checkout", "checkout", buyer, wallet, event, 1 + random.nextInt(40));
+    };
+  }
+
+  static Scenario tangle(SplittableRandom random) {
+    int knots = 1 + random.nextInt(random.nextBoolean() ? 6 : 200);
+    List<Call> calls = new ArrayList<>(List.of(Call.of("Tangle", "openFixtures")));
+    IntStream.range(0, knots).forEach(knot -> calls.add(Call.of("Tangle", "open", knot)));
+    for (int left = random.nextInt(80); left > 0; left--) {
+      int from = random.nextInt(knots);
+      calls.add(
+          switch (random.nextInt(8)) {
+            case 0 -> Call.of("Tangle", "sprout", from, knots);
+            case 1 -> Call.of("Tangle", "balance", random.nextInt(40) == 0 ? 0 : 1 + from % 2);
+            case 2, 3, 4 -> Call.on("Knot", "k" + from, "pull", knots, random.nextInt(4));
+            default -> Call.of("Tangle", "walk", from, knots, 1 + random.nextInt(4));
+          });
+    }
+    return numbered("tangle", TANGLE, calls);
+  }
+
+  private static Scenario numbered(String name, Subject subject, List<Call> calls) {
+    List<Request> requests =
+        IntStream.range(0, calls.size()).mapToObj(i -> new Request("r" + i, calls.get(i))).toList();
+    return new Scenario(name, subject, requests);
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = Scenarios.class.getResourceAsStream(name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

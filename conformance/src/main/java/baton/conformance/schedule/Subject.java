@@ -1,0 +1,77 @@
+package baton.conformance.schedule;
+
+import baton.compiler.Compiler;
+import baton.compiler.application.Application;
+import baton.compiler.application.ApplicationReader;
+import baton.engine.batch.Submission;
+import baton.engine.state.StateKey;
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Host;
+import baton.steps.Program;
+import baton.steps.Runner;
+import baton.steps.run.Programs;
+import baton.testkit.Call;
+import baton.testkit.plain.PlainApplication;
+import baton.testkit.state.StateText;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** One application, both as it was written and compiled. */
+public record Subject(PlainApplication plain, Program program) {
+  private static final Map<String, Subject> EXAMPLES = new ConcurrentHashMap<>();
+
+  private static final class Nowhere implements Host {
+    @Override
+    public int worker() {
+      return 0;
+    }
+
+    @Override
+    public Cell enter(EntityType type, String key) {
+      throw new AssertionError("decoding entered " + type.name() + "/" + key);
+    }
+
+    @Override
+    public void reenter(Cell cell) {}
+  }
+
+  public static Subject of(Application application) {
+    PlainApplication plain = new PlainApplication(application);
+    return new Subject(plain, Programs.load(Compiler.compile(application)));
+  }
+
+  /** An application under {@code examples/}, compiled once. */
+  public static Subject example(String name) {
+    Path sources = Path.of(System.getProperty("baton.home"), "examples", name, "src/main/java");
+    return EXAMPLES.computeIfAbsent(name, _ -> of(ApplicationReader.read(sources)));
+  }
+
+  public Submission.Call submission(String requestId, Call call) {
+    byte[] bytes =
+        program
+            .catalogue()
+            .encode(call.className(), call.key(), call.method(), call.argumentsJson());
+    return new Submission.Call(requestId, bytes);
+  }
+
+  /** The stored entities, in the form that the uncompiled run gives its own. */
+  public SortedMap<String, String> describe(Map<StateKey, byte[]> stored) {
+    Map<String, EntityType> types =
+        program.entityTypes().stream().collect(Collectors.toMap(EntityType::name, type -> type));
+    Runner runner = program.newRunner(new Nowhere());
+    SortedMap<String, String> state = new TreeMap<>();
+    stored.forEach(
+        (name, bytes) -> {
+          if (!name.isRequest()) {
+            EntityType type = types.get(name.typeName());
+            state.put(name.toString(), StateText.of(runner.decode(type, name.key(), bytes)));
+          }
+        });
+    return state;
+  }
+}

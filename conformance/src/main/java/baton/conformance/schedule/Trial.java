@@ -1,0 +1,137 @@
+package baton.conformance.schedule;
+
+import baton.engine.batch.Submission;
+import baton.engine.schedule.Counter;
+import baton.engine.schedule.Policy;
+import baton.engine.schedule.Tuning;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.simulator.batch.BatchSimulator;
+import baton.testkit.state.StateText;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * One seed. It runs a log twice, under different workers, batches and policies. Each run must equal
+ * the serial run, and the two must agree to the byte.
+ */
+public final class Trial {
+  private static final int MOST_WORKERS = 64;
+
+  private record Result(long digest, Map<StateKey, byte[]> stored) {}
+
+  private final SplittableRandom random;
+  private final Scenario scenario;
+  private final SerialRun serial;
+  private final List<Submission> log;
+  private final Map<Counter, Long> totals = new EnumMap<>(Counter.class);
+
+  private Trial(Scenario original, SplittableRandom random) {
+    this.random = random;
+    scenario = new Scenario(original.name(), original.subject(), withRetries(original.requests()));
+    serial = new SerialRun(scenario);
+    log = scenario.requests().stream().map(this::submissionOf).toList();
+  }
+
+  /** Returns what the schedulers counted, or throws an {@link AssertionError}. */
+  public static Map<Counter, Long> run(Scenario scenario, long seed) {
+    Trial trial = new Trial(scenario, new SplittableRandom(seed));
+    requireEqual(trial.runLog(), trial.runLog());
+    return trial.totals;
+  }
+
+  private Result runLog() {
+    Map<StateKey, byte[]> stored = new HashMap<>();
+    long digest = 0;
+    int longestBatch = random.nextInt(3) == 0 ? log.size() : 1 + random.nextInt(log.size());
+    BatchSimulator cluster = newCluster(stored);
+    for (int from = 0, to; from < log.size(); from = to) {
+      to = Math.min(log.size(), from + longestBatch / 2 + 1 + random.nextInt(longestBatch));
+      BatchSimulator.Result result = cluster.run(SerialRun.batchOf(from, to), log.subList(from, to));
+      for (int position = from; position < to; position++) {
+        serial.check(position, result.replies().get(position - from));
+      }
+      digest += result.digest();
+      if (random.nextInt(16) == 0) {
+        retire(cluster);
+        cluster = newCluster(stored);
+      } else if (random.nextInt(3) == 0) {
+        cluster.cut();
+      }
+    }
+    retire(cluster);
+    StateText.difference(serial.state(), scenario.subject().describe(stored))
+        .ifPresent(
+            difference -> {
+              throw new AssertionError("the final state differs at " + difference);
+            });
+    return new Result(digest, stored);
+  }
+
+  private BatchSimulator newCluster(Map<StateKey, byte[]> stored) {
+    int workers = 1 + random.nextInt(random.nextInt(4) == 0 ? MOST_WORKERS : 8);
+    Placement placement = new Placement(workers, _ -> random.nextInt(workers));
+    Tuning tuning = Tuning.DEFAULT.withMostHuddles(1 + random.nextInt(4));
+    if (random.nextInt(8) > 0) {
+      tuning = tuning.withPolicies(List.of(Policy.values()[random.nextInt(Policy.values().length)]));
+    }
+    switch (random.nextInt(12)) {
+      case 0 -> tuning = tuning.withPrefixCount(1 + random.nextInt(50));
+      case 1 -> tuning = tuning.withPrefixBytes(random.nextInt(50_000));
+      case 2 -> tuning = tuning.withCacheBytes(random.nextInt(2_000));
+      default -> {}
+    }
+    return new BatchSimulator(scenario.subject().program(), placement, tuning, stored, random);
+  }
+
+  private void retire(BatchSimulator cluster) {
+    cluster.snapshot();
+    for (Counter counter : Counter.values()) {
+      totals.merge(counter, cluster.acrossWorkers(counter).getSum(), Long::sum);
+    }
+  }
+
+  /** Mixes in retries, IDs used again for another call, and look-ups that may come too early. */
+  private List<Scenario.Request> withRetries(List<Scenario.Request> requests) {
+    List<Scenario.Request> mixed = new ArrayList<>();
+    for (int i = 0; i < requests.size(); i++) {
+      mixed.add(requests.get(i));
+      Scenario.Request earlier = requests.get(random.nextInt(i + 1));
+      Scenario.Request any = requests.get(random.nextInt(requests.size()));
+      switch (random.nextInt(40)) {
+        case 0, 1 -> mixed.add(earlier);
+        case 2 -> mixed.add(new Scenario.Request(any.id(), null));
+        case 3 -> {
+          if (!any.call().method().equals(earlier.call().method())) {
+            mixed.add(new Scenario.Request(earlier.id(), any.call()));
+          }
+        }
+        default -> {}
+      }
+    }
+    return mixed;
+  }
+
+  private Submission submissionOf(Scenario.Request request) {
+    return request.call() == null
+        ? new Submission.Lookup(request.id())
+        : scenario.subject().submission(request.id(), request.call());
+  }
+
+  private static void requireEqual(Result first, Result second) {
+    if (first.digest != second.digest || first.stored.size() != second.stored.size()) {
+      throw new AssertionError("two runs of one log gave different replies or keys");
+    }
+    first.stored.forEach(
+        (key, bytes) -> {
+          if (!Arrays.equals(bytes, second.stored.get(key))) {
+            throw new AssertionError("two runs of one log stored different bytes for " + key);
+          }
+        });
+  }
+}
