@@ -33,14 +33,14 @@ final class Study {
   private final Batch batch;
   private final SerialRun serial;
 
-  Study(Profile profile, Plan plan, int workerCount) {
+  Study(Profile profile, Plan plan, int batchSize, int workerCount) {
     Workload workload = profile.workload(plan);
     subject = Subject.example(workload.application());
     placement = Placement.even(workerCount);
     List<Scenario.Request> requests = new ArrayList<>();
     workload.setup().forEach(phase -> phase.calls().forEach(call -> requests.add(requestOf(call))));
     int setupCount = requests.size();
-    LongStream.range(0, plan.requests()).forEach(i -> requests.add(requestOf(workload.request(i))));
+    LongStream.range(0, batchSize).forEach(i -> requests.add(requestOf(workload.request(i))));
     List<Submission> log =
         requests.stream().<Submission>map(it -> subject.submission(it.id(), it.call())).toList();
     load(log.subList(0, setupCount));

@@ -39,6 +39,9 @@ public final class StudyCommand implements Callable<Integer> {
   @Option(names = "--scale", description = "1 is the profile's full population.")
   private double scale = 0.025;
 
+  @Option(names = "--stock", description = "Requests to stock for. The default is a full on-sale.")
+  private long stockRequests = 15_000_000;
+
   @Option(names = "--seed", description = "Decides the requests.")
   private long seed = 1;
 
@@ -57,7 +60,8 @@ public final class StudyCommand implements Callable<Integer> {
     policies.forEach(policy -> heading.add(policy.name()));
     System.out.println(heading + "\n|" + " --- |".repeat(3 + policies.size()));
     for (String profile : profiles) {
-      Study study = new Study(Profile.named(profile), Plan.of(seed, scale, batchSize), workerCount);
+      Plan plan = Plan.of(seed, scale, stockRequests);
+      Study study = new Study(Profile.named(profile), plan, batchSize, workerCount);
       StringJoiner row = newRow().add(profile);
       row.add("%.1f".formatted((double) study.serialCalls() / batchSize));
       row.add(study.textbook().perTransaction(batchSize));
