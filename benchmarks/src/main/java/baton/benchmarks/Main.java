@@ -3,6 +3,7 @@ package baton.benchmarks;
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
 import baton.benchmarks.faults.FaultsCommand;
+import baton.benchmarks.study.StudyCommand;
 import baton.cli.Mistake;
 import baton.workloads.Profile;
 import baton.workloads.Share;
@@ -18,7 +19,7 @@ import picocli.CommandLine.ScopeType;
     name = "baton",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, DemoCommand.class, FaultsCommand.class})
+    subcommands = {BenchCommand.class, DemoCommand.class, FaultsCommand.class, StudyCommand.class})
 public final class Main {
   private Main() {}
 

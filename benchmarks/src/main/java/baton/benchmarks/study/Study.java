@@ -68,7 +68,8 @@ final class Study {
   }
 
   long serialCalls() {
-    IntFunction<SerialStore.Trace> commit = runner(new SerialStore(subject.program(), loaded), true);
+    IntFunction<SerialStore.Trace> commit =
+        runner(new SerialStore(subject.program(), loaded), true);
     return LongStream.range(0, submissions.size()).map(i -> commit.apply((int) i).calls()).sum();
   }
 

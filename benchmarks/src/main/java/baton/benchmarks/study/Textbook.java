@@ -17,8 +17,8 @@ import java.util.function.IntFunction;
  * the batch. Those that conflict with an earlier one run again, taking their locks in order.
  *
  * <p>It runs the real compiled code, but works out the rounds from traces instead of sending
- * messages. Every doubt goes its way: the fallback knows each transaction's true keys, a lock passes
- * to the next holder in one round, and returns to a caller cost no hop.
+ * messages. Every doubt goes its way: the fallback knows each transaction's true keys, a lock
+ * passes to the next holder in one round, and returns to a caller cost no hop.
  */
 final class Textbook {
   /** To exchange the read and write sets, and then the verdicts. */
@@ -46,11 +46,13 @@ final class Textbook {
     for (int transaction = 0; transaction < count; transaction++) {
       Trace trace = rehearse.apply(transaction);
       rounds = Math.max(rounds, textbook.travel(trace, 0));
-      (trace.path().stream().anyMatch(writtenEarlier::contains) ? losers : winners).add(transaction);
+      (trace.path().stream().anyMatch(writtenEarlier::contains) ? losers : winners)
+          .add(transaction);
       writtenEarlier.addAll(trace.written());
     }
     winners.forEach(commit::apply);
-    rounds = textbook.fallBack(losers.stream().map(commit::apply).toList(), rounds + CONFLICT_ROUNDS);
+    rounds =
+        textbook.fallBack(losers.stream().map(commit::apply).toList(), rounds + CONFLICT_ROUNDS);
     return new Cost(rounds, textbook.calls, textbook.criticalPathWork());
   }
 

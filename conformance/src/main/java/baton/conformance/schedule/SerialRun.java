@@ -80,7 +80,8 @@ public final class SerialRun {
 
   private Expected run(Scenario.Request request, int position) {
     baton.testkit.Reply outcome =
-        oracle.run(request.id(), batchOf(position, position + 1L).factsAt(position), request.call());
+        oracle.run(
+            request.id(), batchOf(position, position + 1L).factsAt(position), request.call());
     return new Expected(outcome.committed() ? Status.COMMITTED : Status.ABORTED, position, outcome);
   }
 }

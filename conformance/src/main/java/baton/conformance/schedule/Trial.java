@@ -52,7 +52,8 @@ public final class Trial {
     BatchSimulator cluster = newCluster(stored);
     for (int from = 0, to; from < log.size(); from = to) {
       to = Math.min(log.size(), from + longestBatch / 2 + 1 + random.nextInt(longestBatch));
-      BatchSimulator.Result result = cluster.run(SerialRun.batchOf(from, to), log.subList(from, to));
+      BatchSimulator.Result result =
+          cluster.run(SerialRun.batchOf(from, to), log.subList(from, to));
       for (int position = from; position < to; position++) {
         serial.check(position, result.replies().get(position - from));
       }
@@ -78,7 +79,8 @@ public final class Trial {
     Placement placement = new Placement(workers, _ -> random.nextInt(workers));
     Tuning tuning = Tuning.DEFAULT.withMostHuddles(1 + random.nextInt(4));
     if (random.nextInt(8) > 0) {
-      tuning = tuning.withPolicies(List.of(Policy.values()[random.nextInt(Policy.values().length)]));
+      tuning =
+          tuning.withPolicies(List.of(Policy.values()[random.nextInt(Policy.values().length)]));
     }
     switch (random.nextInt(12)) {
       case 0 -> tuning = tuning.withPrefixCount(1 + random.nextInt(50));

@@ -1,0 +1,11 @@
+package baton.conformance;
+
+import baton.conformance.schedule.ScheduleCampaign;
+import picocli.CommandLine.Command;
+
+/** The seeded campaigns that run the real engine in one thread. */
+@Command(
+    name = "simulate",
+    description = "Runs the real engine in a seeded simulator, against the uncompiled classes.",
+    subcommands = {ScheduleCampaign.class})
+public final class SimulateCommand {}
