@@ -1,8 +1,8 @@
 package baton.benchmarks.study;
 
+import baton.conformance.schedule.BothForms;
 import baton.conformance.schedule.Scenario;
 import baton.conformance.schedule.SerialRun;
-import baton.conformance.schedule.Subject;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.schedule.Counter;
@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 final class Study {
   private static final int LOADING_BATCH = 1_000;
 
-  private final Subject subject;
+  private final BothForms forms;
   private final Placement placement;
   private final Map<StateKey, byte[]> loaded = new HashMap<>();
   private final List<Submission> submissions;
@@ -35,24 +35,24 @@ final class Study {
 
   Study(Profile profile, Plan plan, int batchSize, int workerCount) {
     Workload workload = profile.workload(plan);
-    subject = Subject.example(workload.application());
+    forms = BothForms.example(workload.application());
     placement = Placement.even(workerCount);
     List<Scenario.Request> requests = new ArrayList<>();
     workload.setup().forEach(phase -> phase.calls().forEach(call -> requests.add(requestOf(call))));
     int setupCount = requests.size();
     LongStream.range(0, batchSize).forEach(i -> requests.add(requestOf(workload.request(i))));
     List<Submission> log =
-        requests.stream().<Submission>map(it -> subject.submission(it.id(), it.call())).toList();
+        requests.stream().<Submission>map(it -> forms.submission(it.id(), it.call())).toList();
     load(log.subList(0, setupCount));
     submissions = log.subList(setupCount, log.size());
     batch = SerialRun.batchOf(setupCount, log.size());
-    serial = new SerialRun(new Scenario(profile.toString(), subject, requests));
+    serial = new SerialRun(new Scenario(profile.toString(), forms, requests));
   }
 
   /** Runs the batch on the real engine, and checks every reply. */
   BatchSimulator simulate(Tuning tuning) {
     BatchSimulator cluster =
-        new BatchSimulator(subject.program(), placement, tuning, loaded, new SplittableRandom(1));
+        new BatchSimulator(forms.program(), placement, tuning, loaded, new SplittableRandom(1));
     BatchSimulator.Result result = cluster.run(batch, submissions);
     for (int i = 0; i < submissions.size(); i++) {
       serial.check((int) batch.firstPosition() + i, result.replies().get(i));
@@ -68,13 +68,12 @@ final class Study {
   }
 
   long serialCalls() {
-    IntFunction<SerialStore.Trace> commit =
-        runner(new SerialStore(subject.program(), loaded), true);
+    IntFunction<SerialStore.Trace> commit = runner(new SerialStore(forms.program(), loaded), true);
     return LongStream.range(0, submissions.size()).map(i -> commit.apply((int) i).calls()).sum();
   }
 
   Cost textbook() {
-    SerialStore store = new SerialStore(subject.program(), loaded);
+    SerialStore store = new SerialStore(forms.program(), loaded);
     return Textbook.run(placement, submissions.size(), runner(store, false), runner(store, true));
   }
 
@@ -89,7 +88,7 @@ final class Study {
   private void load(List<Submission> setup) {
     BatchSimulator loader =
         new BatchSimulator(
-            subject.program(), Placement.even(1), Tuning.DEFAULT, loaded, new SplittableRandom(1));
+            forms.program(), Placement.even(1), Tuning.DEFAULT, loaded, new SplittableRandom(1));
     for (int from = 0; from < setup.size(); from += LOADING_BATCH) {
       int to = Math.min(setup.size(), from + LOADING_BATCH);
       loader.run(SerialRun.batchOf(from, to), setup.subList(from, to));

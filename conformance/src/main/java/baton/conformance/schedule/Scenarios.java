@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /** Makes the scenario of each seed. Few objects and many requests, so that they conflict. */
 public final class Scenarios {
-  private static final Subject TANGLE =
-      Subject.of(ApplicationReader.fromSources(resource("/schedule/Tangle.java")));
+  private static final BothForms TANGLE =
+      BothForms.of(ApplicationReader.fromSources(resource("/schedule/Tangle.java")));
 
   private Scenarios() {}
 
@@ -42,7 +42,7 @@ public final class Scenarios {
       String event = "e" + random.nextInt(1 + random.nextInt(events));
       calls.add(purchase(random, buyer, event, calls.size()));
     }
-    return numbered("tickets", Subject.example("kestrel"), calls);
+    return numbered("tickets", BothForms.example("kestrel"), calls);
   }
 
   private static Call purchase(SplittableRandom random, String buyer, String event, int position) {
@@ -77,10 +77,10 @@ public final class Scenarios {
     return numbered("tangle", TANGLE, calls);
   }
 
-  private static Scenario numbered(String name, Subject subject, List<Call> calls) {
+  private static Scenario numbered(String name, BothForms forms, List<Call> calls) {
     List<Request> requests =
         IntStream.range(0, calls.size()).mapToObj(i -> new Request("r" + i, calls.get(i))).toList();
-    return new Scenario(name, subject, requests);
+    return new Scenario(name, forms, requests);
   }
 
   private static String resource(String name) {

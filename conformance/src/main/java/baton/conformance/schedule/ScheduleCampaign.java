@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Runs a {@link Trial} for each of many seeds. */
+/** Runs a {@link SeededRun} for each of many seeds. */
 @Command(
     name = "schedule",
     description = "Compares the scheduler with the serial run, on 1 to 64 simulated workers.")
@@ -53,11 +53,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
           System.out.println("replay with: bin/baton simulate schedule --seed " + seed);
           failure.printStackTrace(System.out);
         });
-    System.out.printf(
-        report.failures.isEmpty() ? "%d seeds from %d, no mismatch%n" : "FAILED%n",
-        seedCount,
-        firstSeed);
-    return report.failures.isEmpty() ? 0 : 1;
+    if (!report.failures.isEmpty()) {
+      return 1;
+    }
+    System.out.printf("%d seeds from %d, no mismatch%n", seedCount, firstSeed);
+    return 0;
   }
 
   private static void runSeeds(AtomicLong next, long endSeed, Report report) {
@@ -66,7 +66,7 @@ public final class ScheduleCampaign implements Callable<Integer> {
         return;
       }
       try {
-        Map<Counter, Long> counts = Trial.run(Scenarios.of(seed), seed);
+        Map<Counter, Long> counts = SeededRun.run(Scenarios.of(seed), seed);
         synchronized (report) {
           counts.forEach((counter, count) -> report.totals.merge(counter, count, Long::sum));
         }

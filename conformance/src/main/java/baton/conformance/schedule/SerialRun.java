@@ -27,7 +27,7 @@ public final class SerialRun {
 
   public SerialRun(Scenario scenario) {
     this.scenario = scenario;
-    oracle = scenario.subject().plain().newTestkit();
+    oracle = scenario.forms().plain().newTestkit();
     Map<String, Integer> firstUses = new HashMap<>();
     for (Scenario.Request request : scenario.requests()) {
       int position = expected.size();

@@ -22,8 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** One application, both as it was written and compiled. */
-public record Subject(PlainApplication plain, Program program) {
-  private static final Map<String, Subject> EXAMPLES = new ConcurrentHashMap<>();
+public record BothForms(PlainApplication plain, Program program) {
+  private static final Map<String, BothForms> EXAMPLES = new ConcurrentHashMap<>();
 
   private static final class Nowhere implements Host {
     @Override
@@ -40,13 +40,13 @@ public record Subject(PlainApplication plain, Program program) {
     public void reenter(Cell cell) {}
   }
 
-  public static Subject of(Application application) {
+  public static BothForms of(Application application) {
     PlainApplication plain = new PlainApplication(application);
-    return new Subject(plain, Programs.load(Compiler.compile(application)));
+    return new BothForms(plain, Programs.load(Compiler.compile(application)));
   }
 
   /** An application under {@code examples/}, compiled once. */
-  public static Subject example(String name) {
+  public static BothForms example(String name) {
     Path sources = Path.of(System.getProperty("baton.home"), "examples", name, "src/main/java");
     return EXAMPLES.computeIfAbsent(name, _ -> of(ApplicationReader.read(sources)));
   }

@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
  * One seed. It runs a log twice, under different workers, batches and policies. Each run must equal
  * the serial run, and the two must agree to the byte.
  */
-public final class Trial {
+public final class SeededRun {
   private static final int MOST_WORKERS = 64;
 
   private record Result(long digest, Map<StateKey, byte[]> stored) {}
@@ -31,18 +31,18 @@ public final class Trial {
   private final List<Submission> log;
   private final Map<Counter, Long> totals = new EnumMap<>(Counter.class);
 
-  private Trial(Scenario original, SplittableRandom random) {
+  private SeededRun(Scenario original, SplittableRandom random) {
     this.random = random;
-    scenario = new Scenario(original.name(), original.subject(), withRetries(original.requests()));
+    scenario = new Scenario(original.name(), original.forms(), withRetries(original.requests()));
     serial = new SerialRun(scenario);
     log = scenario.requests().stream().map(this::submissionOf).toList();
   }
 
   /** Returns what the schedulers counted, or throws an {@link AssertionError}. */
   public static Map<Counter, Long> run(Scenario scenario, long seed) {
-    Trial trial = new Trial(scenario, new SplittableRandom(seed));
-    requireEqual(trial.runLog(), trial.runLog());
-    return trial.totals;
+    SeededRun seeded = new SeededRun(scenario, new SplittableRandom(seed));
+    requireEqual(seeded.runLog(), seeded.runLog());
+    return seeded.totals;
   }
 
   private Result runLog() {
@@ -66,7 +66,7 @@ public final class Trial {
       }
     }
     retire(cluster);
-    StateText.difference(serial.state(), scenario.subject().describe(stored))
+    StateText.difference(serial.state(), scenario.forms().describe(stored))
         .ifPresent(
             difference -> {
               throw new AssertionError("the final state differs at " + difference);
@@ -88,7 +88,7 @@ public final class Trial {
       case 2 -> tuning = tuning.withCacheBytes(random.nextInt(2_000));
       default -> {}
     }
-    return new BatchSimulator(scenario.subject().program(), placement, tuning, stored, random);
+    return new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
   }
 
   private void retire(BatchSimulator cluster) {
@@ -122,7 +122,7 @@ public final class Trial {
   private Submission submissionOf(Scenario.Request request) {
     return request.call() == null
         ? new Submission.Lookup(request.id())
-        : scenario.subject().submission(request.id(), request.call());
+        : scenario.forms().submission(request.id(), request.call());
   }
 
   private static void requireEqual(Result first, Result second) {
