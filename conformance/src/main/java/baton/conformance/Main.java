@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     subcommands = {
       DifferCommand.class,
+      SimulateCommand.class,
     })
 public final class Main {
   private Main() {}

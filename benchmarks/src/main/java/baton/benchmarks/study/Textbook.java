@@ -50,7 +50,9 @@ final class Textbook {
           .add(transaction);
       writtenEarlier.addAll(trace.written());
     }
-    winners.forEach(commit::apply);
+    for (int winner : winners) {
+      Trace _ = commit.apply(winner); // Its first run stands, so this one is free.
+    }
     rounds =
         textbook.fallBack(losers.stream().map(commit::apply).toList(), rounds + CONFLICT_ROUNDS);
     return new Cost(rounds, textbook.calls, textbook.criticalPathWork());

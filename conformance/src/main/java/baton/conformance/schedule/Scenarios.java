@@ -1,6 +1,9 @@
 package baton.conformance.schedule;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.corpus.Corpus;
+import baton.conformance.corpus.Subject;
+import baton.conformance.random.RandomPrograms;
 import baton.conformance.schedule.Scenario.Request;
 import baton.testkit.Call;
 import java.io.IOException;
@@ -9,7 +12,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Makes the scenario of each seed. Few objects and many requests, so that they conflict. */
@@ -17,11 +22,52 @@ public final class Scenarios {
   private static final BothForms TANGLE =
       BothForms.of(ApplicationReader.fromSources(resource("/schedule/Tangle.java")));
 
+  private static final int SEEDS_PER_PROGRAM = 100;
+  private static final Map<Long, BothForms> RECENT_PROGRAMS = new ConcurrentHashMap<>();
+
+  /** Loaded when first needed. */
+  private static final class Constructs {
+    static final List<Subject> ORDINARY =
+        Corpus.load().stream().filter(Subject::isOrdinary).toList();
+    static final Map<String, BothForms> COMPILED = new ConcurrentHashMap<>();
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
-    return seed % 2 == 0 ? tickets(random) : tangle(random);
+    return switch (Math.floorMod(seed, 4)) {
+      case 0 -> tickets(random);
+      case 1 -> tangle(random);
+      case 2 -> construct(seed / 4, random);
+      default -> generated(seed / SEEDS_PER_PROGRAM, random);
+    };
+  }
+
+  /** A case of the compiler's suite: its requests, and then more of them in any order. */
+  private static Scenario construct(long number, SplittableRandom random) {
+    Subject subject = Constructs.ORDINARY.get(Math.floorMod(number, Constructs.ORDINARY.size()));
+    List<Call> calls = new ArrayList<>(subject.calls());
+    for (int left = random.nextInt(10); left > 0; left--) {
+      calls.add(calls.get(random.nextInt(calls.size())));
+    }
+    BothForms forms =
+        Constructs.COMPILED.computeIfAbsent(
+            subject.name(), _ -> BothForms.of(subject.application()));
+    return numbered(subject.name(), forms, calls);
+  }
+
+  private static Scenario generated(long program, SplittableRandom random) {
+    BothForms forms =
+        RECENT_PROGRAMS.computeIfAbsent(
+            program,
+            _ -> BothForms.of(RandomPrograms.generate(program, 1).getFirst().application()));
+    RECENT_PROGRAMS.keySet().removeIf(older -> Math.abs(older - program) > 4);
+    List<Call> calls = new ArrayList<>(List.of(Call.of("Main", "open")));
+    for (int left = random.nextInt(30); left >= 0; left--) {
+      calls.add(RandomPrograms.call(random));
+    }
+    return numbered("program " + program, forms, calls);
   }
 
   /** Small events that sell out, thin wallets and low limits, so that every refund path runs. */
