@@ -73,10 +73,23 @@ public final class Text {
         format(
             "  %.0f batches, each with %.1f rounds and %.1f re-executions",
             usage.batches(), usage.roundsPerBatch(), usage.reexecutionsPerBatch()));
+    if (usage.rises("baton_continuations_sent_total").getSum() > 0) {
+      lines.add("  " + messages(usage, Math.max(1, summary.answered())));
+    }
     if (summary.recovery() != null) {
       lines.add("  " + recovery(summary.recovery()));
     }
     return lines;
+  }
+
+  private static String messages(Usage usage, long requests) {
+    var returns = usage.rises("baton_returns_received_total");
+    return format(
+        "a request sent %.1f continuations, of %.0f bytes in all; each worker got %.0f to %.0f returns",
+        usage.rises("baton_continuations_sent_total").getSum() / requests,
+        usage.rises("baton_continuation_bytes_sent_total").getSum() / requests,
+        returns.getMin(),
+        returns.getMax());
   }
 
   private static String cpu(Summary summary) {

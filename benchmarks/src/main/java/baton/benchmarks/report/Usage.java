@@ -1,5 +1,6 @@
 package baton.benchmarks.report;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 
 /**
@@ -18,6 +19,13 @@ public record Usage(
     double roundsPerBatch,
     double reexecutionsPerBatch,
     Map<String, Map<String, Double>> counters) {
+
+  /** How far a counter without labels rose, over the workers. */
+  DoubleSummaryStatistics rises(String counter) {
+    return counters.values().stream()
+        .mapToDouble(worker -> worker.getOrDefault(counter, 0.0))
+        .summaryStatistics();
+  }
 
   /** Only one share watches the cluster, but each knows its own cost. */
   Usage plus(Usage other) {
