@@ -1,0 +1,23 @@
+package baton.compiler.check;
+
+import baton.compiler.application.Application;
+import baton.compiler.check.sharing.SharingCheck;
+import baton.compiler.diagnostics.Diagnostics;
+
+/** The first stage. It runs on the classes as javac wrote them. */
+public final class Checks {
+  private Checks() {}
+
+  /** Reports every error. Refused code that no request can reach is taken out instead. */
+  public static void run(Application application, Diagnostics diagnostics) {
+    Reach reach = new Reach(application);
+    Findings findings = new Findings(application, reach, diagnostics);
+    new WorkflowCheck(application, findings).run();
+    new EntityCheck(application, findings).run();
+    new LibraryCheck(application, findings).run();
+    new StaticsCheck(application, reach, findings).run();
+    new IdentityCheck(application, findings).run();
+    new SharingCheck(application, reach, findings).run();
+    DeadCode.disarm(application, reach, findings.refusedButUnreachable());
+  }
+}

@@ -1,0 +1,110 @@
+package baton.compiler.check;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Says why one parameter's type cannot be read from JSON, if it cannot. */
+final class JsonForms {
+  private static final Pattern SCALARS =
+      Pattern.compile(
+          "java/lang/(String|Boolean|Character|Byte|Short|Integer|Long|Float|Double)"
+              + "|java/math/Big(Decimal|Integer)|java/util/UUID"
+              + "|java/time/(Instant|Duration|Period|Local(Date|Time|DateTime)|Offset(Date)?Time"
+              + "|ZonedDateTime|Year|YearMonth|MonthDay|ZoneId|ZoneOffset)");
+  private static final Pattern ANY_VALUE =
+      Pattern.compile("java/lang/(Object|Number|CharSequence|Comparable)");
+  private static final Pattern SEQUENCES =
+      Pattern.compile(
+          "java/lang/Iterable|java/util/(Optional(Int|Long|Double)?|(Sequenced)?Collection"
+              + "|(Array|Linked)?List|(Sequenced|Sorted|Navigable|Hash|LinkedHash|Tree)?Set"
+              + "|(Priority)?Queue|(Array)?Deque)");
+  private static final Pattern MAPS =
+      Pattern.compile("java/util/(Sequenced|Sorted|Navigable|Hash|LinkedHash|Tree)?Map");
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Set<String> seen = new HashSet<>();
+
+  JsonForms(Application application) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+  }
+
+  Optional<String> obstacle(TypeUse parameter) {
+    return parameter.name().equals(Hierarchy.OBJECT)
+        ? Optional.of("Object does not say what a client should send")
+        : within(parameter);
+  }
+
+  private Optional<String> within(TypeUse type) {
+    String name = type.name();
+    if (isScalar(name) || hierarchy.isEntity(name)) {
+      return Optional.empty();
+    }
+    if (MAPS.matcher(name).matches() && !type.arguments().isEmpty()) {
+      String key = type.arguments().getFirst().name();
+      if (!isScalar(key)) {
+        return Optional.of("a map's keys must be strings, numbers or enums");
+      }
+    }
+    if (name.equals(TypeUse.ARRAY)
+        || SEQUENCES.matcher(name).matches()
+        || MAPS.matcher(name).matches()) {
+      return firstIn(type.arguments());
+    }
+    ClassNode declared = application.find(name);
+    if (declared == null) {
+      return Optional.of(Names.qualified(name) + " cannot be written as JSON");
+    }
+    return firstIn(type.arguments()).or(() -> inClass(declared));
+  }
+
+  private Optional<String> inClass(ClassNode type) {
+    if (!seen.add(type.name)) {
+      return Optional.empty();
+    }
+    if ((type.access & ACC_ABSTRACT) != 0) {
+      return hierarchy.mayBeEntity(type.name)
+          ? Optional.empty()
+          : Optional.of(Names.simple(type.name) + " is abstract, so the class to make is unknown");
+    }
+    for (ClassNode parent : hierarchy.superclasses(type.name)) {
+      if (!application.contains(parent.name) && !parent.name.matches("java/lang/(Object|Record)")) {
+        return Optional.of(Names.simple(type.name) + " extends " + Names.qualified(parent.name));
+      }
+    }
+    for (Field field : TypeUse.instanceFields(application, type.name)) {
+      if (field.is(ACC_SYNTHETIC)) {
+        return Optional.of(Names.simple(type.name) + " is an inner class");
+      }
+      Optional<String> why = field.is(ACC_TRANSIENT) ? Optional.empty() : within(TypeUse.of(field));
+      if (why.isPresent()) {
+        return Optional.of("in " + field + ", " + why.get());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> firstIn(List<TypeUse> types) {
+    return types.stream().flatMap(type -> within(type).stream()).findFirst();
+  }
+
+  private boolean isScalar(String name) {
+    return name.equals(TypeUse.PRIMITIVE)
+        || name.equals(TypeUse.VARIABLE)
+        || SCALARS.matcher(name).matches()
+        || ANY_VALUE.matcher(name).matches()
+        || (!name.equals("java/lang/Enum") && hierarchy.isSubtype(name, "java/lang/Enum"));
+  }
+}

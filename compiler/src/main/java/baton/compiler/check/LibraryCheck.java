@@ -1,0 +1,156 @@
+package baton.compiler.check;
+
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.MemberTable;
+import baton.compiler.application.Method;
+import baton.compiler.diagnostics.Rule;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+
+/** Holds everything outside the application against library.txt, and refuses locks. */
+final class LibraryCheck {
+  /** The rule is null if the member is allowed. */
+  private record Verdict(Rule rule, String fix) {
+    static Verdict parse(String text) {
+      String[] parts = text.split("\\s+", 2);
+      if (parts[0].equals("yes")) {
+        return new Verdict(null, "");
+      }
+      Rule rule = Rule.valueOf(parts[0]);
+      return new Verdict(rule, parts.length > 1 ? parts[1] : rule.fix());
+    }
+  }
+
+  private static final MemberTable<Verdict> LIBRARY =
+      new MemberTable<>(LibraryCheck.class, "library.txt", Verdict::parse);
+  private static final Set<String> BOOTSTRAPS_OF_JAVAC =
+      Set.of(
+          "java/lang/invoke/LambdaMetafactory",
+          "java/lang/invoke/StringConcatFactory",
+          "java/lang/runtime/ObjectMethods",
+          "java/lang/runtime/SwitchBootstraps");
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Findings findings;
+  private final Map<Call, Verdict> verdicts = new HashMap<>();
+
+  LibraryCheck(Application application, Findings findings) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+    this.findings = findings;
+  }
+
+  void run() {
+    for (Method method : application.methods()) {
+      checkDeclaration(method);
+      for (AbstractInsnNode instruction : method.node().instructions) {
+        check(new Site(method, instruction));
+      }
+    }
+  }
+
+  private void checkDeclaration(Method method) {
+    Site site = new Site(method, null);
+    if (method.is(ACC_SYNCHRONIZED)) {
+      String what = method + " is synchronized";
+      boolean hasCode = method.node().instructions.size() > 0;
+      if (hasCode) {
+        Site start = new Site(method, method.node().instructions.getFirst().getNext());
+        what += " (its body starts at " + findings.locate(start) + ")";
+      }
+      findings.code(Rule.THREADS, site, what);
+    } else if (method.is(ACC_NATIVE)) {
+      findings.code(Rule.UNSUPPORTED_LIBRARY, site, method + " is native");
+    } else if (!method.is(ACC_STATIC)
+        && (method.node().name + method.node().desc).equals("finalize()V")) {
+      findings.code(Rule.THREADS, site, method + " would be run by the garbage collector");
+    }
+  }
+
+  private void check(Site site) {
+    AbstractInsnNode instruction = site.instruction();
+    Call call = Call.of(instruction);
+    if (call != null) {
+      checkCall(site, call);
+    } else if (instruction instanceof FieldInsnNode access) {
+      Field field = hierarchy.resolveField(access.owner, access.name, access.desc);
+      String owner = field == null ? access.owner : field.owner().name;
+      if (!application.contains(owner)) {
+        report(site, verdictOn(List.of(owner), access.name, ""), owner, access.name);
+      }
+    } else if (instruction.getOpcode() == MONITORENTER) {
+      findings.code(Rule.THREADS, site, "a synchronized block takes a lock");
+    } else if (instruction instanceof InvokeDynamicInsnNode dynamic
+        && !BOOTSTRAPS_OF_JAVAC.contains(dynamic.bsm.getOwner())) {
+      findings.code(Rule.REFLECTION, site, "this call is linked at run time");
+    }
+  }
+
+  private void checkCall(Site site, Call call) {
+    report(site, verdicts.computeIfAbsent(call, this::verdictOn), call.owner(), call.name());
+    if (call.owner().equals("java/util/stream/StreamSupport")
+        && site.instruction().getPrevious().getOpcode() != ICONST_0) {
+      findings.code(Rule.THREADS, site, call + " may make a parallel stream");
+    } else if (call.name().equals("clone")
+        && hierarchy.isEntity(site.method().owner().name)
+        && !call.owner().startsWith("[")
+        && call.resolve(hierarchy).owner().name.equals(Hierarchy.OBJECT)) {
+      findings.code(Rule.ENTITY_KEY, site, "a clone would be a second entity with the same key");
+    }
+  }
+
+  private Verdict verdictOn(Call call) {
+    Method target = call.resolve(hierarchy);
+    if (target != null && application.contains(target.owner().name)) {
+      return new Verdict(null, "");
+    }
+    if (target == null && !call.owner().startsWith("java/lang/invoke/")) {
+      String fix = "Compile against Java 25 or earlier, and put its library's classes in the app.";
+      return new Verdict(Rule.UNSUPPORTED_LIBRARY, fix);
+    }
+    String declaring = target == null ? call.owner() : target.owner().name;
+    if (hierarchy.isSubtype(declaring, "java/lang/Throwable") && !declaring.startsWith("baton/")) {
+      return verdictOn(List.of(declaring, "exceptions"), call.name(), call.descriptor());
+    }
+    boolean isOwn = application.contains(call.owner());
+    List<String> types = isOwn ? List.of(declaring) : List.of(call.owner(), declaring);
+    return verdictOn(types, call.name(), call.descriptor());
+  }
+
+  private static Verdict verdictOn(List<String> types, String name, String descriptor) {
+    return LIBRARY.find(types, name, descriptor).orElseThrow();
+  }
+
+  private void report(Site site, Verdict verdict, String owner, String member) {
+    if (verdict.rule() == null) {
+      return;
+    }
+    String name = new Call(0, owner, member, "").toString();
+    String what =
+        switch (verdict.rule()) {
+          case THREADS -> " is for running or coordinating threads";
+          case INPUT_OUTPUT -> " does input or output";
+          case CLOCK -> " reads the machine's clock";
+          case RANDOMNESS -> " is random, with no seed";
+          case REFLECTION -> " is reflection";
+          case IDENTITY -> " depends on an object's identity hash";
+          case ENVIRONMENT -> " depends on the machine that it runs on";
+          default -> hierarchy.find(owner) == null ? " cannot be found" : " is not supported";
+        };
+    findings.code(verdict.rule(), List.of(site), name + what, verdict.fix());
+  }
+}

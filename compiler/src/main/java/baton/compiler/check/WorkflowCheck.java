@@ -1,0 +1,111 @@
+package baton.compiler.check;
+
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.diagnostics.Location;
+import baton.compiler.diagnostics.Rule;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Checks that a client can name each workflow and entity class, and write the arguments. */
+final class WorkflowCheck {
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Findings findings;
+  private final List<Method> workflows;
+
+  WorkflowCheck(Application application, Findings findings) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+    this.findings = findings;
+    this.workflows = application.workflows();
+  }
+
+  void run() {
+    workflows.forEach(this::checkDeclaration);
+    workflows.forEach(this::checkParameters);
+    workflows.forEach(this::checkOverloads);
+    checkClassNames();
+  }
+
+  private void checkDeclaration(Method workflow) {
+    String owner = workflow.owner().name;
+    if (!workflow.is(ACC_PUBLIC)) {
+      refuse(Rule.WORKFLOW, workflow, "the workflow " + workflow + " is not public");
+    } else if (!workflow.isStatic() && !hierarchy.mayBeEntity(owner)) {
+      String what = "the workflow %s is not static, and %s is not an entity";
+      refuse(Rule.WORKFLOW, workflow, what.formatted(workflow, Names.simple(owner)));
+    } else if (Application.simpleName(workflow.owner()).isEmpty()) {
+      refuse(Rule.WORKFLOW, workflow, "the workflow " + workflow + " is in a class with no name");
+    }
+  }
+
+  private void checkParameters(Method workflow) {
+    List<TypeUse> parameters = TypeUse.parametersOf(workflow);
+    for (int index = 0; index < parameters.size(); index++) {
+      var names = workflow.node().parameters;
+      String name = names == null ? String.valueOf(index + 1) : names.get(index).name;
+      new JsonForms(application)
+          .obstacle(parameters.get(index))
+          .map(why -> "parameter %s of %s has no JSON form: %s".formatted(name, workflow, why))
+          .ifPresent(what -> refuse(Rule.JSON_FORM, workflow, what));
+    }
+  }
+
+  /** An override is the same workflow, but an overload would need a second name. */
+  private void checkOverloads(Method workflow) {
+    for (Method other : workflows) {
+      boolean related =
+          hierarchy.isSubtype(workflow.owner().name, other.owner().name)
+              && other.node().name.equals(workflow.node().name);
+      if (related && !other.equals(workflow) && !overrides(workflow, other)) {
+        String what = "two workflows are named %s; the other is at %s";
+        Location where = findings.locations().of(other);
+        refuse(Rule.DUPLICATE_NAME, workflow, what.formatted(workflow, where));
+      }
+    }
+  }
+
+  /** A generic override has other parameter types, and a bridge with the inherited ones. */
+  private static boolean overrides(Method method, Method inherited) {
+    return method.owner() != inherited.owner()
+        && method.owner().methods.stream()
+            .anyMatch(
+                each ->
+                    each.name.equals(inherited.node().name)
+                        && parametersOf(each.desc).equals(parametersOf(inherited.node().desc)));
+  }
+
+  private static String parametersOf(String descriptor) {
+    return descriptor.substring(0, descriptor.indexOf(')'));
+  }
+
+  private void checkClassNames() {
+    Map<String, List<ClassNode>> byName = new LinkedHashMap<>();
+    for (ClassNode type : application.classes()) {
+      String name = Application.simpleName(type);
+      boolean hasWorkflow = workflows.stream().anyMatch(workflow -> workflow.owner() == type);
+      if (!name.isEmpty() && (hasWorkflow || hierarchy.isEntity(type.name))) {
+        byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(type);
+      }
+    }
+    for (List<ClassNode> namesakes : byName.values()) {
+      if (namesakes.size() > 1) {
+        List<String> names = namesakes.stream().map(type -> Names.qualified(type.name)).toList();
+        String what = String.join(" and ", names) + " have the same simple name";
+        namesakes.forEach(
+            type -> findings.declaration(Rule.DUPLICATE_NAME, findings.locations().of(type), what));
+      }
+    }
+  }
+
+  private void refuse(Rule rule, Method workflow, String what) {
+    findings.declaration(rule, findings.locations().of(workflow), what);
+  }
+}

@@ -1,0 +1,241 @@
+package baton.compiler.check.sharing;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.check.Call;
+import baton.compiler.check.Site;
+import baton.compiler.check.sharing.Origin.Constant;
+import baton.compiler.check.sharing.Origin.Element;
+import baton.compiler.check.sharing.Origin.Kind;
+import baton.compiler.check.sharing.Origin.Made;
+import baton.compiler.check.sharing.Origin.Member;
+import baton.compiler.check.sharing.Origin.Parameter;
+import baton.compiler.check.sharing.State.Handover;
+import baton.compiler.check.sharing.Summary.Change;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Applies to one method's state what its callees do. */
+final class Calls {
+  private record Lambda(Call body, List<Origin> captured, Site site) {}
+
+  private final SharingCheck check;
+  private final Hierarchy hierarchy;
+  private final Changes changes;
+  private final Ownership ownership;
+  private final Map<Origin, Lambda> lambdas = new HashMap<>();
+
+  Calls(SharingCheck check, Changes changes) {
+    this.check = check;
+    this.hierarchy = check.hierarchy();
+    this.changes = changes;
+    this.ownership = changes.ownership();
+  }
+
+  /** Returns the origin of the result, if the instruction has one. */
+  Origin call(State state, Site site, List<Origin> operands) {
+    Call call = Call.of(site.instruction());
+    if (call == null) {
+      return unknown(site);
+    }
+    if (!(site.instruction() instanceof MethodInsnNode)) {
+      lambdas.put(unknown(site), new Lambda(call, operands, site));
+      return unknown(site);
+    }
+    Lambda receiver = call.opcode() == INVOKESTATIC ? null : lambdas.get(operands.getFirst());
+    if (receiver != null && call.resolve(hierarchy) instanceof Method method && isAbstract(method)) {
+      run(state, receiver, operands.subList(1, operands.size()));
+      return unknown(site);
+    }
+    return invoke(state, site, call, operands);
+  }
+
+  private Origin invoke(State state, Site site, Call call, List<Origin> operands) {
+    return check.isOwn(call.resolve(hierarchy))
+        ? inApplication(state, site, call, operands)
+        : inLibrary(state, site, call, operands);
+  }
+
+  private Origin inLibrary(State state, Site site, Call call, List<Origin> operands) {
+    Effect effect = check.effectOf(call);
+    if (effect.changedOperand() >= 0 && !call.name().equals("<init>")) {
+      changes.change(state, operand(operands, effect.changedOperand(), site), null, List.of(site));
+    }
+    if (call.runsLambdasAtOnce()) {
+      boolean overElements = call.name().equals("forEach") && !call.owner().contains("stream");
+      Origin given =
+          overElements ? new Element(operand(operands, 0, site), site.instruction()) : unknown(site);
+      operands.stream()
+          .filter(lambdas::containsKey)
+          .forEach(lambda -> run(state, lambdas.get(lambda), List.of(given, given)));
+    }
+    if (hierarchy.isEntity(call.owner()) && call.opcode() == INVOKESTATIC) {
+      return new Made(site.instruction(), null, Kind.ENTITY);
+    }
+    return switch (effect.returns()) {
+      case VIEW -> operand(operands, 0, site);
+      case ELEMENT -> new Element(operand(operands, 0, site), site.instruction());
+      case IMMUTABLE -> new Made(site.instruction(), null, Kind.IMMUTABLE);
+      case UNKNOWN -> unknown(site);
+    };
+  }
+
+  /** A lambda may not run at all, so what it leaves behind is not kept. */
+  private void run(State state, Lambda lambda, List<Origin> arguments) {
+    if (!lambda.body().name().equals("<init>") && !lambda.body().runsLambdasAtOnce()) {
+      List<Origin> operands = new ArrayList<>(lambda.captured());
+      operands.addAll(arguments);
+      State scratch = state.copy();
+      invoke(scratch, lambda.site(), lambda.body(), operands);
+      scratch.stores.forEach(
+          (member, value) -> {
+            if (!value.equals(state.read(member))) {
+              state.stores.put(member, new Made(lambda.site().instruction(), member, Kind.UNKNOWN));
+            }
+          });
+    }
+  }
+
+  private Origin inApplication(State state, Site site, Call call, List<Origin> operands) {
+    Origin receiver = isOnEntity(call) ? operand(operands, 0, site) : null;
+    Origin actor = receiver == null || ownership.isSelf(receiver) ? null : receiver;
+    Optional<Summary> summary = summaryOf(call);
+    Origin result;
+    if (summary.isPresent()) {
+      result = apply(state, new Binding(state.copy(), site, operands), summary.get(), actor);
+    } else {
+      // Any field may have been assigned.
+      state.stores.replaceAll((member, _) -> new Made(site.instruction(), member, Kind.UNKNOWN));
+      state.handedOver.keySet().removeIf(origin -> origin.parent() != null);
+      result = unknown(site);
+    }
+    if (actor != null && ownership.isSurelyOther(actor)) {
+      for (int index = 1; index < operands.size(); index++) {
+        Origin parameter = new Parameter(index);
+        boolean kept = summary.isPresent() && summary.get().stores().containsValue(parameter);
+        handOver(state, operands.get(index), new Handover(site, kept), result);
+      }
+    }
+    return changes.fetched(state, result);
+  }
+
+  /** A value that only passes through the callee and comes back is the caller's again. */
+  private void handOver(State state, Origin argument, Handover handover, Origin result) {
+    if (lambdas.containsKey(argument)) {
+      refuseChangesToCaptured(lambdas.get(argument));
+    } else if (argument.equals(result) && !handover.kept()) {
+      state.changedElsewhere.keySet().removeIf(changed -> ownership.isWithin(changed, argument));
+    } else {
+      changes.handOver(state, argument, handover);
+    }
+  }
+
+  private void refuseChangesToCaptured(Lambda lambda) {
+    List<Origin> captured = lambda.captured();
+    if (!check.isOwn(lambda.body().resolve(hierarchy))) {
+      if (!captured.isEmpty() && check.effectOf(lambda.body()).changedOperand() == 0) {
+        changes.changeByPassedLambda(captured.getFirst(), List.of(lambda.site()));
+      }
+      return;
+    }
+    for (Change change : summaryOf(lambda.body()).map(Summary::changes).orElse(List.of())) {
+      int index = ((Parameter) change.target().root()).index();
+      if (index < captured.size() && ownership.entityField(change.target()) == null) {
+        changes.changeByPassedLambda(captured.get(index), through(change.path(), lambda.site()));
+      }
+    }
+  }
+
+  private Origin apply(State state, Binding binding, Summary summary, Origin actor) {
+    for (Change change : summary.changes()) {
+      changes.change(
+          state,
+          binding.translate(change.target()),
+          change.actor() == null ? actor : binding.translate(change.actor()),
+          through(change.path(), binding.site()));
+    }
+    summary
+        .handedOver()
+        .forEach((origin, handover) -> changes.handOver(state, binding.translate(origin), handover));
+    Origin result = summary.result() == null ? unknown(binding.site()) : null;
+    Map<Member, Origin> stores = new LinkedHashMap<>();
+    for (Map.Entry<Member, Origin> store : summary.stores().entrySet()) {
+      Member member = binding.place(store.getKey());
+      if (actor != null && member.parent().equals(actor) && store.getValue() instanceof Made made) {
+        // What an entity makes for its own field is known to others as that field.
+        forgetField(state, member);
+        result = made.equals(summary.result()) && !made.isImmutable() ? member : result;
+      } else {
+        stores.put(member, binding.translate(store.getValue()));
+      }
+    }
+    stores.forEach((member, value) -> changes.store(state, member, value, binding.site()));
+    return result != null ? result : binding.translate(summary.result());
+  }
+
+  private void forgetField(State state, Member member) {
+    state.stores.remove(member);
+    state.handedOver.keySet().removeIf(origin -> ownership.isWithin(origin, member));
+    state.changedElsewhere.keySet().removeIf(origin -> ownership.isWithin(origin, member));
+  }
+
+  private Optional<Summary> summaryOf(Call call) {
+    List<Method> targets = call.targets(hierarchy);
+    boolean mayBeLambda = isAbstract(call.resolve(hierarchy)) && !isOnEntity(call);
+    return targets.size() == 1 && !mayBeLambda
+        ? check.summaryOf(targets.getFirst())
+        : Optional.empty();
+  }
+
+  private boolean isOnEntity(Call call) {
+    return call.opcode() != INVOKESTATIC
+        && hierarchy.mayBeEntity(call.owner())
+        && hierarchy.concreteSubtypes(call.owner()).stream()
+            .allMatch(type -> hierarchy.isEntity(type.name));
+  }
+
+  private static boolean isAbstract(Method method) {
+    return method.is(ACC_ABSTRACT);
+  }
+
+  private static List<Site> through(List<Site> path, Site call) {
+    List<Site> longer = new ArrayList<>(path);
+    longer.add(call);
+    return longer;
+  }
+
+  private static Origin operand(List<Origin> operands, int index, Site site) {
+    return index < operands.size()
+        ? operands.get(index)
+        : new Made(site.instruction(), index, Kind.UNKNOWN);
+  }
+
+  private static Origin unknown(Site site) {
+    return new Made(site.instruction(), null, Kind.UNKNOWN);
+  }
+
+  /** Gives a callee's origins the names that they have in the caller. */
+  private record Binding(State before, Site site, List<Origin> operands) {
+    Origin translate(Origin origin) {
+      return switch (origin) {
+        case Parameter parameter -> operand(operands, parameter.index(), site);
+        case Member member -> before.read(place(member));
+        case Element element -> new Element(translate(element.parent()), site.instruction());
+        case Made made -> new Made(site.instruction(), made, made.kind());
+        case Constant constant -> constant;
+      };
+    }
+
+    Member place(Member member) {
+      return new Member(translate(member.parent()), member.field());
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package baton.compiler.check.sharing;
+
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.MemberTable;
+import baton.compiler.check.Call;
+import java.util.List;
+import java.util.Locale;
+
+/** A line of effects.txt. {@code changedOperand} is -1 if the method changes none. */
+record Effect(int changedOperand, Returns returns) {
+  enum Returns {
+    VIEW,
+    ELEMENT,
+    IMMUTABLE,
+    UNKNOWN
+  }
+
+  private static final String CHANGES = "changes=";
+  private static final MemberTable<Effect> EFFECTS =
+      new MemberTable<>(Effect.class, "effects.txt", Effect::parse);
+
+  static Effect of(Call call, Hierarchy hierarchy) {
+    return EFFECTS
+        .find(hierarchy.supertypes(call.owner()), call.name(), call.descriptor())
+        .orElse(new Effect(-1, Returns.UNKNOWN));
+  }
+
+  private static Effect parse(String text) {
+    int changed = -1;
+    Returns returns = Returns.UNKNOWN;
+    for (String word : List.of(text.split("\\s+"))) {
+      if (word.startsWith(CHANGES)) {
+        changed = Integer.parseInt(word.substring(CHANGES.length()));
+      } else {
+        returns = Returns.valueOf(word.toUpperCase(Locale.ROOT));
+      }
+    }
+    return new Effect(changed, returns);
+  }
+}

@@ -1,0 +1,185 @@
+package baton.compiler.check.sharing;
+
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.check.Site;
+import baton.compiler.check.sharing.Origin.Constant;
+import baton.compiler.check.sharing.Origin.Element;
+import baton.compiler.check.sharing.Origin.Kind;
+import baton.compiler.check.sharing.Origin.Made;
+import baton.compiler.check.sharing.Origin.Member;
+import baton.compiler.check.sharing.Origin.Parameter;
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.BasicInterpreter;
+import org.objectweb.asm.tree.analysis.BasicValue;
+import org.objectweb.asm.tree.analysis.Frame;
+
+/** Says what each instruction of one method does to origins. */
+final class MethodReader extends BasicInterpreter {
+  private final Method method;
+  private final Hierarchy hierarchy;
+  private final Changes changes;
+  private final Calls calls;
+  private final LabelNode exit = new LabelNode();
+  private State state;
+  private State atExit;
+
+  MethodReader(SharingCheck check, Method method) {
+    super(ASM9);
+    this.method = method;
+    this.hierarchy = check.hierarchy();
+    this.changes = new Changes(new Ownership(method, hierarchy), check.violations());
+    this.calls = new Calls(check, changes);
+  }
+
+  Summary read() {
+    Walk walk = new Walk(method.node());
+    if (walk.hasLoops()) {
+      walk.pass(start(), this::execute);
+      atExit = null;
+    }
+    changes.startRecording();
+    walk.pass(start(), this::execute);
+    return changes.summarise(atExit);
+  }
+
+  private State start() {
+    Frame<BasicValue> frame = new Frame<>(method.node().maxLocals, method.node().maxStack);
+    for (int slot = 0; slot < frame.getLocals(); slot++) {
+      frame.setLocal(slot, BasicValue.UNINITIALIZED_VALUE);
+    }
+    List<Type> parameters = new ArrayList<>(List.of(Type.getArgumentTypes(method.node().desc)));
+    if (!method.isStatic()) {
+      parameters.addFirst(Type.getObjectType(method.owner().name));
+    }
+    for (int index = 0, slot = 0; index < parameters.size(); index++) {
+      frame.setLocal(slot, typed(newValue(parameters.get(index)), new Parameter(index)));
+      slot += parameters.get(index).getSize();
+    }
+    return new State(frame);
+  }
+
+  private void execute(AbstractInsnNode instruction, State current) {
+    state = current;
+    if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+      leave(instruction.getOpcode() == ARETURN ? state.frame.pop() : new Ref(Origin.IMMUTABLE));
+      return;
+    }
+    try {
+      state.frame.execute(instruction, this);
+    } catch (AnalyzerException e) {
+      throw new IllegalArgumentException(method + " is not valid bytecode", e);
+    }
+  }
+
+  /** The state at the exit has the result as its only variable. */
+  private void leave(BasicValue result) {
+    State leaving = state.withFrame(new Frame<>(1, 0));
+    leaving.frame.setLocal(0, result);
+    if (atExit == null) {
+      atExit = leaving;
+    } else {
+      atExit.join(leaving, exit, false);
+    }
+  }
+
+  @Override
+  public BasicValue newOperation(AbstractInsnNode instruction) throws AnalyzerException {
+    Origin origin = Origin.IMMUTABLE;
+    if (instruction instanceof TypeInsnNode type) {
+      origin = made(instruction, hierarchy.isEntity(type.desc) ? Kind.ENTITY : Kind.UNKNOWN);
+    } else if (instruction instanceof FieldInsnNode access && resolve(access) != null) {
+      origin = new Constant(resolve(access));
+    }
+    return typed(super.newOperation(instruction), origin);
+  }
+
+  @Override
+  public BasicValue copyOperation(AbstractInsnNode instruction, BasicValue value) {
+    if (instruction.getOpcode() == ALOAD) {
+      changes.used(state, Ref.originOf(value), site(instruction));
+    }
+    return value;
+  }
+
+  @Override
+  public BasicValue unaryOperation(AbstractInsnNode instruction, BasicValue value)
+      throws AnalyzerException {
+    BasicValue result = super.unaryOperation(instruction, value);
+    Field field = instruction instanceof FieldInsnNode access ? resolve(access) : null;
+    if (instruction.getOpcode() == CHECKCAST) {
+      return value;
+    }
+    if (instruction.getOpcode() == PUTSTATIC && field != null) {
+      changes.assigned(field, Ref.originOf(value));
+    } else if (instruction.getOpcode() == GETFIELD && field != null) {
+      Origin read = state.read(new Member(Ref.originOf(value), field));
+      return typed(result, changes.fetched(state, read));
+    }
+    return isReference(result) ? new Ref(made(instruction, Kind.UNKNOWN)) : result;
+  }
+
+  @Override
+  public BasicValue binaryOperation(
+      AbstractInsnNode instruction, BasicValue first, BasicValue second) throws AnalyzerException {
+    if (instruction.getOpcode() == AALOAD) {
+      state.forget(instruction);
+      return new Ref(new Element(Ref.originOf(first), instruction));
+    }
+    if (instruction instanceof FieldInsnNode access && resolve(access) != null) {
+      Member member = new Member(Ref.originOf(first), resolve(access));
+      if (!hierarchy.isEntity(member.field().owner().name)) {
+        changes.change(state, member.parent(), null, List.of(site(instruction)));
+      }
+      if (second instanceof Ref) {
+        changes.assigned(member.field(), Ref.originOf(second));
+        changes.store(state, member, Ref.originOf(second), site(instruction));
+      }
+    }
+    return super.binaryOperation(instruction, first, second);
+  }
+
+  @Override
+  public BasicValue ternaryOperation(
+      AbstractInsnNode instruction, BasicValue array, BasicValue index, BasicValue element) {
+    changes.change(state, Ref.originOf(array), null, List.of(site(instruction)));
+    return null;
+  }
+
+  @Override
+  public BasicValue naryOperation(AbstractInsnNode instruction, List<? extends BasicValue> values)
+      throws AnalyzerException {
+    state.forget(instruction);
+    Origin result = calls.call(state, site(instruction), values.stream().map(Ref::originOf).toList());
+    return typed(super.naryOperation(instruction, values), result);
+  }
+
+  private Origin made(AbstractInsnNode instruction, Kind kind) {
+    state.forget(instruction);
+    return new Made(instruction, null, kind);
+  }
+
+  private Field resolve(FieldInsnNode access) {
+    return hierarchy.resolveField(access.owner, access.name, access.desc);
+  }
+
+  private Site site(AbstractInsnNode instruction) {
+    return new Site(method, instruction);
+  }
+
+  private static BasicValue typed(BasicValue value, Origin origin) {
+    return isReference(value) ? new Ref(origin) : value;
+  }
+
+  private static boolean isReference(BasicValue value) {
+    return value != null && value.isReference();
+  }
+}

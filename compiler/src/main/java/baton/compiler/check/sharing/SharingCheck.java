@@ -1,0 +1,64 @@
+package baton.compiler.check.sharing;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.check.Call;
+import baton.compiler.check.Findings;
+import baton.compiler.check.Reach;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads every reachable method once, callees first. */
+public final class SharingCheck {
+  /** Reading recurses along calls. Deeper callees count as unknown, and are read in their turn. */
+  private static final int DEEPEST_CALL_CHAIN = 40;
+
+  private final Application application;
+  private final Reach reach;
+  private final Violations violations;
+  private final Map<Method, Optional<Summary>> summaries = new HashMap<>();
+  private final Map<Call, Effect> effects = new HashMap<>();
+  private int depth;
+
+  public SharingCheck(Application application, Reach reach, Findings findings) {
+    this.application = application;
+    this.reach = reach;
+    this.violations = new Violations(reach, findings);
+  }
+
+  public void run() {
+    application.methods().stream().filter(reach::contains).forEach(this::summaryOf);
+    violations.report();
+  }
+
+  /** Empty while the method is being read, so recursion teaches nothing. */
+  Optional<Summary> summaryOf(Method method) {
+    if (!summaries.containsKey(method) && depth < DEEPEST_CALL_CHAIN) {
+      summaries.put(method, Optional.empty());
+      if (method.node().instructions.size() > 0) {
+        depth++;
+        summaries.put(method, Optional.of(new MethodReader(this, method).read()));
+        depth--;
+      }
+    }
+    return summaries.getOrDefault(method, Optional.empty());
+  }
+
+  Effect effectOf(Call call) {
+    return effects.computeIfAbsent(call, _ -> Effect.of(call, hierarchy()));
+  }
+
+  boolean isOwn(Method method) {
+    return method != null && application.contains(method.owner().name);
+  }
+
+  Hierarchy hierarchy() {
+    return application.hierarchy();
+  }
+
+  Violations violations() {
+    return violations;
+  }
+}

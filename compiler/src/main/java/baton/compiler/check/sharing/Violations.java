@@ -1,0 +1,122 @@
+package baton.compiler.check.sharing;
+
+import baton.compiler.application.Field;
+import baton.compiler.check.Findings;
+import baton.compiler.check.Reach;
+import baton.compiler.check.Site;
+import baton.compiler.check.sharing.Origin.Constant;
+import baton.compiler.check.sharing.Origin.Member;
+import baton.compiler.diagnostics.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Holds the errors until every method has been read. A field that only ever holds immutable
+ * collections cannot be changed through, and trying throws just as it does in a plain run.
+ */
+final class Violations {
+  private record Violation(Rule rule, Origin target, List<Site> path, String what, String fix) {}
+
+  private record Adoption(Origin value, Site site) {}
+
+  private final Reach reach;
+  private final Findings findings;
+  private final List<Violation> violations = new ArrayList<>();
+  private final Set<Field> mayHoldMutable = new HashSet<>();
+  private final Map<Field, Adoption> adopted = new LinkedHashMap<>();
+  private final Map<Field, List<List<Site>>> changesByOwner = new HashMap<>();
+
+  Violations(Reach reach, Findings findings) {
+    this.reach = reach;
+    this.findings = findings;
+  }
+
+  void assigned(Field field, Origin value) {
+    if (!value.isImmutable()) {
+      mayHoldMutable.add(field);
+    }
+  }
+
+  /** An entity's field was given an object that something else still holds. */
+  void adopted(Field field, Origin value, Site site) {
+    adopted.putIfAbsent(field, new Adoption(value, site));
+  }
+
+  void changedByOwner(Field field, List<Site> path) {
+    changesByOwner.computeIfAbsent(field, _ -> new ArrayList<>()).add(path);
+  }
+
+  void constantChanged(Origin target, Field field, List<Site> path) {
+    if (reach.duringRequests(path.getLast().method())) {
+      String what = "what the constant %s (%s) holds is changed during a request";
+      what = what.formatted(field, findings.locations().of(field));
+      violations.add(new Violation(Rule.MUTABLE_STATIC, target, path, what, Rule.MUTABLE_STATIC.fix()));
+    }
+  }
+
+  void foreignStateChanged(Origin target, Field field, List<Site> path) {
+    String fix = "Add a method to the owner of %s that makes the change, or change a copy.";
+    shared(target, path, field + " belongs to another entity, and is changed", fix.formatted(field));
+  }
+
+  void changedAfterHandover(Origin target, Site handover, List<Site> path) {
+    shared(
+        target,
+        path,
+        "an object is changed after it was passed to another entity at " + findings.locate(handover),
+        "Pass a copy, such as List.copyOf(list), or go on with a new object.");
+  }
+
+  void usedAfterChange(Origin target, Site use, List<Site> path) {
+    shared(
+        target,
+        path,
+        "an entity changes an object that its caller uses again at " + findings.locate(use),
+        "Pass or return a copy, and return results instead of changing an argument.");
+  }
+
+  void changedByPassedLambda(Origin target, List<Site> path) {
+    shared(
+        target,
+        path,
+        "a lambda that is passed to another entity changes an object that it captured",
+        "Let the entity's method return the results, and make the change after the call.");
+  }
+
+  void report() {
+    adopted.forEach(this::reportAdoption);
+    for (Violation violation : violations) {
+      if (mayChange(violation.target())) {
+        findings.code(violation.rule(), violation.path(), violation.what(), violation.fix());
+      }
+    }
+  }
+
+  private void reportAdoption(Field field, Adoption adoption) {
+    String what = "%s is changed, but since %s it may be an object that is held elsewhere too";
+    for (List<Site> path : changesByOwner.getOrDefault(field, List.of())) {
+      shared(
+          adoption.value(),
+          path,
+          what.formatted(field, findings.locate(adoption.site())),
+          "Store a copy, such as new ArrayList<>(list).");
+    }
+  }
+
+  private boolean mayChange(Origin target) {
+    return switch (target) {
+      case Member member -> mayHoldMutable.contains(member.field());
+      case Constant constant -> mayHoldMutable.contains(constant.field());
+      default -> true;
+    };
+  }
+
+  private void shared(Origin target, List<Site> path, String what, String fix) {
+    violations.add(new Violation(Rule.SHARED_STATE, target, path, what, fix));
+  }
+}
