@@ -2,7 +2,9 @@ package baton.compiler;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
+import baton.compiler.check.Checks;
 import baton.compiler.diagnostics.CompileFailed;
+import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.emit.*;
 import baton.compiler.entities.*;
 import baton.compiler.explain.Explanation;
@@ -48,6 +50,10 @@ public final class Compiler {
   }
 
   private Result runStages() {
+    Diagnostics diagnostics = new Diagnostics();
+    Checks.run(application, diagnostics);
+    diagnostics.throwIfAny();
+
     run(new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
     Meters.insert(application);
 

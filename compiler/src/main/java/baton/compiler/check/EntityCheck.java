@@ -90,10 +90,12 @@ final class EntityCheck {
       findings.declaration(
           Rule.ENTITY_FIELD,
           findings.locations().of(field),
-          "%s is part of an entity, and a %s cannot be stored".formatted(field, Names.simple(name)));
+          "%s is part of an entity, and a %s cannot be stored"
+              .formatted(field, Names.simple(name)));
     }
     // A function's type arguments say what it takes and gives, not what it holds.
-    if (!name.startsWith("java/util/function/") && !hierarchy.isInterface(own == null ? "" : name)) {
+    if (!name.startsWith("java/util/function/")
+        && !hierarchy.isInterface(own == null ? "" : name)) {
       type.arguments().forEach(argument -> checkType(field, argument));
     }
   }

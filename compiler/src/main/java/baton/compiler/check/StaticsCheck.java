@@ -62,7 +62,8 @@ final class StaticsCheck {
     boolean ofEnum = (field.owner().access & ACC_ENUM) != 0;
     if (opcode == PUTSTATIC && inRequest) {
       refuse(site, field, "the static field %s (%s) is assigned during a request");
-    } else if (opcode == PUTSTATIC && !nestOf(site.method().owner()).equals(nestOf(field.owner()))) {
+    } else if (opcode == PUTSTATIC
+        && !nestOf(site.method().owner()).equals(nestOf(field.owner()))) {
       refuse(site, field, "the static field %s (%s) is assigned by another class");
     } else if (opcode == PUTFIELD && ofEnum && inRequest) {
       refuse(site, field, "%s (%s) belongs to an enum constant, and is assigned during a request");

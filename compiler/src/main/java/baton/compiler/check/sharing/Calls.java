@@ -51,7 +51,9 @@ final class Calls {
       return unknown(site);
     }
     Lambda receiver = call.opcode() == INVOKESTATIC ? null : lambdas.get(operands.getFirst());
-    if (receiver != null && call.resolve(hierarchy) instanceof Method method && isAbstract(method)) {
+    if (receiver != null
+        && call.resolve(hierarchy) instanceof Method method
+        && isAbstract(method)) {
       run(state, receiver, operands.subList(1, operands.size()));
       return unknown(site);
     }
@@ -72,7 +74,9 @@ final class Calls {
     if (call.runsLambdasAtOnce()) {
       boolean overElements = call.name().equals("forEach") && !call.owner().contains("stream");
       Origin given =
-          overElements ? new Element(operand(operands, 0, site), site.instruction()) : unknown(site);
+          overElements
+              ? new Element(operand(operands, 0, site), site.instruction())
+              : unknown(site);
       operands.stream()
           .filter(lambdas::containsKey)
           .forEach(lambda -> run(state, lambdas.get(lambda), List.of(given, given)));
@@ -164,7 +168,8 @@ final class Calls {
     }
     summary
         .handedOver()
-        .forEach((origin, handover) -> changes.handOver(state, binding.translate(origin), handover));
+        .forEach(
+            (origin, handover) -> changes.handOver(state, binding.translate(origin), handover));
     Origin result = summary.result() == null ? unknown(binding.site()) : null;
     Map<Member, Origin> stores = new LinkedHashMap<>();
     for (Map.Entry<Member, Origin> store : summary.stores().entrySet()) {

@@ -62,7 +62,7 @@ final class Changes {
     Member field = ownership.entityField(target);
     boolean byOwner =
         field != null
-            && (actor == null ? ownership.isSelf(field.parent()) : actor.equals(field.parent()));
+            && (actor == null ? ownership.isSelf(field.parent()) : field.parent().isFrom(actor));
     if (field != null
         && !byOwner
         && ownership.isSurelyOther(actor == null ? field.parent() : actor)) {
@@ -154,7 +154,8 @@ final class Changes {
         });
     Map<Origin, Handover> handedOver = new LinkedHashMap<>(exit.handedOver);
     handedOver.keySet().removeIf(origin -> !isVisibleToCallers(origin));
-    return new Summary(result.depth() > LONGEST_ORIGIN ? null : result, changes, stores, handedOver);
+    return new Summary(
+        result.depth() > LONGEST_ORIGIN ? null : result, changes, stores, handedOver);
   }
 
   private static boolean isVisibleToCallers(Origin origin) {

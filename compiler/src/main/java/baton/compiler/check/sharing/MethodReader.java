@@ -158,7 +158,8 @@ final class MethodReader extends BasicInterpreter {
   public BasicValue naryOperation(AbstractInsnNode instruction, List<? extends BasicValue> values)
       throws AnalyzerException {
     state.forget(instruction);
-    Origin result = calls.call(state, site(instruction), values.stream().map(Ref::originOf).toList());
+    Origin result =
+        calls.call(state, site(instruction), values.stream().map(Ref::originOf).toList());
     return typed(super.naryOperation(instruction, values), result);
   }
 

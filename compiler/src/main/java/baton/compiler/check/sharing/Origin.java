@@ -37,6 +37,10 @@ sealed interface Origin {
     return parent() == null ? this : parent().root();
   }
 
+  default boolean isFrom(Origin start) {
+    return equals(start) || (parent() != null && parent().isFrom(start));
+  }
+
   default int depth() {
     return parent() == null ? 0 : parent().depth() + 1;
   }

@@ -65,7 +65,8 @@ final class State {
     }
     Set<Member> assigned = new LinkedHashSet<>(stores.keySet());
     assigned.addAll(other.stores.keySet());
-    assigned.forEach(member -> stores.put(member, join(read(member), other.read(member), at, member)));
+    assigned.forEach(
+        member -> stores.put(member, join(read(member), other.read(member), at, member)));
     if (aroundLoop) {
       other.handedOver.forEach(handedOver::putIfAbsent);
       other.changedElsewhere.forEach(changedElsewhere::putIfAbsent);

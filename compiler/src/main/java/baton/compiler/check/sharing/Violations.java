@@ -55,20 +55,23 @@ final class Violations {
     if (reach.duringRequests(path.getLast().method())) {
       String what = "what the constant %s (%s) holds is changed during a request";
       what = what.formatted(field, findings.locations().of(field));
-      violations.add(new Violation(Rule.MUTABLE_STATIC, target, path, what, Rule.MUTABLE_STATIC.fix()));
+      violations.add(
+          new Violation(Rule.MUTABLE_STATIC, target, path, what, Rule.MUTABLE_STATIC.fix()));
     }
   }
 
   void foreignStateChanged(Origin target, Field field, List<Site> path) {
     String fix = "Add a method to the owner of %s that makes the change, or change a copy.";
-    shared(target, path, field + " belongs to another entity, and is changed", fix.formatted(field));
+    shared(
+        target, path, field + " belongs to another entity, and is changed", fix.formatted(field));
   }
 
   void changedAfterHandover(Origin target, Site handover, List<Site> path) {
     shared(
         target,
         path,
-        "an object is changed after it was passed to another entity at " + findings.locate(handover),
+        "an object is changed after it was passed to another entity at "
+            + findings.locate(handover),
         "Pass a copy, such as List.copyOf(list), or go on with a new object.");
   }
 
