@@ -4,7 +4,9 @@ import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.compiler.Compiler;
 import baton.steps.Program;
+import baton.steps.run.Programs;
 import baton.testkit.compiled.CompiledTestkit;
 import baton.testkit.compiled.Mode;
 import baton.testkit.plain.PlainApplication;
@@ -32,23 +34,7 @@ public abstract class Testkit {
 
   /** Compiles and loads. It uses the application up. */
   public static Program compile(Application application) {
-    // Looked up by name only until the compiler's driver is on the main branch.
-    try {
-      Object jar =
-          Class.forName("baton.compiler.Compiler")
-              .getMethod("compile", Application.class)
-              .invoke(null, application);
-      return (Program)
-          Class.forName("baton.steps.run.Programs")
-              .getMethod("load", byte[].class)
-              .invoke(null, jar);
-    } catch (java.lang.reflect.InvocationTargetException e) {
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException(e.getCause());
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(e);
-    }
+    return Programs.load(Compiler.compile(application));
   }
 
   /** Runs a transaction under exactly these facts. */
