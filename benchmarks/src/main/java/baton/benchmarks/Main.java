@@ -2,6 +2,7 @@ package baton.benchmarks;
 
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
+import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.study.StudyCommand;
 import baton.cli.Mistake;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ScopeType;
     name = "baton",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, DemoCommand.class, FaultsCommand.class, StudyCommand.class})
+    subcommands = {BenchCommand.class, DemoCommand.class, FaultsCommand.class, MeasureCommand.class, StudyCommand.class})
 public final class Main {
   private Main() {}
 

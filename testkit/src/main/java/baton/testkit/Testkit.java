@@ -1,10 +1,10 @@
 package baton.testkit;
 
+import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
 import baton.steps.Limits;
-import baton.compiler.Compiler;
 import baton.steps.Program;
 import baton.steps.run.Programs;
 import baton.testkit.compiled.CompiledTestkit;

@@ -1,0 +1,85 @@
+package baton.benchmarks.compiler;
+
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Host;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.Program;
+import baton.steps.Runner;
+import baton.steps.RunnerThread;
+import baton.steps.Undo;
+import baton.testkit.Call;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** The least that a host can be: every entity is here, in a hash table like the plain run's. */
+final class LocalHost implements Host {
+  private final Program program;
+  private final List<Map<String, Cell>> cellsByType;
+  private final Runner runner;
+  private final Runner.Parking parking;
+  private long position;
+
+  LocalHost(Program program, List<Call> setup) {
+    this.program = program;
+    this.cellsByType =
+        program.entityTypes().stream().<Map<String, Cell>>map(_ -> new HashMap<>()).toList();
+    this.runner = program.newRunner(this);
+    this.parking = runner.newParking();
+    for (Call call : setup) {
+      commit("setup", encode(call));
+      undo().clear();
+    }
+  }
+
+  /** The engine runs visits on such a thread, where compiled code finds its context quickest. */
+  static long onRunnerThread(LongSupplier task) {
+    return CompletableFuture.supplyAsync(
+            task::getAsLong, body -> new RunnerThread("measured", body).start())
+        .join();
+  }
+
+  byte[] encode(Call call) {
+    return program
+        .catalogue()
+        .encode(call.className(), call.key(), call.method(), call.argumentsJson());
+  }
+
+  /** Returns the result's JSON. */
+  byte[] commit(String requestId, byte[] call) {
+    Outcome outcome =
+        runner.start(parking, new Facts(++position, 0, 1, 2, Limits.DEFAULT), requestId, call);
+    if (outcome instanceof Outcome.Committed committed) {
+      return committed.resultJson();
+    }
+    throw new IllegalStateException("expected a commit, not " + outcome);
+  }
+
+  Undo undo() {
+    return runner.undo();
+  }
+
+  @Override
+  public int worker() {
+    return 0;
+  }
+
+  @Override
+  public Cell enter(EntityType type, String key) {
+    Map<String, Cell> cells = cellsByType.get(type.number());
+    Cell cell = cells.get(key);
+    if (cell == null) {
+      cell = new Cell(type, key);
+      cells.put(key, cell);
+    }
+    return cell;
+  }
+
+  @Override
+  public void reenter(Cell cell) {}
+}
