@@ -20,7 +20,13 @@ import picocli.CommandLine.ScopeType;
     name = "baton",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, DemoCommand.class, FaultsCommand.class, MeasureCommand.class, StudyCommand.class})
+    subcommands = {
+      BenchCommand.class,
+      DemoCommand.class,
+      FaultsCommand.class,
+      MeasureCommand.class,
+      StudyCommand.class
+    })
 public final class Main {
   private Main() {}
 
