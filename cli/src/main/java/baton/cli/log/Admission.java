@@ -1,5 +1,6 @@
 package baton.cli.log;
 
+import baton.cli.log.Testimony.Election;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,7 +30,14 @@ record Admission(int self, Progress mark) {
   }
 
   boolean admits(List<Testimony> nodes) {
-    if (isCurrent(nodes) || !nodes.get(self).voting()) {
+    if (hasForgottenThatItLeads(self, nodes)) {
+      return false;
+    }
+    if (!nodes.get(self).voting()) {
+      // It could do no harm, but an empty Kafka crashes if it hears an old leader resign.
+      return nodes.stream().anyMatch(Testimony::serving);
+    }
+    if (isCurrent(nodes)) {
       return true;
     }
     // Waiting nodes do not change, so they all work out the same queue.
@@ -41,8 +49,17 @@ record Admission(int self, Progress mark) {
     return IntStream.range(0, nodes.size())
         .boxed()
         .filter(node -> nodes.get(node).voting() && !nodes.get(node).progress().reaches(mark))
+        .filter(node -> nodes.get(node).running() || !hasForgottenThatItLeads(node, nodes))
         .sorted(queue)
         .limit((nodes.size() - 1) / 2)
         .anyMatch(node -> node == self);
+  }
+
+  /** Kafka crashes on being told so, so such a node waits until the others have a new leader. */
+  private static boolean hasForgottenThatItLeads(int node, List<Testimony> nodes) {
+    Election own = nodes.get(node).election();
+    return nodes.stream()
+        .map(Testimony::election)
+        .anyMatch(other -> other.leader() == node && other.epoch() >= own.epoch() && !other.equals(own));
   }
 }

@@ -1,5 +1,8 @@
 package baton.cli.log;
 
+import baton.cli.log.Testimony.Election;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.ByteBuffer;
@@ -20,6 +23,7 @@ import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 /** What we read and write in Kafka's data folder, behind Kafka's back. */
 final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path folder;
   private final Path joining;
@@ -71,6 +75,15 @@ final class KafkaFolder {
       progress = end.reaches(progress) ? end : progress;
     }
     return progress;
+  }
+
+  Election election() throws IOException {
+    Path file = folder.resolve(METADATA).resolve("quorum-state");
+    if (!Files.exists(file)) {
+      return Election.NONE;
+    }
+    JsonNode state = JSON.readTree(file.toFile());
+    return new Election(state.path("leaderEpoch").asInt(0), state.path("leaderId").asInt(-1));
   }
 
   void rememberBrokerEpoch(long epoch) throws IOException {

@@ -71,7 +71,7 @@ public final class LogNode {
 
   private Testimony testimony() throws IOException {
     return new Testimony(
-        folder.clusterId(), folder.progress(), running, folder.isVoting(), serving);
+        folder.clusterId(), folder.progress(), folder.election(), running, folder.isVoting(), serving);
   }
 
   private void awaitAdmission() throws Exception {
@@ -80,6 +80,7 @@ public final class LogNode {
     String clusterId = agreedClusterId(nodes);
     if (folder.clusterId().isEmpty()) {
       format(clusterId, admission.isFirstStart());
+      nodes = hearAll();
     }
     if (admission.isCurrent(nodes)) {
       folder.vouchForBroker();

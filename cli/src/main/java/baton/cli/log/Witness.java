@@ -1,5 +1,6 @@
 package baton.cli.log;
 
+import baton.cli.log.Testimony.Election;
 import baton.server.net.Address;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -43,8 +44,9 @@ final class Witness {
       }
       String clusterId = in.readUTF();
       Progress progress = new Progress(in.readInt(), in.readLong());
+      Election election = new Election(in.readInt(), in.readInt());
       return Optional.of(
-          new Testimony(clusterId, progress, in.readBoolean(), in.readBoolean(), in.readBoolean()));
+          new Testimony(clusterId, progress, election, in.readBoolean(), in.readBoolean(), in.readBoolean()));
     } catch (IOException unreachable) {
       return Optional.empty();
     }
@@ -59,6 +61,8 @@ final class Witness {
         out.writeUTF(testimony.clusterId());
         out.writeInt(testimony.progress().epoch());
         out.writeLong(testimony.progress().endOffset());
+        out.writeInt(testimony.election().epoch());
+        out.writeInt(testimony.election().leader());
         out.writeBoolean(testimony.running());
         out.writeBoolean(testimony.voting());
         out.writeBoolean(testimony.serving());

@@ -56,6 +56,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** One at a time, because {@code multiGetAsList} reports a damaged entry as a missing one. */
   @Override
   public List<byte[]> readAll(List<byte[]> keys) {
     return keys.stream().map(this::read).toList();

@@ -24,7 +24,7 @@ final class RocksOptions {
         .setCreateIfMissing(true)
         .setTableFormatConfig(table)
         .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setCompactionStyle(CompactionStyle.LEVEL)
         .setWriteBufferSize(Math.min(memoryBytes / 4, 64 << 20))
         .setMaxWriteBufferNumber(3)
         .setMemtablePrefixBloomSizeRatio(0.02)

@@ -84,6 +84,9 @@ public final class Switchboard {
     Runnable lookUp = // A name server can take seconds, which the loop does not have.
         () -> {
           InetSocketAddress target = Address.parse(peer).plusPorts(portOffset).resolve();
+          if (loop.isShuttingDown()) {
+ return;
+}
           loop.execute(
               () ->
                   Sockets.client(loop)

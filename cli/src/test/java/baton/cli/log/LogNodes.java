@@ -1,0 +1,122 @@
+package baton.cli.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.cli.FreePorts;
+import baton.cli.Main;
+import baton.server.kafka.KafkaSettings;
+import baton.server.net.Address;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Three real log nodes, each a process, and the ways to harm them. */
+final class LogNodes implements AutoCloseable {
+  private final Path folder;
+  private final List<Address> addresses;
+  private final Process[] processes = new Process[3];
+
+  /** More flags for each node that starts from now on. */
+  final List<String> flags = new ArrayList<>();
+
+  LogNodes(Path folder) {
+    this.folder = folder;
+    int first = FreePorts.run(3 * LogNodeSettings.PORT_COUNT);
+    addresses =
+        IntStream.range(0, 3)
+            .mapToObj(node -> Address.loopback(first + node * LogNodeSettings.PORT_COUNT))
+            .toList();
+  }
+
+  KafkaSettings settings(String topic, Properties overrides) {
+    String all = addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+    return new KafkaSettings(all, topic, overrides);
+  }
+
+  KafkaSettings settings() {
+    return settings("baton", new Properties());
+  }
+
+  void start(int... nodes) throws IOException {
+    Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
+    for (int node : nodes) {
+      List<String> command = new ArrayList<>();
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      command.add("@" + options.resolve("common.options"));
+      command.add("@" + options.resolve("log.options"));
+      command.add("-XX:TieredStopAtLevel=1");
+      command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+      command.addAll(List.of("log", "--log", settings().bootstrapServers()));
+      command.addAll(List.of("--address", addresses.get(node).toString(), "--dir", data(node)));
+      command.addAll(flags);
+      processes[node] =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.appendTo(folder.resolve(node + ".out").toFile()))
+              .start();
+    }
+  }
+
+  void awaitServing(int... nodes) throws InterruptedException {
+    for (int node : nodes) {
+      while (!LogNode.isServing(addresses.get(node))) {
+        assertThat(processes[node].isAlive()).as("log node %d runs", node).isTrue();
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  /** Waits until the node's process is up, which is before it starts Kafka. */
+  Testimony testimony(int node) throws InterruptedException {
+    for (; ; Thread.sleep(50)) {
+      var testimony = Witness.ask(addresses.get(node).plusPorts(2));
+      if (testimony.isPresent()) {
+        return testimony.get();
+      }
+    }
+  }
+
+  void kill(int... nodes) {
+    List<Process> victims = IntStream.of(nodes).mapToObj(node -> processes[node]).toList();
+    victims.forEach(Process::destroyForcibly);
+    victims.forEach(victim -> victim.onExit().join());
+  }
+
+  void signal(int node, String signal) throws Exception {
+    shell("kill -%s %d", signal, processes[node].pid());
+  }
+
+  void copyDisk(int node) throws Exception {
+    signal(node, "STOP");
+    Thread.sleep(50); // Lets writes that are under way finish.
+    shell("cp -a '%s' '%<s.old'", data(node));
+    signal(node, "CONT");
+  }
+
+  void restoreDisk(int node) throws Exception {
+    shell("rm -r '%s' && mv '%<s.old' '%<s'", data(node));
+  }
+
+  void wipeDisk(int node) throws Exception {
+    shell("rm -r '%s'", data(node));
+  }
+
+  private String data(int node) {
+    return folder.resolve("log-" + node).toString();
+  }
+
+  private static void shell(String format, Object... arguments) throws Exception {
+    Process shell = new ProcessBuilder("sh", "-c", format.formatted(arguments)).inheritIO().start();
+    assertThat(shell.waitFor()).isZero();
+  }
+
+  @Override
+  public void close() {
+    kill(IntStream.range(0, 3).filter(node -> processes[node] != null).toArray());
+  }
+}

@@ -1,0 +1,63 @@
+package baton.server.disk;
+
+import baton.engine.cluster.port.Halt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A disk's folder, and what happens when it fails: nothing in it is worth repairing. */
+public record CacheFolder(Path path) {
+  private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
+  private static final String DAMAGE_MARK = "DAMAGED";
+
+  /** Opens a disk in the folder. */
+  public interface Opener<T> {
+    T open() throws IOException;
+  }
+
+  /** Empties the folder first if it is known to be damaged, or cannot be opened as it is. */
+  public <T> T openOrEmpty(Opener<T> opener) throws IOException {
+    Path mark = Files.createDirectories(path).resolve(DAMAGE_MARK);
+    if (!Files.exists(mark)) {
+      try {
+        return opener.open();
+      } catch (IOException failure) {
+        LOG.warn("Cannot open {}: {}", path, failure.getMessage());
+      }
+    }
+    LOG.warn("Emptying {}; the state will be rebuilt from the log", path);
+    Files.writeString(mark, ""); // A crash must not leave half of the files to be trusted.
+    try (Stream<Path> files = Files.list(path)) {
+      for (Path file : files.filter(file -> !file.equals(mark)).toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(mark);
+    try {
+      return opener.open();
+    } catch (IOException failure) {
+      throw unusable(failure);
+    }
+  }
+
+  /** For a full disk, say. The other workers take over this one's partitions. */
+  public Halt unusable(Exception failure) {
+    return halt("Cannot use the state in %s (%s); this worker steps aside.", failure);
+  }
+
+  public Halt damaged(Exception failure) {
+    try {
+      Files.writeString(path.resolve(DAMAGE_MARK), "");
+      return halt("The state in %s is damaged (%s); start again, and it will rebuild.", failure);
+    } catch (IOException readOnly) {
+      return halt("The state in %s is damaged (%s); empty it, and it will rebuild.", failure);
+    }
+  }
+
+  private Halt halt(String sentence, Exception failure) {
+    return new Halt(sentence.formatted(path, failure.getMessage()), failure);
+  }
+}

@@ -1,0 +1,147 @@
+package baton.server.filelog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.server.Mutations;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileLogTest {
+  @TempDir Path folder;
+
+  @Test
+  void aTornLastRecordIsDroppedWhereverItEnds() throws IOException {
+    int soundBytes = writeTwoRecords();
+    Path file = segments().getFirst();
+    byte[] whole = Files.readAllBytes(file);
+    for (int end = soundBytes; end < whole.length; end++) {
+      byte[] cut = Arrays.copyOf(whole, end);
+      for (byte[] torn : List.of(cut, Arrays.copyOf(cut, whole.length))) {
+        Files.write(file, torn);
+        try (FileLog log = new FileLog(folder)) {
+          assertThat(texts(log, 0)).containsExactly("one", "two");
+          assertThat(texts(log, 3)).isEmpty();
+          assertThat(log.append(3, bytes("again"))).containsExactly(0);
+        }
+      }
+    }
+  }
+
+  @Test
+  void damageToAnyEarlierByteStopsTheStartAndChangesNothing() throws IOException {
+    int soundBytes = writeTwoRecords();
+    Path file = segments().getFirst();
+    byte[] whole = Files.readAllBytes(file);
+    for (int at = 0; at < soundBytes; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x10;
+      Files.write(file, damaged);
+      assertThatThrownBy(() -> new FileLog(folder))
+          .isInstanceOf(Halt.class)
+          .hasMessageContainingAll("damaged", file.toString());
+      assertThat(file).hasBinaryContent(damaged);
+    }
+  }
+
+  @Test
+  void trimmingFreesSegmentsAndKeepsOffsets() throws IOException {
+    try (FileLog log = new FileLog(folder, 200)) {
+      log.append(1, bytes("kept for good"));
+      for (int i = 0; i < 100; i++) {
+        log.append(0, bytes("record " + i));
+        log.trim(0, i - 1);
+      }
+      assertThatThrownBy(() -> log.read(0, new long[] {97})).isInstanceOf(LogUnavailable.class);
+    }
+    assertThat(segments()).hasSizeLessThan(5);
+    try (FileLog log = new FileLog(folder, 200)) {
+      assertThat(texts(log, 1)).containsExactly("kept for good");
+      assertThat(texts(log, 0)).endsWith("record 98", "record 99");
+      assertThat(log.append(0, bytes("a", "b"))).containsExactly(100, 101);
+    }
+    Files.delete(segments().getFirst());
+    assertThatThrownBy(() -> new FileLog(folder)).hasMessageContaining("a segment is missing");
+  }
+
+  @Test
+  void aMillionDamagedSegmentsYieldOnlyAPrefixOfWhatWasWritten() throws IOException {
+    writeTwoRecords();
+    byte[] sound = Files.readAllBytes(segments().getFirst());
+    List<String> written = bodies(sound);
+    SplittableRandom random = new SplittableRandom(1);
+    int refused = 0;
+    for (int i = 0; i < 1_000_000; i++) {
+      try {
+        List<String> read = bodies(Mutations.of(sound, random));
+        if (!read.equals(written.subList(0, read.size()))) {
+          throw new AssertionError("Input " + i + " gave " + read);
+        }
+      } catch (MalformedBytes damage) {
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(100_000, 900_000);
+  }
+
+  @Test
+  void aMillionBodiesThatPassedTheChecksumCannotCrashTheIndex() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<ByteWriter> sound =
+        List.of(new Index().boundsRecord(), new Index().appendRecord(2, bytes("one", "two")));
+    for (int i = 0; i < 1_000_000; i++) {
+      Index index = new Index();
+      try {
+        index.add(0, 0, new ByteReader(Mutations.of(sound.get(i % 2).toByteArray(), random)));
+        index.isComplete();
+      } catch (MalformedBytes refused) {
+        // The only way in which it may fail.
+      }
+    }
+  }
+
+  /** Returns where the second begins. */
+  private int writeTwoRecords() throws IOException {
+    try (FileLog log = new FileLog(folder)) {
+      log.append(0, bytes("one", "two"));
+      int soundBytes = (int) Files.size(segments().getFirst());
+      log.append(3, bytes("three", "four"));
+      return soundBytes;
+    }
+  }
+
+  private static List<String> bodies(byte[] segment) {
+    List<String> bodies = new ArrayList<>();
+    Records.scan(
+        segment, body -> bodies.add(new String(segment, body.position(), body.remaining(), UTF_8)));
+    return bodies;
+  }
+
+  private List<Path> segments() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted().toList();
+    }
+  }
+
+  private static List<byte[]> bytes(String... texts) {
+    return Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList();
+  }
+
+  private static List<String> texts(FileLog log, int stream) {
+    return log.readFrom(stream, 0).stream().map(entry -> new String(entry.bytes(), UTF_8)).toList();
+  }
+}
