@@ -1,7 +1,7 @@
 package baton.cli;
 
+import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
-import baton.server.disk.RocksDisk;
 import baton.server.filelog.FileLog;
 import baton.server.http.HttpSettings;
 import baton.server.net.Address;
@@ -57,7 +57,7 @@ final class DevCommand implements Callable<Integer> {
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);
-      RocksDisk disk = new RocksDisk(folder.resolve("state"), Sizes.diskCacheBytes());
+      Disk disk = tuning.store.open(folder, Sizes.diskBytes());
       RunningWorker worker =
           RunningWorker.alone(
               "dev", new RunningWorker.Parts(settings, codeOf(compiled), log, disk));

@@ -1,6 +1,7 @@
 package baton.cli;
 
 import baton.engine.cluster.port.Settings;
+import baton.server.disk.Disks;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -15,6 +16,12 @@ final class TuningOptions {
       paramLabel = "NAME=NUMBER",
       description = "Change a bound or a timeout, such as maxBatchSize or silenceMillis.")
   Map<String, Long> values = new LinkedHashMap<>();
+
+  @Option(
+      names = "--store",
+      paramLabel = "KIND",
+      description = "How the state is kept on disk: rocksdb (the default) or hash.")
+  Disks store = Disks.ROCKSDB;
 
   Settings applyTo(Settings settings) {
     values.forEach((name, value) -> set(settings, name, value));

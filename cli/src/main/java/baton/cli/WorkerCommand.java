@@ -1,7 +1,7 @@
 package baton.cli;
 
+import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
-import baton.server.disk.RocksDisk;
 import baton.server.http.HttpSettings;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
@@ -130,7 +130,7 @@ final class WorkerCommand implements Callable<Integer> {
     Flags.requireFreePorts(new Address(httpSettings.address().getHostString(), port), 1);
     try (Closeable _ = FolderLock.take(folder)) {
       byte[] code = application == null ? null : CompiledApplication.compile(application);
-      RocksDisk disk = new RocksDisk(folder.resolve("state"), Sizes.diskCacheBytes());
+      Disk disk = tuning.store.open(folder, Sizes.diskBytes());
       Identity identity = new Identity(address, Topic.prepare(kafka), tls);
       KafkaLog log = new KafkaLog(kafka);
       log.warmUp();

@@ -9,7 +9,11 @@ public final class FreePorts {
 
   public static int run(int count) {
     while (true) {
-      int first = ThreadLocalRandom.current().nextInt(Integer.getInteger("baton.ports.from", 10_000), Integer.getInteger("baton.ports.to", 32_000) - count);
+      int first =
+          ThreadLocalRandom.current()
+              .nextInt(
+                  Integer.getInteger("baton.ports.from", 10_000),
+                  Integer.getInteger("baton.ports.to", 32_000) - count);
       try {
         Flags.requireFreePorts(Address.loopback(first), count);
         return first;

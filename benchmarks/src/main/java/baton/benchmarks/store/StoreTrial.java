@@ -1,8 +1,10 @@
 package baton.benchmarks.store;
 
 import baton.engine.state.Change;
+import baton.server.disk.hash.HashDisk;
 import com.sun.management.OperatingSystemMXBean;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +34,8 @@ import org.rocksdb.WriteOptions;
  * One worker's traffic to its store: for each sale two hits, two misses and eight writes (its own
  * and those it follows as a standby), half of them new keys.
  *
- * <p>Arguments: an empty folder, then any of sorted, ingest, leveled, lz4, nobloom, multiget, mmap.
+ * <p>Arguments: an empty folder, then any of sorted, ingest, leveled, lz4, nobloom, multiget, mmap;
+ * or hash, which is not RocksDB, and then spill.
  */
 public final class StoreTrial {
   private static final int LOADED_KEYS = 8_000_000;
@@ -43,14 +46,16 @@ public final class StoreTrial {
   private final Path folder;
   private final Options options;
   private final RocksDB rocks;
+  private final HashDisk hash;
   private final SplittableRandom random = new SplittableRandom(1);
   private int keyCount;
 
-  private StoreTrial(Path folder, Set<String> choices) throws RocksDBException {
+  private StoreTrial(Path folder, Set<String> choices) throws RocksDBException, IOException {
     this.folder = folder;
     this.choices = choices;
     options = options();
     rocks = RocksDB.open(options, folder.toString());
+    hash = HashDisk.open(folder.resolve("hash"), choices.contains("spill") ? 0 : 1 << 30);
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -127,7 +132,9 @@ public final class StoreTrial {
     int hits = 0;
     for (int from = 0; from < keys.size(); from += 200) {
       List<byte[]> some = keys.subList(from, from + 200);
-      if (choices.contains("multiget")) {
+      if (choices.contains("hash")) {
+        hits += (int) hash.readAll(some).stream().filter(value -> value != null).count();
+      } else if (choices.contains("multiget")) {
         hits += (int) rocks.multiGetAsList(some).stream().filter(value -> value != null).count();
       } else {
         for (byte[] key : some) {
@@ -153,6 +160,10 @@ public final class StoreTrial {
   }
 
   private void write(List<Change> changes) throws RocksDBException {
+    if (choices.contains("hash")) {
+      hash.write(changes);
+      return;
+    }
     if (choices.contains("sorted") || choices.contains("ingest")) {
       changes.sort(Comparator.comparing(Change::key, Arrays::compareUnsigned));
     }

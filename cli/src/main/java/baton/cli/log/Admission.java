@@ -60,6 +60,7 @@ record Admission(int self, Progress mark) {
     Election own = nodes.get(node).election();
     return nodes.stream()
         .map(Testimony::election)
-        .anyMatch(other -> other.leader() == node && other.epoch() >= own.epoch() && !other.equals(own));
+        .anyMatch(
+            other -> other.leader() == node && other.epoch() >= own.epoch() && !other.equals(own));
   }
 }

@@ -71,7 +71,12 @@ public final class LogNode {
 
   private Testimony testimony() throws IOException {
     return new Testimony(
-        folder.clusterId(), folder.progress(), folder.election(), running, folder.isVoting(), serving);
+        folder.clusterId(),
+        folder.progress(),
+        folder.election(),
+        running,
+        folder.isVoting(),
+        serving);
   }
 
   private void awaitAdmission() throws Exception {

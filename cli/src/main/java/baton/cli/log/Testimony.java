@@ -9,7 +9,12 @@ package baton.cli.log;
  * @param serving whether it votes, and its broker takes requests
  */
 record Testimony(
-    String clusterId, Progress progress, Election election, boolean running, boolean voting, boolean serving) {
+    String clusterId,
+    Progress progress,
+    Election election,
+    boolean running,
+    boolean voting,
+    boolean serving) {
   /** The latest that the node knows of. The leader is -1 if it knows of none. */
   record Election(int epoch, int leader) {
     static final Election NONE = new Election(0, -1);

@@ -46,7 +46,8 @@ final class Witness {
       Progress progress = new Progress(in.readInt(), in.readLong());
       Election election = new Election(in.readInt(), in.readInt());
       return Optional.of(
-          new Testimony(clusterId, progress, election, in.readBoolean(), in.readBoolean(), in.readBoolean()));
+          new Testimony(
+              clusterId, progress, election, in.readBoolean(), in.readBoolean(), in.readBoolean()));
     } catch (IOException unreachable) {
       return Optional.empty();
     }

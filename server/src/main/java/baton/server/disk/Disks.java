@@ -16,7 +16,8 @@ public enum Disks {
   /** {@code memoryBytes} is what it may keep for itself, besides the system's page cache. */
   public Disk open(Path workerFolder, long memoryBytes) throws IOException {
     return switch (this) {
-      case ROCKSDB -> new RocksDisk(workerFolder.resolve("rocksdb"), Math.min(memoryBytes, 1 << 30));
+      case ROCKSDB ->
+          new RocksDisk(workerFolder.resolve("rocksdb"), Math.min(memoryBytes, 1 << 30));
       case HASH -> HashDisk.open(workerFolder.resolve("hash"), memoryBytes);
     };
   }

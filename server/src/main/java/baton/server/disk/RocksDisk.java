@@ -4,11 +4,9 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Halt;
 import baton.engine.state.Change;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -18,23 +16,19 @@ import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * There is no write-ahead log. With one column family, RocksDB flushes its write buffers in order,
  * so a crash leaves exactly the writes up to some batch.
  */
 public final class RocksDisk implements Disk, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
-  private static final String DAMAGE_MARK = "DAMAGED";
   private static final int PARTITION_LIMIT = 1 << 16;
 
   static {
     NativeLibrary.load();
   }
 
-  private final Path folder;
+  private final CacheFolder folder;
   private final Options options;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions reading = new ReadOptions();
@@ -42,9 +36,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   /** Starts empty if what the folder holds is damaged. No other process may be using it. */
   public RocksDisk(Path folder, long memoryBytes) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this.folder = new CacheFolder(folder);
     options = RocksOptions.within(memoryBytes);
-    rocks = openOrRebuild();
+    rocks = this.folder.openOrEmpty(this::open);
   }
 
   @Override
@@ -52,7 +46,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     try {
       return rocks.get(reading, key);
     } catch (RocksDBException failure) {
-      throw halt("read", failure);
+      throw halt(failure);
     }
   }
 
@@ -70,7 +64,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       }
       rocks.write(unlogged, batch);
     } catch (RocksDBException failure) {
-      throw halt("write", failure);
+      throw halt(failure);
     }
   }
 
@@ -84,7 +78,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       }
       entries.status();
     } catch (RocksDBException failure) {
-      throw halt("read", failure);
+      throw halt(failure);
     }
   }
 
@@ -99,7 +93,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
         rocks.deleteRange(unlogged, startOf(fromPartition), startOf(toPartition));
       }
     } catch (RocksDBException failure) {
-      throw halt("write", failure);
+      throw halt(failure);
     }
   }
 
@@ -117,40 +111,17 @@ public final class RocksDisk implements Disk, AutoCloseable {
         : new byte[] {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1};
   }
 
-  private RocksDB openOrRebuild() throws IOException {
-    if (!Files.exists(folder.resolve(DAMAGE_MARK))) {
-      try {
-        return RocksDB.open(options, folder.toString());
-      } catch (RocksDBException failure) {
-        LOG.warn("Cannot open {}: {}", folder, failure.getMessage());
-      }
-    }
-    LOG.warn("Emptying {}; the state will be rebuilt from the log", folder);
-    Files.writeString(folder.resolve(DAMAGE_MARK), "");
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path file : files.filter(file -> !file.endsWith(DAMAGE_MARK)).toList()) {
-        Files.delete(file);
-      }
-    }
-    Files.delete(folder.resolve(DAMAGE_MARK));
+  private RocksDB open() throws IOException {
     try {
-      return RocksDB.open(options, folder.toString());
+      return RocksDB.open(options, folder.path().toString());
     } catch (RocksDBException failure) {
-      throw halt("write", failure);
+      throw new IOException(failure.getMessage(), failure);
     }
   }
 
-  private Halt halt(String verb, RocksDBException failure) {
-    String sentence =
-        "Cannot %s the state in %s (%s)".formatted(verb, folder, failure.getMessage());
-    if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.Corruption) {
-      return new Halt(sentence + "; this worker steps aside.", failure);
-    }
-    try {
-      Files.writeString(folder.resolve(DAMAGE_MARK), "");
-      return new Halt(sentence + "; start this worker again, and it will rebuild it.", failure);
-    } catch (IOException readOnly) {
-      return new Halt(sentence + "; empty that folder, and this worker will rebuild it.", failure);
-    }
+  private Halt halt(RocksDBException failure) {
+    Status status = failure.getStatus();
+    boolean isDamage = status != null && status.getCode() == Status.Code.Corruption;
+    return isDamage ? folder.damaged(failure) : folder.unusable(failure);
   }
 }

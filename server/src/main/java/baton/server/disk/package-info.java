@@ -1,2 +1,2 @@
-/** A worker's copy of the last snapshot, in RocksDB. It is a cache: the log can rebuild it. */
+/** A worker's copy of the last snapshot, on its own disk. It is a cache: the log can rebuild it. */
 package baton.server.disk;

@@ -85,8 +85,8 @@ public final class Switchboard {
         () -> {
           InetSocketAddress target = Address.parse(peer).plusPorts(portOffset).resolve();
           if (loop.isShuttingDown()) {
- return;
-}
+            return;
+          }
           loop.execute(
               () ->
                   Sockets.client(loop)

@@ -15,8 +15,8 @@ public final class Sizes {
     return settings;
   }
 
-  /** What RocksDB may take, outside the heap. */
-  public static long diskCacheBytes() {
-    return Math.min(HEAP_BYTES / 4, 1L << 30);
+  /** The memory that the disk may keep for itself. */
+  public static long diskBytes() {
+    return HEAP_BYTES / 4;
   }
 }

@@ -26,7 +26,10 @@ class RocksDiskTest {
     try (RocksDisk disk = new RocksDisk(folder, MEMORY_BYTES)) {
       disk.write(
           List.of(
-              change(256, 2, 1), change(255, 1, 2), change(65_535, 1, 3), change(256, 1, 4),
+              change(256, 2, 1),
+              change(255, 1, 2),
+              change(65_535, 1, 3),
+              change(256, 1, 4),
               change(256, 2, 5)));
       assertThat(disk.readAll(List.of(key(256, 2), key(7, 7), key(255, 1))))
           .containsExactly(value(5), null, value(2));

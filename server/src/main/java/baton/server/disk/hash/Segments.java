@@ -72,10 +72,6 @@ final class Segments implements Closeable {
     return end - start;
   }
 
-  boolean hasSealedFile() {
-    return nextFile(start) <= end;
-  }
-
   int maxAppendBytes() {
     return (1 << fileBits) - Entries.HEADER_BYTES;
   }

@@ -41,10 +41,12 @@ final class Slots {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
       ByteBuffer zeros = ByteBuffer.allocate(Math.min(bytes, 1 << 20));
       while (channel.position() < bytes) { // Claims the space now, while that can fail cleanly.
-        channel.write(zeros.clear().limit(Math.min(zeros.capacity(), bytes - (int) channel.position())));
+        channel.write(
+            zeros.clear().limit(Math.min(zeros.capacity(), bytes - (int) channel.position())));
       }
       Arena arena = Arena.ofShared();
-      ByteBuffer mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena).asByteBuffer();
+      ByteBuffer mapped =
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena).asByteBuffer();
       return new Block(mapped.order(ByteOrder.nativeOrder()).asLongBuffer(), arena);
     }
   }

@@ -1,0 +1,159 @@
+package baton.server.disk.hash;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.port.Halt;
+import baton.engine.state.Change;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HashDiskTest {
+  private static final int FILE_BITS = 15;
+  private static final int PARTITIONS = 4;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<ByteBuffer, ByteBuffer> model = new HashMap<>();
+
+  @TempDir Path folder;
+
+  @Test
+  void agreesWithAMapThroughErasuresReclaimingAndRestarts() throws IOException {
+    for (int run = 0; run < 6; run++) {
+      try (HashDisk disk = HashDisk.open(folder, run % 2 * 1_000_000, FILE_BITS)) {
+        assertThat(contents(disk)).isEqualTo(model);
+        for (int step = 0; step < 100; step++) {
+          act(disk, 100);
+          byte[] key = key(random.nextInt(PARTITIONS), random.nextInt(1_000));
+          ByteBuffer expected = model.get(ByteBuffer.wrap(key));
+          assertThat(disk.read(key)).isEqualTo(expected == null ? null : expected.array());
+        }
+      }
+    }
+    assertThat(files()).hasSizeLessThan(15).doesNotContain(folder.resolve("0.entries"));
+  }
+
+  /** Damage anywhere may cost everything, but what is left must be a state that once was. */
+  @Test
+  void afterLostOrDamagedBytesItHoldsAnEarlierState() throws IOException {
+    List<Map<ByteBuffer, ByteBuffer>> history = new ArrayList<>(List.of(Map.of()));
+    int partlyKept = 0;
+    for (int run = 0; run < 40; run++) {
+      try (HashDisk disk = HashDisk.open(folder, 1_000_000, 11)) {
+        Map<ByteBuffer, ByteBuffer> found = contents(disk);
+        int age = history.lastIndexOf(found);
+        assertThat(age).isNotNegative();
+        partlyKept += age > 0 && age < history.size() - 1 ? 1 : 0;
+        history.subList(age + 1, history.size()).clear();
+        model.clear();
+        model.putAll(found);
+        for (int step = random.nextInt(600); step > 0; step--) {
+          act(disk, 1);
+          history.add(Map.copyOf(model));
+        }
+      }
+      List<Path> files = files();
+      Path victim = run % 4 > 0 ? files.getLast() : files.get(random.nextInt(files.size()));
+      overwrite(victim, random.nextInt(1 << 10), new byte[64]);
+    }
+    assertThat(partlyKept).isPositive();
+  }
+
+  @Test
+  void aDamagedEntryStopsTheWorkerAndIsEmptiedAtTheNextStart() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
+      disk.write(List.of(new Change(key(1, 1), new byte[9]), new Change(key(1, 2), new byte[9])));
+      overwrite(files().getFirst(), 45, new byte[] {0x55});
+      assertThatThrownBy(() -> disk.read(key(1, 2)))
+          .isInstanceOf(Halt.class)
+          .hasMessageContaining("it will rebuild");
+    }
+    try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
+      assertThat(contents(disk)).isEmpty();
+    }
+  }
+
+  @Test
+  void readersAndScansMissNothingWhileFilesAreReclaimed() throws IOException {
+    List<Change> all =
+        IntStream.range(0, 2_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      disk.write(all);
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(() -> IntStream.range(0, 100).forEach(_ -> disk.write(all)));
+      while (!writer.isDone()) {
+        assertThat(contents(disk)).hasSize(all.size());
+        all.forEach(change -> assertThat(disk.read(change.key())).isEqualTo(change.value()));
+      }
+      writer.join();
+    }
+  }
+
+  private void act(HashDisk disk, int changeCount) {
+    if (random.nextInt(30) == 0) {
+      int partition = random.nextInt(PARTITIONS);
+      disk.erase(partition, partition + 1);
+      model.keySet().removeIf(key -> key.getShort(0) == partition);
+      return;
+    }
+    List<Change> changes = new ArrayList<>();
+    for (int i = 0; i < changeCount; i++) {
+      byte[] key = key(random.nextInt(PARTITIONS), random.nextInt(10 * changeCount));
+      byte[] value = new byte[random.nextInt(40)];
+      random.nextBytes(value);
+      changes.add(new Change(key, value));
+      model.put(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
+    }
+    disk.write(changes);
+  }
+
+  private static Map<ByteBuffer, ByteBuffer> contents(HashDisk disk) {
+    Map<ByteBuffer, ByteBuffer> contents = new HashMap<>();
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      disk.scan(
+          partition,
+          change ->
+              assertThat(
+                      contents.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value())))
+                  .isNull());
+    }
+    return contents;
+  }
+
+  private static void overwrite(Path file, int position, byte[] bytes) throws IOException {
+    try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+      out.seek(position);
+      out.write(bytes);
+    }
+  }
+
+  /** Oldest first. */
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .filter(file -> file.toString().endsWith(".entries"))
+          .sorted(
+              Comparator.comparing((Path file) -> file.toString().length())
+                  .thenComparing(file -> file))
+          .toList();
+    }
+  }
+
+  private static byte[] key(int partition, int key) {
+    return ByteBuffer.allocate(6).putShort((short) partition).putInt(key).array();
+  }
+}
