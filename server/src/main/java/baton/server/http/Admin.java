@@ -16,26 +16,11 @@ public interface Admin {
   }
 
   /** A recent picture of the cluster, made of values that Jackson can write. */
-  default Map<String, Object> status() {
-    return Map.of();
-  }
+  Map<String, Object> status();
 
   /** Switches to this compiled application between two batches. */
-  default CompletableFuture<String> deploy(byte[] jar) {
-    return unsupported("deploy");
-  }
+  CompletableFuture<String> deploy(byte[] jar);
 
-  /** Moves that worker's partitions to the others. */
-  default CompletableFuture<String> leave(String workerName) {
-    return unsupported("remove workers");
-  }
-
-  /** Aborts the request at a position of a batch that never settled. */
-  default CompletableFuture<String> condemn(long position) {
-    return unsupported("condemn positions");
-  }
-
-  private static CompletableFuture<String> unsupported(String what) {
-    return CompletableFuture.failedFuture(new Refused("This server cannot " + what + "."));
-  }
+  /** Hands this worker's partitions to the others, after which its process ends. */
+  CompletableFuture<String> leave();
 }

@@ -1,5 +1,14 @@
 package baton.server.http;
 
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.steps.EntityType;
+import baton.steps.Program;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.Endpoint;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.UncheckedIOException;
@@ -13,8 +22,11 @@ import java.util.concurrent.CompletionException;
 final class AdminRoutes {
   static final int MAX_JAR_BYTES = 16 << 20;
 
+  private static final String STEPS_RESOURCE = "baton/steps.json";
   private static final Refusal IN_DOUBT =
       new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
+
+  record Inspection(String entity, int storedBytes, RawValue state) {}
 
   /** In a class of its own, since loading it would add a tenth of a second to every start. */
   private static final class Mapper {
@@ -42,15 +54,61 @@ final class AdminRoutes {
     await(exchange, backend.admin().deploy(Arrays.copyOf(exchange.body(), exchange.bodyLength())));
   }
 
-  void leave(Exchange exchange, String workerName) {
-    await(exchange, backend.admin().leave(workerName));
+  void leave(Exchange exchange) {
+    await(exchange, backend.admin().leave());
   }
 
-  void condemn(Exchange exchange, String position) {
-    if (!position.matches("\\d{1,16}")) {
-      throw Refusal.malformed("a position is a whole number");
+  Response openApi() {
+    return json(OpenApi.describe(calls.program().catalogue()));
+  }
+
+  /** The workflows, the entity classes, and the steps that the compiler made. */
+  Response application() {
+    Program program = calls.program();
+    byte[] steps = program.resource(STEPS_RESOURCE);
+    return json(
+        Map.of(
+            "workflows", program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
+            "entityClasses", program.entityTypes().stream().map(EntityType::name).toList(),
+            "steps", new RawValue(steps == null ? "{}" : new String(steps, StandardCharsets.UTF_8))));
+  }
+
+  private static Map<String, String> describe(Endpoint workflow) {
+    String method = "." + workflow.method().getName();
+    return Map.of(
+        "name", workflow.owner().getSimpleName() + method,
+        "declaredAs", workflow.method().getDeclaringClass().getSimpleName() + method,
+        "signature", workflow.result() + " " + workflow);
+  }
+
+  /** It takes a place in a batch, so it sees whatever has been acknowledged. */
+  void inspect(Exchange exchange, String className, String key) {
+    typeNamed(calls.program(), className);
+    calls.submit(
+        exchange,
+        List.of(new Submission.Inspect(className, key)),
+        className.length() + key.length(),
+        parcel -> inspected(className, key, parcel.reply(0)));
+  }
+
+  private Response inspected(String className, String key, Reply reply) {
+    if (reply == null) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the cluster gave no answer; ask again");
+    } else if (reply.status() != Reply.Status.INSPECTED) {
+      throw new Refusal(Refusal.Kind.UNKNOWN, "there is no " + BadCall.quote(className + "/" + key));
     }
-    await(exchange, backend.admin().condemn(Long.parseLong(position)));
+    Program program = calls.program();
+    String state = program.stateJson(typeNamed(program, className), key, reply.body());
+    return json(
+        new Inspection(className + "/" + key, reply.body().length, new RawValue(state)));
+  }
+
+  private static EntityType typeNamed(Program program, String className) {
+    return program.entityTypes().stream()
+        .filter(type -> type.name().equals(className))
+        .findAny()
+        .orElseThrow(
+            () -> new Refusal(Refusal.Kind.UNKNOWN, "there is no entity class " + BadCall.quote(className)));
   }
 
   private static void await(Exchange exchange, CompletableFuture<String> change) {

@@ -13,7 +13,5 @@ public interface Backend {
   /** Takes all of the parcel, or returns false and takes none of it. */
   boolean submit(Parcel parcel);
 
-  default Admin admin() {
-    return new Admin() {};
-  }
+  Admin admin();
 }

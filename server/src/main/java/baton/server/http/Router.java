@@ -61,10 +61,8 @@ final class Router {
       return call(path.get(2), path.get(3), path.get(4));
     } else if (matches(path, "v1", "admin", "deploy")) {
       return new Route(Audience.OPERATORS, AdminRoutes.MAX_JAR_BYTES, admin::deploy);
-    } else if (matches(path, "v1", "admin", "workers", "*", "leave")) {
-      return new Route(Audience.OPERATORS, 0, exchange -> admin.leave(exchange, path.get(3)));
-    } else if (matches(path, "v1", "admin", "positions", "*", "condemn")) {
-      return new Route(Audience.OPERATORS, 0, exchange -> admin.condemn(exchange, path.get(3)));
+    } else if (matches(path, "v1", "admin", "leave")) {
+      return new Route(Audience.OPERATORS, 0, admin::leave);
     }
     return null;
   }
@@ -88,6 +86,17 @@ final class Router {
       return page(Audience.OPERATORS, metrics::scrape);
     } else if (matches(path, "v1", "admin", "status")) {
       return page(Audience.OPERATORS, admin::status);
+    } else if (matches(path, "v1", "admin", "application")) {
+      return page(Audience.OPERATORS, admin::application);
+    } else if (matches(path, "v1", "admin", "entities", "*", "*")) {
+      return new Route(
+          Audience.OPERATORS, 0, exchange -> admin.inspect(exchange, path.get(3), path.get(4)));
+    } else if (matches(path, "v1", "openapi.json")) {
+      return page(Audience.CALLERS_AND_OPERATORS, admin::openApi);
+    } else if (matches(path, "") || matches(path, "console")) {
+      return page(Audience.ANYONE, () -> ConsoleFiles.get("index.html"));
+    } else if (matches(path, "console", "*")) {
+      return page(Audience.ANYONE, () -> ConsoleFiles.get(path.get(1)));
     }
     return null;
   }

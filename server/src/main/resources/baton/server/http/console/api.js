@@ -1,0 +1,37 @@
+// Asks the worker that served this page.
+
+const TOKEN = 'baton-admin-token';
+
+export function keepToken(token) {
+  sessionStorage.setItem(TOKEN, token);
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+
+/** The status and the parsed body. Status 0 means that the worker did not answer. */
+export async function get(...segments) {
+  const headers = hasToken() ? {Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`} : {};
+  try {
+    const path = '/' + segments.map(encodeURIComponent).join('/');
+    const response = await fetch(path, {headers, signal: AbortSignal.timeout(10_000)});
+    const text = await response.text();
+    return {status: response.status, body: JSON.parse(text), text};
+  } catch {
+    return {status: 0, body: {error: {message: 'The worker does not answer.'}}};
+  }
+}
+
+/** Indents JSON from its text, since parsing would round a long. Arrays of scalars stay on a line. */
+export function indent(text) {
+  const string = String.raw`"(?:[^"\\]|\\.)*"`;
+  const token = new RegExp(String.raw`\[(?:${string}|[^"[\]{}])*\]|\{\}|${string}|[^]`, 'g');
+  let depth = 0;
+  const newLine = () => '\n' + '  '.repeat(depth);
+  return text.replace(token, part => {
+    if (part === '{' || part === '[') return depth++, part + newLine();
+    if (part === '}' || part === ']') return depth--, newLine() + part;
+    if (part === ',') return part + newLine();
+    if (part === ':') return ': ';
+    return part.replace(new RegExp(`${string}|,`, 'g'), piece => (piece === ',' ? ', ' : piece));
+  });
+}

@@ -1,0 +1,61 @@
+// The workers, the hottest objects, and what has happened to the cluster.
+
+import {byId, formatCount, html} from './dom.js';
+import {inspect} from './lookups.js';
+
+const HOTTEST_SHOWN = 6;
+const TROUBLE = /suspected|broken|evicted|deposed|outnumbered|trouble|bad|wiped/;
+
+export function showCluster(status) {
+  showWorkers(status);
+  showHottest(status.members);
+  showEvents(status.events);
+}
+
+function showWorkers({members, name}) {
+  const busiest = Math.max(1, ...members.map(member => member.report?.visitsPerSecond ?? 0));
+  const head = html('tr', {}, html('th', {}, 'name'), html('th', {class: 'number'}, 'partitions'),
+    html('th', {class: 'number', colspan: 2}, 'visits a second'));
+  const rows = members.map((member, index) => html('tr', {},
+    html('td', {title: member.address}, member.name, ' ',
+      html('span', {class: 'quiet'},
+        [index === 0 && 'leader', member.name === name && 'here'].filter(Boolean).join(', '))),
+    html('td', {class: 'number'}, formatCount(member.partitions)),
+    meter((member.report?.visitsPerSecond ?? 0) / busiest, 'second'),
+    html('td', {class: 'number'}, formatCount(member.report?.visitsPerSecond))));
+  byId('worker-count').textContent = members.length;
+  byId('workers').replaceChildren(head, ...rows);
+}
+
+function showHottest(members) {
+  const keys = members
+    .flatMap(member => (member.report?.hottest ?? []).map(key => ({...key, owner: member.name})))
+    .sort((a, b) => b.transactionCount - a.transactionCount)
+    .slice(0, HOTTEST_SHOWN);
+  const rows = keys.map(key => html('tr', {},
+    html('td', {}, html('button', {class: 'link', onclick: () => inspect(key.name)}, key.name)),
+    html('td', {class: 'quiet number'}, key.owner),
+    meter(key.transactionCount / keys[0].transactionCount, 'first'),
+    html('td', {class: 'number'}, formatCount(key.transactionCount))));
+  replaceRows('hottest', rows, 'No two transactions have shared an object lately.');
+}
+
+function showEvents(events) {
+  const rows = events.toReversed().map(event => html('tr', {},
+    html('td', {class: 'quiet'}, new Date(event.timeMillis).toLocaleTimeString('en-GB')),
+    html('td', {},
+      html('span', {class: TROUBLE.test(event.what) ? 'bad' : ''}, event.what), ' ',
+      html('span', {class: 'quiet'}, event.detail))));
+  replaceRows('events', rows, 'Nothing yet.');
+}
+
+function replaceRows(id, rows, whenEmpty) {
+  const note = html('tr', {}, html('td', {class: 'quiet'}, whenEmpty));
+  byId(id).replaceChildren(...(rows.length > 0 ? rows : [note]));
+}
+
+function meter(share, colour) {
+  const bar = html('div', {});
+  bar.style.width = `${100 * share}%`;
+  return html('td', {class: `meter ${colour}`}, bar);
+}

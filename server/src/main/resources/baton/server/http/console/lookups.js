@@ -1,0 +1,38 @@
+// The two forms: an object by its name, and a request by its ID.
+
+import {get, indent} from './api.js';
+import {byId, html} from './dom.js';
+
+const objectForm = byId('inspect');
+const requestForm = byId('look-up');
+
+export function showEntityClasses(names) {
+  objectForm.elements.className.replaceChildren(...names.map(name => html('option', {}, name)));
+}
+
+/** The name is "Class/key". */
+export function inspect(name) {
+  const slash = name.indexOf('/');
+  objectForm.elements.className.value = name.slice(0, slash);
+  objectForm.elements.key.value = name.slice(slash + 1);
+  objectForm.requestSubmit();
+  objectForm.scrollIntoView({block: 'nearest'});
+}
+
+objectForm.onsubmit = async event => {
+  event.preventDefault();
+  const {className, key} = objectForm.elements;
+  show(byId('state'), await get('v1', 'admin', 'entities', className.value, key.value));
+};
+
+requestForm.onsubmit = async event => {
+  event.preventDefault();
+  show(byId('reply'), await get('v1', 'requests', requestForm.elements.requestId.value));
+};
+
+function show(output, {status, body, text}) {
+  const isFound = status === 200 || status === 422;
+  output.textContent = isFound ? indent(text) : body.error.message;
+  output.className = isFound ? '' : 'bad';
+  output.hidden = false;
+}

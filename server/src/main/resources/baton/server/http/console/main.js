@@ -1,0 +1,57 @@
+// Asks for the status once a second, and for the application whenever its code changes.
+
+import {get, hasToken, keepToken} from './api.js';
+import {showCluster} from './cluster.js';
+import {byId} from './dom.js';
+import {showEntityClasses} from './lookups.js';
+import {showWorkflows} from './steps.js';
+import {showTraffic} from './traffic.js';
+
+const POLL_MILLIS = 1000;
+let shownCode;
+
+async function poll() {
+  const {status, body} = await get('v1', 'admin', 'status');
+  const isLockedOut = status === 401 || status === 403;
+  byId('sign-in').hidden = !isLockedOut;
+  document.querySelector('main').hidden = isLockedOut;
+  if (isLockedOut) {
+    showPhase('locked', 'quiet');
+    if (hasToken()) byId('sign-in-note').textContent = `Refused: ${body.error.message}.`;
+    return;
+  }
+  setTimeout(poll, POLL_MILLIS);
+  if (status !== 200) {
+    showPhase('unreachable', 'bad');
+    return;
+  }
+  showPhase(body.phase, body.ready ? 'good' : 'bad');
+  byId('about').textContent =
+    `${body.name} · generation ${body.generation} · code ${body.codeHash.slice(0, 10) || 'unknown'}`;
+  showTraffic(body);
+  showCluster(body);
+  if (body.ready && body.codeHash !== shownCode) await showApplication(body.codeHash);
+}
+
+async function showApplication(codeHash) {
+  const {status, body} = await get('v1', 'admin', 'application');
+  if (status === 200) {
+    shownCode = codeHash;
+    showWorkflows(body);
+    showEntityClasses(body.entityClasses);
+  }
+}
+
+function showPhase(text, colour) {
+  byId('phase').textContent = text;
+  byId('phase').className = `pill ${colour}`;
+}
+
+byId('sign-in').onsubmit = event => {
+  event.preventDefault();
+  keepToken(event.target.elements.token.value);
+  event.target.reset();
+  poll();
+};
+
+poll();

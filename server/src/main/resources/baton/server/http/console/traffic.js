@@ -1,0 +1,47 @@
+// Rates and waits, from the differences between one status and the next.
+
+import {WINDOW_SECONDS, drawChart} from './chart.js';
+import {byId, formatCount, formatMillis} from './dom.js';
+
+let samples = [];
+let previous;
+
+export function showTraffic(status) {
+  const seconds = performance.now() / 1000;
+  if (previous) {
+    samples.push(sample(previous.status, status, seconds - previous.seconds, seconds));
+    samples = samples.filter(each => seconds - each.seconds <= WINDOW_SECONDS);
+  }
+  previous = {status, seconds};
+  const last = samples.at(-1) ?? {};
+  for (const id of ['rate', 'batches', 'rounds', 'aborted', 'retried']) {
+    byId(id).textContent = formatCount(last[id]);
+  }
+  byId('p99').textContent = formatMillis(last.p99);
+  byId('median').textContent = formatMillis(last.median);
+  drawChart(byId('rate-chart'), samples, [{field: 'rate', colour: 'first'}]);
+  drawChart(byId('wait-chart'), samples, [
+    {field: 'p99', colour: 'first'},
+    {field: 'median', colour: 'second'},
+  ]);
+}
+
+function sample(before, after, elapsedSeconds, seconds) {
+  // A recovery winds the position back and replays, which is not traffic.
+  const isSteady = before.ready && after.ready;
+  const rate = (group, name) => {
+    const growth = after[group][name] - before[group][name];
+    return growth >= 0 ? growth / elapsedSeconds : NaN;
+  };
+  const hasWaits = rate('http', 'committed') + rate('http', 'aborted') > 0;
+  return {
+    seconds,
+    rate: isSteady ? rate('gauges', 'position') : NaN,
+    batches: rate('counters', 'batches'),
+    rounds: rate('counters', 'rounds') / rate('counters', 'batches'),
+    aborted: rate('http', 'aborted'),
+    retried: rate('http', 'retry'),
+    p99: hasWaits ? after.http.waitP99Millis : NaN,
+    median: hasWaits ? after.http.waitMedianMillis : NaN,
+  };
+}
