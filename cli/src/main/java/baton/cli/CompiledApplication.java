@@ -43,7 +43,7 @@ public record CompiledApplication(Path jar, boolean isNew) {
   }
 
   /** Takes sources, classes, a plain jar, or a jar that is compiled already. */
-  static byte[] compile(Path application) throws IOException {
+  public static byte[] compile(Path application) throws IOException {
     byte[] jar =
         isCompiled(application) ? Files.readAllBytes(application) : Compiler.compile(application);
     try {

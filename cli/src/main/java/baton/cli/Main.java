@@ -1,5 +1,9 @@
 package baton.cli;
 
+import baton.cli.remote.CallCommand;
+import baton.cli.remote.InspectCommand;
+import baton.cli.remote.DeployCommand;
+import baton.cli.remote.LeaveCommand;
 import baton.cli.cluster.ClusterCommand;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Halt;
@@ -30,6 +34,11 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       WorkerCommand.class,
       LogCommand.class,
+      CallCommand.class,
+      InspectCommand.class,
+      DeployCommand.class,
+      LeaveCommand.class,
+      CondemnCommand.class,
       HelpCommand.class,
     })
 public final class Main {
@@ -45,6 +54,7 @@ public final class Main {
   /** The whole command, for tests that capture its output. */
   public static CommandLine commandLine() {
     return new CommandLine(new Main())
+        .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::misused)
         .setExecutionExceptionHandler(Main::failed);

@@ -6,14 +6,14 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Reads tokens from a file or the environment. Never from a flag, which any user could see. */
-final class TokenFiles {
-  static final String CALL_VARIABLE = "BATON_CALL_TOKEN";
-  static final String ADMIN_VARIABLE = "BATON_ADMIN_TOKEN";
+public final class TokenFiles {
+  public static final String CALL_VARIABLE = "BATON_CALL_TOKEN";
+  public static final String ADMIN_VARIABLE = "BATON_ADMIN_TOKEN";
 
   private TokenFiles() {}
 
   /** The tokens in the file, or in the variable if the file is null. */
-  static List<String> read(Path file, String variable) {
+  public static List<String> read(Path file, String variable) {
     String text = file == null ? System.getenv(variable) : contents(file);
     if (text == null) {
       return List.of();

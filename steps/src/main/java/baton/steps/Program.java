@@ -15,6 +15,11 @@ public interface Program {
     return Catalogue.of(List.of(), List.of());
   }
 
+  /** An entity's stored form as JSON, for people to read. Any thread may call it. */
+  default String stateJson(EntityType type, String key, byte[] state) {
+    return "{}";
+  }
+
   /** The bytes of an entry of the compiled jar, or null if there is none. */
   default byte[] resource(String name) {
     return null;

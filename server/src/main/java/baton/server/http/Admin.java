@@ -1,5 +1,6 @@
 package baton.server.http;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,9 @@ public interface Admin {
 
   /** A recent picture of the cluster, made of values that Jackson can write. */
   Map<String, Object> status();
+
+  /** Brings the worker's meters up to date, just before a scrape. */
+  void refresh(MeterRegistry registry);
 
   /** Switches to this compiled application between two batches. */
   CompletableFuture<String> deploy(byte[] jar);

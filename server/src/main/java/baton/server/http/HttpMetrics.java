@@ -85,7 +85,8 @@ final class HttpMetrics {
     }
   }
 
-  Response scrape() {
+  Response scrape(Admin worker) {
+    worker.refresh(registry);
     return Response.text(200, "text/plain; version=0.0.4", registry.scrape());
   }
 

@@ -83,7 +83,7 @@ final class Router {
     } else if (matches(path, "readyz")) {
       return page(Audience.ANYONE, this::readiness);
     } else if (matches(path, "metrics")) {
-      return page(Audience.OPERATORS, metrics::scrape);
+      return page(Audience.OPERATORS, () -> metrics.scrape(backend.admin()));
     } else if (matches(path, "v1", "admin", "status")) {
       return page(Audience.OPERATORS, admin::status);
     } else if (matches(path, "v1", "admin", "application")) {

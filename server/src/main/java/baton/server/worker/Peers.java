@@ -24,12 +24,18 @@ final class Peers {
           .next();
   private final Switchboard frames;
   private final Switchboard pulse;
+  private final Survey survey;
 
   Peers(Engine engine, Member self, Identity identity) {
     this.engine = engine;
     this.self = self;
     frames = new Switchboard(engine.sockets(), identity, 0, new ToEngine());
     pulse = new Switchboard(pulseLoop, identity, 1, new Answering());
+    survey = new Survey(engine::status, self, (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame)));
+  }
+
+  Survey survey() {
+    return survey;
   }
 
   void listen() {
@@ -74,6 +80,9 @@ final class Peers {
   private final class Answering extends ToEngine {
     @Override
     public void received(String fromAddress, byte[] frame) {
+      if (survey.receive(fromAddress, frame)) {
+        return;
+      }
       byte[] answer = Pulse.answer(self, frame);
       if (answer == null) {
         super.received(fromAddress, frame);

@@ -19,6 +19,7 @@ final class ProcessEffects implements Effects {
   private final Engine engine;
   private final BiConsumer<String, byte[]> sender;
   private final SecureRandom random = new SecureRandom();
+  private final RecentEvents events = new RecentEvents();
   private final Executor jobs;
   private volatile Program program;
 
@@ -32,6 +33,10 @@ final class ProcessEffects implements Effects {
                 .daemon()
                 .uncaughtExceptionHandler((_, problem) -> engine.fail(problem))
                 .factory());
+  }
+
+  RecentEvents events() {
+    return events;
   }
 
   /** Null until the code is known. */
@@ -75,6 +80,8 @@ final class ProcessEffects implements Effects {
 
   @Override
   public void notice(Notice notice, String detail) {
-    LOG.info("{}: {}", notice.name().toLowerCase(Locale.ROOT).replace('_', ' '), detail);
+    String what = notice.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    LOG.info("{}: {}", what, detail);
+    events.add(what, detail);
   }
 }

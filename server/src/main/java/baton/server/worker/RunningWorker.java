@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.server.http.Admin;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
@@ -26,10 +27,11 @@ public final class RunningWorker {
   private final Backend backend;
 
   private RunningWorker(
-      Engine engine, Member self, Parts parts, BiConsumer<String, byte[]> sender) {
+      Engine engine, Member self, Parts parts, BiConsumer<String, byte[]> sender, Survey survey) {
     this.engine = engine;
     ProcessEffects effects = new ProcessEffects(engine, sender);
-    backend = new WorkerBackend(engine, effects, parts.settings().maxHeldSubmissions);
+    Admin admin = new WorkerAdmin(engine, self, survey, effects.events());
+    backend = new WorkerBackend(engine, effects, admin, parts.settings().maxHeldSubmissions);
     Ports ports = new Ports(effects, parts.log(), parts.disk(), new LoadedPrograms());
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
   }
@@ -39,7 +41,7 @@ public final class RunningWorker {
     Member self = new Member(name, identity.address().toString(), new SecureRandom().nextLong());
     Peers peers = new Peers(engine, self, identity);
     peers.listen();
-    return new RunningWorker(engine, self, parts, peers::send);
+    return new RunningWorker(engine, self, parts, peers::send, peers.survey());
   }
 
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
@@ -47,7 +49,7 @@ public final class RunningWorker {
     Engine engine = new Engine();
     Member self = new Member(name, name, new SecureRandom().nextLong());
     return new RunningWorker(
-        engine, self, parts, (address, _) -> engine.post(worker -> worker.refused(address)));
+        engine, self, parts, (address, _) -> engine.post(worker -> worker.refused(address)), new Survey(engine::status, self, (_, _) -> {}));
   }
 
   public Backend backend() {

@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.server.http.Admin;
 import baton.engine.batch.Reply;
 import baton.engine.cluster.Status;
 import baton.server.http.Backend;
@@ -11,11 +12,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class WorkerBackend implements Backend {
   private final Engine engine;
   private final ProcessEffects effects;
+  private final Admin admin;
   private final int maxInInbox;
   private final AtomicInteger inInbox = new AtomicInteger();
 
   /** The bound counts submissions, and one parcel may overshoot it. */
-  WorkerBackend(Engine engine, ProcessEffects effects, int maxInInbox) {
+  WorkerBackend(Engine engine, ProcessEffects effects, Admin admin, int maxInInbox) {
+    this.admin = admin;
     this.engine = engine;
     this.effects = effects;
     this.maxInInbox = maxInInbox;
@@ -46,6 +49,11 @@ final class WorkerBackend implements Backend {
           worker.submit(parcel.submissions(), replies -> answer(parcel, replies));
         });
     return true;
+  }
+
+  @Override
+  public Admin admin() {
+    return admin;
   }
 
   private static void answer(Parcel parcel, Reply[] replies) {

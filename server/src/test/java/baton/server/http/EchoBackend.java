@@ -1,5 +1,7 @@
 package baton.server.http;
 
+import java.util.concurrent.CompletableFuture;
+import io.micrometer.core.instrument.MeterRegistry;
 import baton.Entity;
 import baton.Workflow;
 import baton.engine.batch.Reply;
@@ -27,7 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Stands in for a worker. It runs plain classes at once, or keeps parcels for the test to answer.
  */
-final class EchoBackend implements Backend, Program {
+final class EchoBackend implements Backend, Admin, Program {
   static final class Door extends Entity {
     Door(String key) {
       super(key);
@@ -128,6 +130,29 @@ final class EchoBackend implements Backend, Program {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public Admin admin() {
+    return this;
+  }
+
+  @Override
+  public Map<String, Object> status() {
+    return Map.of();
+  }
+
+  @Override
+  public void refresh(MeterRegistry registry) {}
+
+  @Override
+  public CompletableFuture<String> deploy(byte[] jar) {
+    return leave();
+  }
+
+  @Override
+  public CompletableFuture<String> leave() {
+    return CompletableFuture.failedFuture(new Refused("An echo never changes."));
   }
 
   @Override

@@ -33,7 +33,12 @@ class SecurityTest extends ServerFixture {
           GET,  /metrics,                       401, 403, 200
           GET,  /v1/admin/status,               401, 403, 200
           POST, /v1/admin/deploy,               401, 403, 409
-          POST, /v1/admin/workers/w/leave,      401, 403, 409
+          POST, /v1/admin/leave,                401, 403, 409
+          GET,  /v1/admin/application,          401, 403, 200
+          GET,  /v1/admin/entities/Door/d,      401, 403, 404
+          GET,  /v1/openapi.json,               401, 200, 200
+          GET,  /console/main.js,               200, 200, 200
+          GET,  /console/..%2Fopenapi.json,     404, 404, 404
           GET,  /readyz,                        200, 200, 200
           """)
   void eachTokenOpensOnlyItsOwnRoutes(

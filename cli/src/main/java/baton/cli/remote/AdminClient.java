@@ -1,0 +1,86 @@
+package baton.cli.remote;
+
+import baton.cli.Mistake;
+import baton.cli.TokenFiles;
+import baton.client.ClientSettings;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** Uses the routes for operators. They are all safe to repeat, so it tries one worker after another. */
+final class AdminClient {
+  private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final ClientSettings settings;
+  private final Duration timeout;
+
+  AdminClient(Destination destination) throws IOException {
+    settings = destination.settings(TokenFiles.ADMIN_VARIABLE);
+    timeout = destination.timeout(USUAL_TIMEOUT);
+  }
+
+  List<URI> workers() {
+    return settings.workers();
+  }
+
+  /** Posts the body, and returns the sentence that says what was done. */
+  String change(String path, byte[] body) throws IOException, InterruptedException {
+    return new ObjectMapper().readTree(send("POST", path, body)).path("message").asText();
+  }
+
+  String get(String path) throws InterruptedException {
+    return send("GET", path, new byte[0]);
+  }
+
+  private String send(String method, String path, byte[] body) throws InterruptedException {
+    Instant deadline = Instant.now().plus(timeout);
+    try (HttpClient http = settings.newHttpClient()) {
+      int unreachableInARow = 0;
+      for (int attempt = 0; ; attempt++) {
+        URI worker = workers().get(attempt % workers().size());
+        HttpRequest.Builder request = settings.request(worker, path).timeout(timeout);
+        request.method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        try {
+          return accept(http.send(request.build(), HttpResponse.BodyHandlers.ofString()), worker);
+        } catch (SSLException e) {
+          throw new Mistake("TLS with " + worker + " failed; check the URL and --ca.", e);
+        } catch (IOException e) {
+          unreachableInARow = e instanceof ConnectException ? unreachableInARow + 1 : 0;
+          if (unreachableInARow == workers().size()) {
+            throw new Mistake("Cannot connect to " + worker + ".", e);
+          } else if (Instant.now().isAfter(deadline)) {
+            throw new Mistake("Gave up on " + worker + ": " + e.getMessage() + ".", e);
+          }
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  /** Throws an {@link IOException} for what is worth another try. */
+  private static String accept(HttpResponse<String> response, URI worker) throws IOException {
+    JsonNode json;
+    try {
+      json = new ObjectMapper().readTree(response.body());
+    } catch (JacksonException e) {
+      throw new Mistake(worker + " does not answer like a Baton worker.", e);
+    }
+    String problem = json.at("/error/message").asText().replaceFirst("\\.$", "");
+    return switch (response.statusCode()) {
+      case 200 -> response.body();
+      case 408, 503 -> throw new IOException(problem);
+      default -> throw new Mistake("Refused: " + problem + ".");
+    };
+  }
+}

@@ -1,0 +1,115 @@
+package baton.cli.remote;
+
+import baton.cli.Mistake;
+import baton.cli.TokenFiles;
+import baton.client.BatonClient;
+import baton.client.Call;
+import baton.client.InDoubt;
+import baton.client.Rejected;
+import baton.client.Reply;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code baton call}. */
+@Command(name = "call", description = "Runs one workflow, and prints its result as JSON.")
+public final class CallCommand implements Callable<Integer> {
+  private static final Pattern WORKFLOW = Pattern.compile("([^/.]+)(?:/(.*))?[/.]([^/.]+)");
+
+  /** In a class of its own, since every command is loaded at every start. */
+  private static final class Exact {
+    static final ObjectMapper JSON =
+        JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
+  }
+
+  @Parameters(
+      index = "0",
+      paramLabel = "WORKFLOW",
+      description = "Class.method, or Class/key.method for a method of an entity.")
+  String workflow;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "ARGUMENT",
+      description = "A JSON value. Whatever is not JSON is taken as a string.")
+  List<String> arguments = new ArrayList<>();
+
+  @Option(names = "--id", description = "The request ID. Default: a new one.")
+  String id;
+
+  @Option(names = "--reply", description = "Print the whole reply, with its position and time.")
+  boolean printsWholeReply;
+
+  @Mixin Destination destination = new Destination();
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    Call<JsonNode> call = id == null ? parseCall() : parseCall().withId(id);
+    Duration deadline = destination.timeout(Duration.ofSeconds(10));
+    Reply reply;
+    try (BatonClient client =
+        new BatonClient(destination.settings(TokenFiles.CALL_VARIABLE).withDeadline(deadline))) {
+      reply = client.replyTo(call);
+    } catch (Rejected e) {
+      throw new Mistake("The call was rejected: " + e.getMessage() + ".", e);
+    } catch (InDoubt e) {
+      throw new Mistake("There was " + e.getMessage() + "; it is safe to repeat with --id.", e);
+    }
+    if (printsWholeReply || reply.isCommitted()) {
+      spec.commandLine().getOut().println(printsWholeReply ? reply.json() : reply.json().get("result"));
+    }
+    if (!reply.isCommitted()) {
+      throw new Mistake(describe(reply.json().get("error")));
+    }
+    return 0;
+  }
+
+  private Call<JsonNode> parseCall() {
+    Matcher name = WORKFLOW.matcher(workflow);
+    if (!name.matches()) {
+      throw new Mistake("Name the workflow as Class.method or Class/key.method.");
+    }
+    List<JsonNode> values = arguments.stream().map(CallCommand::parseArgument).toList();
+    return Call.named(
+        name.group(1), name.group(2), name.group(3), Exact.JSON.createArrayNode().addAll(values));
+  }
+
+  private static JsonNode parseArgument(String text) {
+    try {
+      return text.isBlank() ? new TextNode(text) : Exact.JSON.readTree(text);
+    } catch (JacksonException notJson) {
+      return new TextNode(text);
+    }
+  }
+
+  private static String describe(JsonNode error) {
+    StringBuilder text = new StringBuilder("Aborted with " + error.get("type").asText());
+    if (error.hasNonNull("message")) {
+      text.append(": ").append(error.get("message").asText());
+    }
+    error.path("trace").forEach(line -> text.append("\n    at ").append(line.asText()));
+    return text.toString();
+  }
+}

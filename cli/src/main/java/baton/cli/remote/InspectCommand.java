@@ -1,0 +1,37 @@
+package baton.cli.remote;
+
+import baton.cli.Mistake;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code baton inspect}. */
+@Command(name = "inspect", description = "Prints the fields of one entity as JSON.")
+public final class InspectCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "Class/key")
+  String entity;
+
+  @Mixin Destination destination = new Destination();
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String[] classAndKey = entity.split("/", 2);
+    if (classAndKey.length < 2) {
+      throw new Mistake("Name the entity as Class/key.");
+    }
+    String path = "/v1/admin/entities/" + encode(classAndKey[0]) + "/" + encode(classAndKey[1]);
+    spec.commandLine().getOut().println(new AdminClient(destination).get(path));
+    return 0;
+  }
+
+  private static String encode(String segment) {
+    return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

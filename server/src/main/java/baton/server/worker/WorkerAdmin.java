@@ -1,0 +1,99 @@
+package baton.server.worker;
+
+import baton.engine.cluster.Status;
+import baton.engine.cluster.port.Member;
+import baton.server.http.Admin;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Carries an operator's requests to the engine thread, and tells what the worker knows. */
+final class WorkerAdmin implements Admin {
+  /** Time for the last replies to get out, the operator's among them. */
+  private static final long FAREWELL_MILLIS = 300;
+
+  record MemberView(String name, String address, int partitions, Survey.Report report) {}
+
+  private final Engine engine;
+  private final Member self;
+  private final Survey survey;
+  private final RecentEvents events;
+  private final WorkerMetrics metrics;
+
+  WorkerAdmin(Engine engine, Member self, Survey survey, RecentEvents events) {
+    this.engine = engine;
+    this.self = self;
+    this.survey = survey;
+    this.events = events;
+    metrics = new WorkerMetrics(engine, self);
+  }
+
+  @Override
+  public Map<String, Object> status() {
+    Status status = engine.status();
+    if (status == null) {
+      return Map.of();
+    }
+    survey.ask(status.members());
+    return Map.of(
+        "name", self.name(),
+        "phase", status.phase().name().toLowerCase(Locale.ROOT),
+        "generation", status.generation(),
+        "codeHash", status.codeHash(),
+        "members", members(status),
+        "counters", status.counters(),
+        "gauges", status.gauges(),
+        "events", events.list());
+  }
+
+  private List<MemberView> members(Status status) {
+    return IntStream.range(0, status.members().size())
+        .mapToObj(
+            index -> {
+              Member member = status.members().get(index);
+              int partitions = status.partitionCounts().get(index);
+              return new MemberView(
+                  member.name(), member.address(), partitions, survey.reportOf(member));
+            })
+        .toList();
+  }
+
+  @Override
+  public void refresh(MeterRegistry registry) {
+    metrics.refresh(registry);
+  }
+
+  @Override
+  public CompletableFuture<String> deploy(byte[] jar) {
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    engine.post(
+        worker ->
+            worker.deploy(
+                jar,
+                refusal ->
+                    refusal.ifPresentOrElse(
+                        reason -> outcome.completeExceptionally(new Refused(reason)),
+                        () -> outcome.complete("Every worker runs the new code."))));
+    return outcome;
+  }
+
+  @Override
+  public CompletableFuture<String> leave() {
+    Status status = engine.status();
+    if (status != null && status.members().equals(List.of(self))) {
+      return CompletableFuture.failedFuture(
+          new Refused(self.name() + " is the only worker, so nobody could take over."));
+    }
+    CompletableFuture<String> left = new CompletableFuture<>();
+    engine.post(worker -> worker.leave(() -> left.complete(self.name() + " has left.")));
+    var _ =
+        left.thenRunAsync(
+            () -> engine.end().complete(null),
+            CompletableFuture.delayedExecutor(FAREWELL_MILLIS, TimeUnit.MILLISECONDS));
+    return left;
+  }
+}

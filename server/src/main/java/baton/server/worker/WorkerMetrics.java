@@ -1,0 +1,86 @@
+package baton.server.worker;
+
+import baton.engine.cluster.Status;
+import baton.engine.cluster.port.Member;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmCompilationMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Publishes a worker's {@link Status} as meters. Every counter and gauge in it becomes one of the
+ * same name, so the engine needs no library to add another.
+ */
+final class WorkerMetrics {
+  private static final int MAX_LABEL_CHARS = 200;
+
+  private final Engine engine;
+  private final Member self;
+  private final Set<String> registered = new HashSet<>();
+  private MultiGauge hottest;
+
+  WorkerMetrics(Engine engine, Member self) {
+    this.engine = engine;
+    this.self = self;
+  }
+
+  /** Nothing is set up until the first scrape, which keeps it out of the time to start. */
+  synchronized void refresh(MeterRegistry registry) {
+    Status status = engine.status();
+    if (status == null) {
+      return;
+    }
+    if (hottest == null) {
+      registerFixed(registry);
+    }
+    for (String name : status.counters().keySet()) {
+      if (registered.add(name)) {
+        FunctionCounter.builder(
+                "baton." + name, engine, each -> each.status().counters().getOrDefault(name, 0L))
+            .register(registry);
+      }
+    }
+    for (String name : status.gauges().keySet()) {
+      gauge(name, now -> now.gauges().getOrDefault(name, 0L), registry);
+    }
+    hottest.register(
+        status.hottestKeys().stream()
+            .filter(key -> key.name().length() <= MAX_LABEL_CHARS)
+            .<MultiGauge.Row<?>>map(
+                key -> MultiGauge.Row.of(Tags.of("key", key.name()), key.transactionCount()))
+            .toList(),
+        true);
+  }
+
+  private void registerFixed(MeterRegistry registry) {
+    hottest =
+        MultiGauge.builder("baton.hot_key_transactions")
+            .description("Transactions of one recent batch on each of this worker's hottest objects")
+            .register(registry);
+    gauge("ready", now -> now.ready() ? 1 : 0, registry);
+    gauge("leader", now -> now.members().indexOf(self) == 0 ? 1 : 0, registry);
+    gauge("workers", now -> now.members().size(), registry);
+    gauge("generation", Status::generation, registry);
+    new ProcessorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    new JvmMemoryMetrics().bindTo(registry);
+    new JvmCompilationMetrics().bindTo(registry);
+    new JvmGcMetrics().bindTo(registry);
+  }
+
+  private void gauge(String name, ToDoubleFunction<Status> level, MeterRegistry registry) {
+    if (registered.add(name)) {
+      Gauge.builder("baton." + name, engine, each -> level.applyAsDouble(each.status()))
+          .register(registry);
+    }
+  }
+}
