@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Stands in for a worker. It runs plain classes at once, or keeps parcels for the test to answer.
  */
-final class EchoBackend implements Backend, Admin, Program {
+class EchoBackend implements Backend, Admin, Program {
   static final class Door extends Entity {
     Door(String key) {
       super(key);
@@ -59,6 +59,16 @@ final class EchoBackend implements Backend, Admin, Program {
       return items;
     }
 
+    record Hold(int section, List<Integer> seats, long cents, Door payee) {}
+
+    record Receipt(Door order, Hold hold, String declined) {}
+
+    @Workflow
+    public static Receipt buy(String buyer, int wallet, String event, int seats) {
+      Hold hold = new Hold(1234, List.of(310, 311), 26_000, new Door(event + ".promoter"));
+      return new Receipt(new Door("order-7f3a-000012345"), hold, null);
+    }
+
     @Workflow
     public static void fail() {
       throw new IllegalStateException("no");
@@ -72,7 +82,7 @@ final class EchoBackend implements Backend, Admin, Program {
 
   private static final List<EntityType> TYPES = List.of(new EntityType(0, "Door"));
   private static final Catalogue CATALOGUE =
-      Catalogue.of(List.of(Door.class, Echo.class, Echo.Item.class, Echo.Mood.class), TYPES);
+      Catalogue.of(List.of(EchoBackend.class.getNestMembers()), TYPES);
 
   final AtomicLong submitted = new AtomicLong();
   final BlockingQueue<Parcel> kept = new LinkedBlockingQueue<>();

@@ -1,0 +1,19 @@
+# UNTESTED: this has never been built, for want of a container engine. See README.md.
+# From the repository's root: docker build -f deploy/Dockerfile -t baton .
+
+FROM maven:3-eclipse-temurin-25 AS build
+WORKDIR /opt/baton
+COPY . .
+RUN bin/baton --version
+
+# A whole JDK, since Baton compiles applications from source.
+FROM eclipse-temurin:25-jdk
+COPY --from=build /opt/baton/bin /opt/baton/bin
+COPY --from=build /opt/baton/target/lib /opt/baton/target/lib
+RUN useradd --system --uid 10001 baton && install -d -o baton /data
+USER 10001
+ENV BATON_NO_BUILD=1 PATH=/opt/baton/bin:$PATH
+VOLUME /data
+EXPOSE 8080
+ENTRYPOINT ["baton"]
+CMD ["--help"]

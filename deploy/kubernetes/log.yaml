@@ -1,0 +1,70 @@
+# UNTESTED: never applied to a cluster. See ../README.md.
+# The three log nodes. Their volumes are the only data that cannot be replaced.
+apiVersion: v1
+kind: Service
+metadata:
+  name: baton-log
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true # They must find each other before any is ready.
+  selector: {app: baton, role: log}
+  ports:
+    - {name: kafka, port: 9092}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: baton-log
+spec:
+  serviceName: baton-log
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 60 # Time to catch up before a rolling update takes the next one down.
+  selector:
+    matchLabels: {app: baton, role: log}
+  template:
+    metadata:
+      labels: {app: baton, role: log}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: baton, role: log}
+      containers:
+        - name: log
+          image: baton
+          imagePullPolicy: IfNotPresent
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          args:
+            - log
+            - --address=$(POD).baton-log:9092
+            - --log=baton-log-0.baton-log:9092,baton-log-1.baton-log:9092,baton-log-2.baton-log:9092
+            - --dir=/data/log
+            - --open # network.yaml keeps strangers out.
+          readinessProbe:
+            tcpSocket: {port: 9092}
+          resources:
+            requests: {cpu: "2", memory: 4Gi}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 200Gi}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: baton-log
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: baton, role: log}

@@ -1,0 +1,117 @@
+package baton.server.http;
+
+import baton.engine.batch.Reply;
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.OpenCall;
+import com.sun.management.ThreadMXBean;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Measures what the way in costs, with a worker that answers at once. It is no test, and runs only
+ * when it is named: {@code mvn -q -pl server -am test -Dtest=HttpCost}.
+ */
+class HttpCost {
+  private static final int CONNECTIONS = 8;
+  private static final int RUNS = 4;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final Catalogue catalogue = new EchoBackend().catalogue();
+  private final byte[] call = catalogue.encode("Echo", null, "buy", "[\"b1234567\",3,\"e12\",2]");
+  private final Object receipt = EchoBackend.Echo.buy("b", 0, "e12", 2);
+
+  @Test
+  void insideTheTransaction() {
+    int count = 5_000_000;
+    for (int run = 0; run < RUNS; run++) {
+      long start = THREADS.getCurrentThreadCpuTime();
+      long size = 0;
+      for (int i = 0; i < count; i++) {
+        OpenCall open = catalogue.open(call);
+        size += open.arguments(null).length + open.endpoint().resultJson(receipt, 1 << 20).length;
+      }
+      long nanos = THREADS.getCurrentThreadCpuTime() - start;
+      System.out.printf("arguments and result: %d ns (size %d)%n", nanos / count, size / count);
+    }
+  }
+
+  @Test
+  void overHttp() throws Exception {
+    byte[] json = catalogue.open(call).endpoint().resultJson(receipt, 1 << 20);
+    Reply reply = new Reply(Reply.Status.COMMITTED, 123_456_789, System.currentTimeMillis(), json);
+    Backend instant =
+        new EchoBackend() {
+          @Override
+          public boolean submit(Parcel parcel) {
+            IntStream.range(0, parcel.submissions().size()).forEach(i -> parcel.answer(i, reply));
+            return true;
+          }
+        };
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try (HttpServer server = HttpServer.start(HttpSettings.loopback(0), instant, registry)) {
+      for (int run = 0; run < RUNS; run++) {
+        measure(server.port(), 100, 2_000);
+        measure(server.port(), 1, 15_000);
+      }
+    }
+  }
+
+  private static void measure(int port, int batchSize, int requestsEach) throws Exception {
+    long[] ids =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().startsWith("http-"))
+            .mapToLong(Thread::threadId)
+            .toArray();
+    long nanos = -Arrays.stream(THREADS.getThreadCpuTime(ids)).sum();
+    long bytes = -Arrays.stream(THREADS.getThreadAllocatedBytes(ids)).sum();
+    long start = System.nanoTime();
+    try (var clients = Executors.newFixedThreadPool(CONNECTIONS)) {
+      Callable<Void> client = () -> send(port, request(batchSize), requestsEach);
+      for (var done : clients.invokeAll(Collections.nCopies(CONNECTIONS, client))) {
+        done.get();
+      }
+    }
+    double calls = (double) CONNECTIONS * requestsEach * batchSize;
+    nanos += Arrays.stream(THREADS.getThreadCpuTime(ids)).sum();
+    bytes += Arrays.stream(THREADS.getThreadAllocatedBytes(ids)).sum();
+    System.out.printf(
+        "batches of %3d: %,9.0f calls/s, %5.2f us of CPU and %,5.0f bytes a call (%d threads)%n",
+        batchSize, calls * 1e9 / (System.nanoTime() - start), nanos / calls / 1e3, bytes / calls, ids.length);
+  }
+
+  private static Void send(int port, String request, int count) throws IOException {
+    try (RawClient client = new RawClient(new Socket("127.0.0.1", port))) {
+      for (int i = 0; i < count; i++) {
+        RawClient.Answer answer = client.ask(request);
+        if (answer.status() != 200 || !answer.body().contains("committed")) {
+          throw new AssertionError(answer);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static String request(int batchSize) {
+    RandomGenerator random = RandomGenerator.getDefault();
+    if (batchSize == 1) {
+      return RawClient.post("/v1/call/Echo/buy", "[\"b1234567\",3,\"e12\",2]", "Idempotency-Key: r");
+    }
+    String entry = "{\"id\":\"%x\",\"class\":\"Echo\",\"method\":\"buy\",\"args\":[\"b%d\",3,\"e12\",2]}";
+    return RawClient.post(
+        "/v1/batch",
+        IntStream.range(0, batchSize)
+            .mapToObj(_ -> entry.formatted(random.nextLong(), random.nextInt(10_000_000)))
+            .collect(Collectors.joining(",", "[", "]")));
+  }
+}
