@@ -1,10 +1,10 @@
 package baton.cli;
 
-import baton.cli.remote.CallCommand;
-import baton.cli.remote.InspectCommand;
-import baton.cli.remote.DeployCommand;
-import baton.cli.remote.LeaveCommand;
 import baton.cli.cluster.ClusterCommand;
+import baton.cli.remote.CallCommand;
+import baton.cli.remote.DeployCommand;
+import baton.cli.remote.InspectCommand;
+import baton.cli.remote.LeaveCommand;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Halt;
 import java.io.IOException;

@@ -17,7 +17,9 @@ import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLException;
 
-/** Uses the routes for operators. They are all safe to repeat, so it tries one worker after another. */
+/**
+ * Uses the routes for operators. They are all safe to repeat, so it tries one worker after another.
+ */
 final class AdminClient {
   private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PAUSE = Duration.ofMillis(250);

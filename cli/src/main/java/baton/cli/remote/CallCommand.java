@@ -78,7 +78,9 @@ public final class CallCommand implements Callable<Integer> {
       throw new Mistake("There was " + e.getMessage() + "; it is safe to repeat with --id.", e);
     }
     if (printsWholeReply || reply.isCommitted()) {
-      spec.commandLine().getOut().println(printsWholeReply ? reply.json() : reply.json().get("result"));
+      spec.commandLine()
+          .getOut()
+          .println(printsWholeReply ? reply.json() : reply.json().get("result"));
     }
     if (!reply.isCommitted()) {
       throw new Mistake(describe(reply.json().get("error")));

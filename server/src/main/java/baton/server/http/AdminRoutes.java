@@ -6,14 +6,14 @@ import baton.steps.EntityType;
 import baton.steps.Program;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Endpoint;
-import com.fasterxml.jackson.databind.util.RawValue;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -68,9 +68,11 @@ final class AdminRoutes {
     byte[] steps = program.resource(STEPS_RESOURCE);
     return json(
         Map.of(
-            "workflows", program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
+            "workflows",
+                program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
             "entityClasses", program.entityTypes().stream().map(EntityType::name).toList(),
-            "steps", new RawValue(steps == null ? "{}" : new String(steps, StandardCharsets.UTF_8))));
+            "steps",
+                new RawValue(steps == null ? "{}" : new String(steps, StandardCharsets.UTF_8))));
   }
 
   private static Map<String, String> describe(Endpoint workflow) {
@@ -95,12 +97,12 @@ final class AdminRoutes {
     if (reply == null) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "the cluster gave no answer; ask again");
     } else if (reply.status() != Reply.Status.INSPECTED) {
-      throw new Refusal(Refusal.Kind.UNKNOWN, "there is no " + BadCall.quote(className + "/" + key));
+      throw new Refusal(
+          Refusal.Kind.UNKNOWN, "there is no " + BadCall.quote(className + "/" + key));
     }
     Program program = calls.program();
     String state = program.stateJson(typeNamed(program, className), key, reply.body());
-    return json(
-        new Inspection(className + "/" + key, reply.body().length, new RawValue(state)));
+    return json(new Inspection(className + "/" + key, reply.body().length, new RawValue(state)));
   }
 
   private static EntityType typeNamed(Program program, String className) {
@@ -108,7 +110,9 @@ final class AdminRoutes {
         .filter(type -> type.name().equals(className))
         .findAny()
         .orElseThrow(
-            () -> new Refusal(Refusal.Kind.UNKNOWN, "there is no entity class " + BadCall.quote(className)));
+            () ->
+                new Refusal(
+                    Refusal.Kind.UNKNOWN, "there is no entity class " + BadCall.quote(className)));
   }
 
   private static void await(Exchange exchange, CompletableFuture<String> change) {

@@ -9,7 +9,8 @@ import java.util.Map;
 /** The console's pages and scripts, from this jar. They hold no data, so anyone may have them. */
 final class ConsoleFiles {
   private static final Map<String, String> TYPES =
-      Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
   private ConsoleFiles() {}
 

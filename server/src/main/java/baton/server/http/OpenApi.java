@@ -26,7 +26,10 @@ final class OpenApi {
             .collect(Collectors.groupingBy(OpenApi::path, TreeMap::new, Collectors.toList()));
     byPath.forEach(
         (path, overloads) ->
-            fill(document.withObject("/paths").putObject(path).putObject("post"), overloads, schemas));
+            fill(
+                document.withObject("/paths").putObject(path).putObject("post"),
+                overloads,
+                schemas));
     return document;
   }
 
@@ -54,7 +57,9 @@ final class OpenApi {
 
     ObjectNode committed = operation.objectNode();
     ObjectNode result = committed.putArray("allOf").add(Schemas.reference("Committed")).addObject();
-    result.putObject("properties").set("result", anyOf(overloads, each -> schemas.of(each.result())));
+    result
+        .putObject("properties")
+        .set("result", anyOf(overloads, each -> schemas.of(each.result())));
     ObjectNode responses = operation.putObject("responses");
     setSchema(responses.putObject("200").put("description", "Durable and visible"), committed);
     responses.putObject("422").put("$ref", "#/components/responses/aborted");

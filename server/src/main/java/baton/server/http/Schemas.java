@@ -109,7 +109,10 @@ final class Schemas {
 
   private static ObjectNode fraction() {
     ObjectNode schema = node();
-    schema.putArray("anyOf").add(typed("number")).add(choice(List.of("NaN", "Infinity", "-Infinity")));
+    schema
+        .putArray("anyOf")
+        .add(typed("number"))
+        .add(choice(List.of("NaN", "Infinity", "-Infinity")));
     return schema;
   }
 

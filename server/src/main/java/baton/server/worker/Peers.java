@@ -31,7 +31,11 @@ final class Peers {
     this.self = self;
     frames = new Switchboard(engine.sockets(), identity, 0, new ToEngine());
     pulse = new Switchboard(pulseLoop, identity, 1, new Answering());
-    survey = new Survey(engine::status, self, (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame)));
+    survey =
+        new Survey(
+            engine::status,
+            self,
+            (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame)));
   }
 
   Survey survey() {

@@ -1,12 +1,12 @@
 package baton.server.worker;
 
-import baton.server.http.Admin;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
+import baton.server.http.Admin;
 import baton.server.http.Backend;
 import baton.server.net.Identity;
 import java.security.SecureRandom;
@@ -49,7 +49,11 @@ public final class RunningWorker {
     Engine engine = new Engine();
     Member self = new Member(name, name, new SecureRandom().nextLong());
     return new RunningWorker(
-        engine, self, parts, (address, _) -> engine.post(worker -> worker.refused(address)), new Survey(engine::status, self, (_, _) -> {}));
+        engine,
+        self,
+        parts,
+        (address, _) -> engine.post(worker -> worker.refused(address)),
+        new Survey(engine::status, self, (_, _) -> {}));
   }
 
   public Backend backend() {

@@ -1,8 +1,8 @@
 package baton.server.worker;
 
-import baton.server.http.Admin;
 import baton.engine.batch.Reply;
 import baton.engine.cluster.Status;
+import baton.server.http.Admin;
 import baton.server.http.Backend;
 import baton.server.http.Parcel;
 import baton.steps.Program;

@@ -1,7 +1,5 @@
 package baton.server.http;
 
-import java.util.concurrent.CompletableFuture;
-import io.micrometer.core.instrument.MeterRegistry;
 import baton.Entity;
 import baton.Workflow;
 import baton.engine.batch.Reply;
@@ -13,6 +11,7 @@ import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Errors;
 import baton.steps.calls.OpenCall;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.reflect.InvocationTargetException;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -87,7 +87,11 @@ class HttpCost {
     bytes += Arrays.stream(THREADS.getThreadAllocatedBytes(ids)).sum();
     System.out.printf(
         "batches of %3d: %,9.0f calls/s, %5.2f us of CPU and %,5.0f bytes a call (%d threads)%n",
-        batchSize, calls * 1e9 / (System.nanoTime() - start), nanos / calls / 1e3, bytes / calls, ids.length);
+        batchSize,
+        calls * 1e9 / (System.nanoTime() - start),
+        nanos / calls / 1e3,
+        bytes / calls,
+        ids.length);
   }
 
   private static Void send(int port, String request, int count) throws IOException {
@@ -105,9 +109,11 @@ class HttpCost {
   private static String request(int batchSize) {
     RandomGenerator random = RandomGenerator.getDefault();
     if (batchSize == 1) {
-      return RawClient.post("/v1/call/Echo/buy", "[\"b1234567\",3,\"e12\",2]", "Idempotency-Key: r");
+      return RawClient.post(
+          "/v1/call/Echo/buy", "[\"b1234567\",3,\"e12\",2]", "Idempotency-Key: r");
     }
-    String entry = "{\"id\":\"%x\",\"class\":\"Echo\",\"method\":\"buy\",\"args\":[\"b%d\",3,\"e12\",2]}";
+    String entry =
+        "{\"id\":\"%x\",\"class\":\"Echo\",\"method\":\"buy\",\"args\":[\"b%d\",3,\"e12\",2]}";
     return RawClient.post(
         "/v1/batch",
         IntStream.range(0, batchSize)

@@ -183,15 +183,6 @@ final class StepRunner implements Runner {
     }
   }
 
-  String json(Entity entity) {
-    Context outer = Context.install(execution);
-    try {
-      return execution.values.json(entity);
-    } finally {
-      Context.install(outer);
-    }
-  }
-
   @Override
   public long callCount() {
     return execution.callCount;
