@@ -23,7 +23,6 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  */
 final class Engine {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.TICK_MILLIS);
-  private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final int MAX_EVENTS_BETWEEN_FLUSHES = 1_024;
 
   private final Queue<Consumer<Worker>> inbox = new MpscUnboundedAtomicArrayQueue<>(1_024);
@@ -37,7 +36,6 @@ final class Engine {
       };
 
   private volatile Status status;
-  private volatile long tickedNanos = System.nanoTime();
 
   void start(Supplier<Worker> worker) {
     Thread thread = new RunnerThread("engine", () -> run(worker.get()));
@@ -62,10 +60,6 @@ final class Engine {
   /** At most a tick old, and null before the first. */
   Status status() {
     return status;
-  }
-
-  boolean isStuck() {
-    return System.nanoTime() - tickedNanos > STUCK_NANOS;
   }
 
   /** Completes when the worker has left, or with the reason why it cannot go on. */
@@ -110,6 +104,5 @@ final class Engine {
   private void tick(Worker worker) {
     worker.tick();
     status = worker.status();
-    tickedNanos = System.nanoTime();
   }
 }

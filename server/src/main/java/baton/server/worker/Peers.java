@@ -50,7 +50,7 @@ final class Peers {
   /** Only on the engine thread. */
   void send(String address, byte[] frame) {
     frames.send(address, frame);
-    if (Pulse.answer(self, frame) != null) {
+    if (Pulse.isPing(frame)) {
       pulseLoop.execute(() -> pulse.send(address, frame));
     }
   }
@@ -90,7 +90,7 @@ final class Peers {
       byte[] answer = Pulse.answer(self, frame);
       if (answer == null) {
         super.received(fromAddress, frame);
-      } else if (!engine.isStuck()) {
+      } else {
         pulse.send(fromAddress, answer);
       }
     }
