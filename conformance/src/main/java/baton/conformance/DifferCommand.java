@@ -1,12 +1,15 @@
 package baton.conformance;
 
+import baton.compiler.application.ApplicationReader;
 import baton.conformance.corpus.Corpus;
 import baton.conformance.corpus.Draft;
+import baton.conformance.corpus.Expectation;
 import baton.conformance.corpus.Subject;
 import baton.conformance.corpus.Trial;
 import baton.conformance.differ.Campaign;
 import baton.conformance.differ.Report;
 import baton.conformance.random.RandomPrograms;
+import baton.testkit.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,6 +36,34 @@ import picocli.CommandLine.Parameters;
         "Compares compiled with uncompiled runs, on the construct suite or on random programs.")
 final class DifferCommand implements Callable<Integer> {
   private static final int PROGRAMS_PER_JAVAC_RUN = 25;
+
+  /** Anyone's application, in place of the suite. */
+  private static final class Own {
+    @Option(
+        names = "--app",
+        paramLabel = "APP",
+        required = true,
+        description = "Sources, classes or a jar.")
+    Path application;
+
+    @Option(
+        names = "--requests",
+        paramLabel = "FILE",
+        required = true,
+        description = "One on each line, as in: Wallet/w1.pay [\"w2\", 5]")
+    Path requests;
+
+    Subject subject() throws IOException {
+      List<Trial> trials =
+          Files.readAllLines(requests).stream()
+              .filter(line -> !line.isBlank())
+              .map(line -> new Trial(Call.parse(line), Expectation.AGREES))
+              .toList();
+      return new Subject(
+          new Draft(application.toString(), Map.of(), trials, false),
+          List.copyOf(ApplicationReader.read(application).originalBytes().values()));
+    }
+  }
 
   @Parameters(
       paramLabel = "CASE",
@@ -61,16 +93,21 @@ final class DifferCommand implements Callable<Integer> {
       description = "Writes each application's sources and requests there.")
   private Path saveFolder;
 
+  @ArgGroup(exclusive = false)
+  private Own own;
+
   private int applications;
   private int differing;
   private Report.Counts counts = Report.Counts.NONE;
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     List<Future<?>> jobs = new ArrayList<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      if (programs == 0) {
+      if (own != null) {
+        compare(own.subject());
+      } else if (programs == 0) {
         Draft.compileTogether(chosenCases())
             .forEach(subject -> jobs.add(pool.submit(() -> compare(subject))));
       }

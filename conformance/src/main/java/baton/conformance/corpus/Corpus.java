@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,13 +30,18 @@ import java.util.stream.Stream;
  *   <li>most of those again, on the state that they left.
  * </ul>
  *
- * <p>A file that begins with {@code // ! may be refused} may also be a compile error.
+ * <p>A file that begins with {@code // ! may be refused} may also be a compile error. Since one
+ * refused workflow would hide the others, each is also an application by itself.
  */
 public final class Corpus {
   private static final Pattern ITEM =
       Pattern.compile(
           "// > (?<word>aborts|shares|exceeds|open)? ?(?<call>.*(\\n *// [^>].*)*)"
               + "|@Workflow\\s+public static [^(]*\\s(?<workflow>\\w+)\\(\\)");
+
+  private static final String MAY_BE_REFUSED = "// ! may be refused";
+  private static final Pattern SHARING_WORKFLOW =
+      Pattern.compile("(?s)  // > shares\n  @[^{]*\\s(\\w+)\\(\\) \\{.*?\n  }\n");
 
   private Corpus() {}
 
@@ -71,15 +77,28 @@ public final class Corpus {
                 + "/"
                 + file.getFileName().toString().replace(".java", "");
         String text = Files.readString(file);
-        drafts.add(
-            new Draft(
-                name,
-                Map.of("Box", box, "Main", text),
-                trials(text),
-                text.startsWith("// ! may be refused")));
+        drafts.add(draft(name, box, text));
+        List<MatchResult> workflows = SHARING_WORKFLOW.matcher(text).results().toList();
+        for (MatchResult kept : workflows.size() > 1 ? workflows : List.<MatchResult>of()) {
+          drafts.add(draft(name + "." + kept.group(1), box, withOnly(kept, text)));
+        }
       }
     }
+    drafts.add(draft("control/large-methods", box, LargeMethods.text()));
     return drafts;
+  }
+
+  private static Draft draft(String name, String box, String text) {
+    return new Draft(
+        name, Map.of("Box", box, "Main", text), trials(text), text.startsWith(MAY_BE_REFUSED));
+  }
+
+  /** Blanks the other workflows, and keeps the line numbers. */
+  private static String withOnly(MatchResult kept, String text) {
+    return SHARING_WORKFLOW
+        .matcher(text)
+        .replaceAll(
+            found -> found.start() == kept.start() ? "$0" : found.group().replaceAll(".", ""));
   }
 
   private static List<Trial> trials(String text) {
