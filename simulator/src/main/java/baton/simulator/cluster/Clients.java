@@ -1,0 +1,170 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+import static baton.simulator.cluster.Truth.require;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sends the workload, retries until answered, asks again later, and checks each reply as it comes. */
+final class Clients {
+  private static final long TIMEOUT = 3 * SECOND;
+
+  /** {@code wasAnswered}: whether its ID had a reply when it was first sent. */
+  private static final class Question {
+    final Submission submission;
+    final String requestId;
+    final boolean isConflict;
+    boolean wasAnswered;
+    long mustFollowPosition;
+    boolean isAnswered;
+
+    Question(Submission submission, String requestId, boolean isConflict) {
+      this.submission = submission;
+      this.requestId = requestId;
+      this.isConflict = isConflict;
+    }
+  }
+
+  private final Cluster cluster;
+  private final Timeline timeline;
+  private final Truth truth;
+  private final List<Submission.Call> calls;
+  private final Map<String, Reply> firstReplies = new HashMap<>();
+  private long highestAnsweredPosition = -1;
+  private long highestSeenPosition = -1;
+  private int openCount;
+
+  Clients(Cluster cluster, Truth truth, List<Submission.Call> calls) {
+    this.cluster = cluster;
+    this.truth = truth;
+    this.calls = calls;
+    timeline = cluster.timeline;
+  }
+
+  /** Spreads the calls over that time, in bursts, so that batches have something to fight over. */
+  void sendOver(long micros) {
+    int mostInGroup = 1 + timeline.random.nextInt(12);
+    long at = 0;
+    for (int from = 0, to; from < calls.size(); from = to) {
+      to = Math.min(calls.size(), from + 1 + timeline.random.nextInt(mostInGroup));
+      at = timeline.chance(0.6) ? at : micros * from / calls.size();
+      askAfter(at, calls.subList(from, to).stream().map(call -> new Question(call, call.requestId(), false)).toList());
+    }
+    for (int left = calls.size() / 5; left > 0; left--) {
+      String requestId = anyCall().requestId();
+      askAfter(timeline.random.nextLong(micros), List.of(new Question(new Submission.Lookup(requestId), requestId, false)));
+    }
+  }
+
+  /** Sends every call once more. */
+  void repeatAll() {
+    askAfter(0, calls.stream().map(call -> new Question(call, call.requestId(), false)).toList());
+  }
+
+  int openCount() {
+    return openCount;
+  }
+
+  /** The latest transaction whose outcome any client has learnt. */
+  long highestSeenPosition() {
+    return highestSeenPosition;
+  }
+
+  private void askAfter(long micros, List<Question> questions) {
+    openCount += questions.size();
+    timeline.after(
+        micros,
+        () -> {
+          for (Question question : questions) {
+            question.wasAnswered = firstReplies.containsKey(question.requestId);
+            question.mustFollowPosition = question.wasAnswered ? -1 : highestAnsweredPosition;
+          }
+          ask(questions);
+        });
+  }
+
+  private void ask(List<Question> questions) {
+    List<Question> open = questions.stream().filter(question -> !question.isAnswered).toList();
+    if (open.isEmpty()) {
+      return;
+    }
+    boolean[] retried = {false};
+    Runnable retry =
+        () -> {
+          if (!retried[0]) {
+            retried[0] = true;
+            ask(open);
+          }
+        };
+    List<Submission> submissions = open.stream().map(question -> question.submission).toList();
+    Process process = cluster.anyMachine().process().orElse(null);
+    timeline.after(process == null ? 200 * MILLI : timeline.span(TIMEOUT / 100, TIMEOUT), retry);
+    if (process != null) {
+      process.post(worker -> worker.submit(submissions, replies -> answered(open, replies)));
+    }
+  }
+
+  private void answered(List<Question> questions, Reply[] replies) {
+    for (int i = 0; i < replies.length; i++) {
+      Question question = questions.get(i);
+      if (replies[i] != null) {
+        check(question, replies[i]);
+        if (!question.isAnswered) {
+          question.isAnswered = true;
+          openCount--;
+          maybeAskAgain(question);
+        }
+      }
+    }
+  }
+
+  private void check(Question question, Reply reply) {
+    String id = question.requestId;
+    timeline.count("replies_checked", 1);
+    if (question.isConflict) {
+      require(reply.status() == Reply.Status.CONFLICT, "another call with the ID " + id + " was not refused");
+      return;
+    }
+    if (reply.status() == Reply.Status.UNKNOWN && question.submission instanceof Submission.Lookup) {
+      require(!question.wasAnswered, "a look-up missed " + id + ", which had been answered");
+      return;
+    }
+    Truth.Verdict verdict =
+        truth.verdictOn(id).orElseThrow(() -> new AssertionError(id + " was answered before it was durable"));
+    require(reply.position() == verdict.facts().position(), id + " has another position than in the log");
+    require(reply.timeMillis() == verdict.facts().timeMillis(), id + " has another time than in the log");
+    require(verdict.isRight().test(reply), id + " has another result than the serial run");
+    Reply first = firstReplies.computeIfAbsent(id, _ -> reply);
+    require(Arrays.equals(first.body(), reply.body()), "a retry of " + id + " got another reply");
+    highestSeenPosition = Math.max(highestSeenPosition, reply.position());
+    if (question.submission instanceof Submission.Call) {
+      require(reply.position() > question.mustFollowPosition, id + " is ordered before a request that was answered before it was sent");
+      highestAnsweredPosition = Math.max(highestAnsweredPosition, reply.position());
+    }
+  }
+
+  private void maybeAskAgain(Question answered) {
+    if (!(answered.submission instanceof Submission.Call call) || answered.wasAnswered || !timeline.chance(0.2)) {
+      return;
+    }
+    String id = call.requestId();
+    byte[] other = anyCall().call();
+    List<Question> again = new ArrayList<>();
+    again.add(new Question(timeline.chance(0.5) ? call : new Submission.Lookup(id), id, false));
+    if (!Arrays.equals(other, call.call()) && timeline.chance(0.3)) {
+      again.add(new Question(new Submission.Call(id, other), id, true));
+    }
+    askAfter(timeline.span(10, 2 * SECOND), again);
+  }
+
+  private Submission.Call anyCall() {
+    return calls.get(timeline.random.nextInt(calls.size()));
+  }
+}

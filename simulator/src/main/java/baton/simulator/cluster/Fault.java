@@ -1,0 +1,38 @@
+package baton.simulator.cluster;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Everything that the simulator does to a cluster, wanted changes included. */
+public enum Fault {
+  KILL,
+  POWER_LOSS,
+  EMPTY_DISK,
+  OLD_DISK,
+  FULL_DISK,
+  BLACKOUT,
+  /** Stops all, and starts another number of workers, with empty disks and maybe other code. */
+  REBUILD,
+  FREEZE,
+  SLOW_WORKER,
+  ISOLATE,
+  SPLIT,
+  ONE_WAY_CUT,
+  PAIR_CUT,
+  FLAKY_NETWORK,
+  CUT_FROM_LOG,
+  LOG_OUTAGE,
+  STREAM_OUTAGE,
+  FLAKY_LOG,
+  SLUGGISH_JOBS,
+  JOIN,
+  LEAVE,
+  DEPLOY,
+  CONDEMN,
+  CLOCK_JUMP,
+  BUSY_THREAD,
+  COLLECTOR_PAUSE;
+
+  /** None of these may cost a worker its place. */
+  static final Set<Fault> HARMLESS = EnumSet.of(CLOCK_JUMP, BUSY_THREAD, COLLECTOR_PAUSE);
+}

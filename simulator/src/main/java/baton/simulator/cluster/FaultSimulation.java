@@ -1,0 +1,136 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.SECOND;
+import static baton.simulator.cluster.Truth.require;
+
+import baton.engine.cluster.port.Settings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One seed: a cluster, a workload, a time of faults, and then a time in which all must come right. */
+public final class FaultSimulation {
+  /** After the last fault, and longer than a worker's worst probation. */
+  private static final long TIME_TO_RECOVER = 45 * SECOND;
+
+  private static final long TIME_TO_FALL_QUIET = 3 * SECOND;
+
+  private final Timeline timeline;
+  private final Cluster cluster;
+  private final Truth truth;
+  private final Clients clients;
+
+  /**
+   * @param workerCount zero to leave it to the seed
+   * @param trace gets a line for each fault and notice, or null
+   */
+  public FaultSimulation(long seed, Workload workload, int workerCount, Consumer<String> trace) {
+    timeline = new Timeline(seed, trace);
+    int workers = workerCount > 0 ? workerCount : drawWorkerCount(timeline.random);
+    cluster = new Cluster(timeline, drawSettings(timeline.random, workers), new Releases(workload.releases()));
+    truth = new Truth(timeline, cluster.log, workload);
+    clients = new Clients(cluster, truth, workload.calls());
+    for (int i = 0; i < workers; i++) {
+      timeline.after(timeline.span(1, SECOND / 2), cluster.addMachine()::start);
+    }
+  }
+
+  /** Throws at any violation. Returns how often each rare thing happened. */
+  public Map<String, Long> run() {
+    if (timeline.chance(0.05)) {
+      sufferHarmlessly();
+    } else {
+      suffer(drawFaults());
+    }
+    recover();
+    cluster.machines.forEach(Machine::stop);
+    return timeline.tally;
+  }
+
+  private void sufferHarmlessly() {
+    timeline.runFor(SECOND);
+    await("formed", () -> cluster.isWhole() && cluster.processes().size() == cluster.machines.size());
+    timeline.runFor(SECOND);
+    await("formed", cluster::isWhole);
+    long generation = truth.generation();
+    suffer(List.copyOf(Fault.HARMLESS));
+    require(truth.generation() == generation, "a healthy cluster changed its generation");
+    timeline.count("harmless_seeds", 1);
+  }
+
+  private void suffer(List<Fault> faults) {
+    long micros = timeline.span(3 * SECOND, 15 * SECOND);
+    Saboteur saboteur = new Saboteur(cluster, truth, clients);
+    clients.sendOver(micros);
+    new Schedule(cluster, saboteur, faults, micros).start();
+    timeline.runFor(micros);
+    timeline.runFor(Math.max(0, saboteur.lastEnd() - timeline.now()));
+    timeline.trace("fault", "no more");
+  }
+
+  private void recover() {
+    await("answered everything", () -> clients.openCount() == 0 && cluster.isWhole());
+    clients.repeatAll();
+    await("answered everything again", () -> clients.openCount() == 0);
+    await("fallen quiet", this::staysQuiet);
+    Audit.checkDisks(cluster, truth);
+  }
+
+  /** An idle cluster appends nothing. */
+  private boolean staysQuiet() {
+    if (!cluster.isWhole() || !truth.isAllInSnapshot()) {
+      return false;
+    }
+    long appendCount = cluster.log.appendCount();
+    timeline.runFor(TIME_TO_FALL_QUIET);
+    return cluster.log.appendCount() == appendCount && cluster.isWhole();
+  }
+
+  private void await(String what, BooleanSupplier condition) {
+    BooleanSupplier withAWorker =
+        () -> {
+          if (cluster.processes().isEmpty()) {
+            cluster.anyMachine().start();
+          }
+          return condition.getAsBoolean();
+        };
+    if (!timeline.runUntil(withAWorker, TIME_TO_RECOVER)) {
+      cluster.processes().forEach(process -> timeline.trace(process.member.name(), process.worker.status().toString()));
+      throw new AssertionError("the cluster has not " + what + ", and " + clients.openCount() + " questions are open");
+    }
+  }
+
+  /** Each seed has only some kinds, which finds more than an even mix of all does. */
+  private List<Fault> drawFaults() {
+    double share = timeline.random.nextDouble(0.05, 0.7);
+    List<Fault> faults = new ArrayList<>(Arrays.stream(Fault.values()).filter(_ -> timeline.chance(share)).toList());
+    faults.add(Fault.values()[timeline.random.nextInt(Fault.values().length)]);
+    return faults;
+  }
+
+  /** Now and then enough for a tree of two levels. */
+  private static int drawWorkerCount(SplittableRandom random) {
+    return random.nextInt(50) == 0 ? 24 + random.nextInt(8) : 1 + random.nextInt(6);
+  }
+
+  /** Small bounds, so that a short run meets them. */
+  private static Settings drawSettings(SplittableRandom random, int workerCount) {
+    Settings settings = new Settings();
+    settings.expectedWorkers = random.nextBoolean() ? workerCount : 1;
+    settings.maxBatchSize = 2 << random.nextInt(7);
+    settings.maxUndurableBatches = 1 + random.nextInt(4);
+    settings.maxHeldSubmissions = 8 << random.nextInt(8);
+    settings.maxUnsnapshotted = 32 << random.nextInt(8);
+    settings.snapshotMillis = 25 << random.nextInt(7);
+    settings.minBytesBetweenBases = 4096L << random.nextInt(8);
+    settings.trimMillis = 25 << random.nextInt(6);
+    settings.slownessMillis = 4_000;
+    settings.logPatienceMillis = 1_500 << random.nextInt(3);
+    settings.tuning = settings.tuning.withCacheBytes(1L << random.nextInt(24));
+    return settings;
+  }
+}

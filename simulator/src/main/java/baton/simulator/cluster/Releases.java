@@ -1,0 +1,25 @@
+package baton.simulator.cluster;
+
+import baton.engine.cluster.port.Programs;
+import baton.steps.Program;
+import java.util.List;
+import java.util.Optional;
+
+/** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
+record Releases(List<Program> programs) implements Programs {
+  static final byte[] INCOMPATIBLE = {0, 0};
+
+  static byte[] codeOf(int release) {
+    return new byte[] {(byte) release};
+  }
+
+  @Override
+  public Program load(byte[] code) {
+    return programs.get(code[0]);
+  }
+
+  @Override
+  public Optional<String> refusal(byte[] presentCode, byte[] nextCode) {
+    return nextCode.length == 1 ? Optional.empty() : Optional.of("It would strand stored data.");
+  }
+}

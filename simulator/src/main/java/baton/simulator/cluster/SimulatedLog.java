@@ -1,0 +1,165 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * A log that never loses an acknowledged record, and does everything else that the port allows: it
+ * fails, lands failed appends late, writes twice, reads stale, and hands back damaged bytes.
+ */
+final class SimulatedLog {
+  private final Timeline timeline;
+  private final List<List<byte[]>> streams = Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
+  private final long[] starts = new long[Streams.COUNT];
+  private final long[] downUntil = new long[Streams.COUNT];
+  private ObjLongConsumer<byte[]> controlObserver = (_, _) -> {};
+  private long appendCount;
+
+  /** The chance of each kind of mishap, in each call. */
+  double flakiness;
+
+  /** Lets a fault strike while a snapshot is being written. */
+  Runnable stateObserver = () -> {};
+
+ /** Likewise between a piece and its manifest. */
+ Runnable inputObserver = () -> {};
+
+  SimulatedLog(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  void observeControl(ObjLongConsumer<byte[]> observer) {
+    controlObserver = observer;
+  }
+
+  long appendCount() {
+    return appendCount;
+  }
+
+  void takeDown(int stream, long micros) {
+    downUntil[stream] = Math.max(downUntil[stream], timeline.now() + micros);
+  }
+
+  /** The record as it was written, trimmed or not. */
+  byte[] archived(int stream, long offset) {
+    return streams.get(stream).get((int) offset);
+  }
+
+  /** One client's view. {@code timedOut} is told of each call that would have taken long to fail. */
+  Log connect(BooleanSupplier isCutOff, Runnable timedOut) {
+    return new Connection(isCutOff, timedOut);
+ }
+
+ boolean isHealthy() {
+ return flakiness == 0 && downUntil[Streams.CONTROL] <= timeline.now();
+ }
+
+  private long land(int stream, byte[] record) {
+    long offset = streams.get(stream).size();
+    streams.get(stream).add(record);
+    appendCount++;
+    if (stream == Streams.CONTROL) {
+      controlObserver.accept(record, offset);
+    } else if (Streams.isRestored(stream)) {
+      stateObserver.run();
+ } else if (Streams.isReplayed(stream)) {
+ inputObserver.run();
+ }
+    return offset;
+  }
+
+  private final class Connection implements Log {
+    private final BooleanSupplier isCutOff;
+    private final Runnable timedOut;
+
+    Connection(BooleanSupplier isCutOff, Runnable timedOut) {
+      this.isCutOff = isCutOff;
+      this.timedOut = timedOut;
+    }
+
+    @Override
+    public long[] append(int stream, List<byte[]> records) {
+      if (records.stream().anyMatch(record -> record.length > MAX_RECORD_BYTES)) {
+        throw new AssertionError("a record is too large for the log");
+      }
+      if (fails(stream)) {
+        for (byte[] record : records) {
+          if (timeline.chance(0.4)) {
+            timeline.count("log_late_appends", 1);
+            timeline.after(timeline.span(MILLI, 6 * SECOND), () -> land(stream, record));
+          }
+        }
+        throw timeout();
+      }
+      if (timeline.chance(flakiness)) {
+        timeline.count("log_double_appends", 1);
+        land(stream, records.getFirst());
+      }
+      return records.stream().mapToLong(record -> land(stream, record)).toArray();
+    }
+
+    @Override
+    public List<byte[]> read(int stream, long[] offsets) {
+      if (fails(stream)) {
+        throw timeout();
+      }
+      if (offsets[0] < starts[stream]) {
+        timeline.count("log_reads_of_trimmed", 1);
+        throw new LogUnavailable("offset " + offsets[0] + " of stream " + stream + " is trimmed");
+      }
+      return Arrays.stream(offsets).mapToObj(offset -> fetch(stream, offset)).toList();
+    }
+
+    @Override
+    public List<Entry> readFrom(int stream, long offset) {
+      if (fails(stream)) {
+        throw timeout();
+      }
+      long end = streams.get(stream).size() - (timeline.chance(flakiness) ? timeline.random.nextInt(4) : 0);
+      return LongStream.range(Math.max(offset, starts[stream]), end).mapToObj(at -> new Entry(at, fetch(stream, at))).toList();
+    }
+
+    @Override
+    public void trim(int stream, long beforeOffset) {
+      if (fails(stream)) {
+        throw timeout();
+      }
+      long kept = timeline.chance(0.2) ? timeline.random.nextInt(5) : 0;
+      if (beforeOffset - kept > starts[stream]) {
+        timeline.count(Streams.isRestored(stream) ? "log_trims_of_deltas" : "log_trims_of_input", 1);
+        starts[stream] = beforeOffset - kept;
+      }
+    }
+
+    private byte[] fetch(int stream, long offset) {
+      byte[] record = archived(stream, offset);
+      if (!timeline.chance(flakiness / 20)) {
+        return record;
+      }
+      timeline.count("log_damaged_reads", 1);
+      byte[] damaged = record.clone();
+      damaged[timeline.random.nextInt(damaged.length)] ^= (byte) (1 << timeline.random.nextInt(8));
+      return damaged;
+    }
+
+    private boolean fails(int stream) {
+      return isCutOff.getAsBoolean() || timeline.now() < downUntil[stream] || timeline.chance(flakiness);
+    }
+
+    private LogUnavailable timeout() {
+      timedOut.run();
+      return new LogUnavailable("the log did not answer");
+    }
+  }
+}

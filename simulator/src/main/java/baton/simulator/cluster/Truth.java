@@ -1,0 +1,186 @@
+package baton.simulator.cluster;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.Piece;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.batching.Pieces;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.Entry;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Log;
+import baton.steps.Facts;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * What has happened, by the log alone. It sees every control record as it lands, decides by its own
+ * copy of the rules whether it counts, and runs each request that counts on the serial reference.
+ */
+final class Truth {
+  /** The first use of a request ID. */
+  record Verdict(Facts facts, Predicate<Reply> isRight) {}
+
+  private record Transaction(String requestId, int release, Facts facts) {}
+
+  private final Timeline timeline;
+  private final SimulatedLog log;
+  private final Workload workload;
+  private final Map<String, Integer> callIndexes = new HashMap<>();
+  private final List<Transaction> transactions = new ArrayList<>();
+  private final Map<String, Verdict> verdicts = new HashMap<>();
+  private final Set<Long> condemned = new HashSet<>();
+  private final Set<Integer> releasesRun = new HashSet<>();
+ private Workload.Reference reference;
+  private long generation = -1;
+  private long lastCounted = -1;
+  private boolean fenced;
+  private long position;
+  private long timeMillis;
+  private int release = -1;
+  private Roster roster;
+  private Snapshot snapshot;
+
+  Truth(Timeline timeline, SimulatedLog log, Workload workload) {
+    this.timeline = timeline;
+    this.log = log;
+    this.workload = workload;
+    workload.calls().forEach(call -> callIndexes.put(call.requestId(), callIndexes.size()));
+    reference = workload.newReference();
+    log.observeControl((bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
+  }
+
+  Optional<Verdict> verdictOn(String requestId) {
+    return Optional.ofNullable(verdicts.get(requestId));
+  }
+
+  Set<String> requestIds() {
+    return verdicts.keySet();
+  }
+
+  Workload.Reference reference() {
+    return reference;
+  }
+
+  Optional<Roster> roster() {
+    return Optional.ofNullable(roster);
+  }
+
+  long generation() {
+    return generation;
+  }
+
+  boolean hasRun(int someRelease) {
+ return releasesRun.contains(someRelease);
+ }
+
+  boolean isAllInSnapshot() {
+    return snapshot != null && snapshot.position() == position;
+  }
+
+  /** Of the last request that was the first with its ID, or -1. */
+  long lastTransactionPosition() {
+    return transactions.isEmpty() ? -1 : transactions.getLast().facts().position();
+  }
+
+  /** Runs everything again without that position. */
+  void condemn(long condemnedPosition) {
+    condemned.add(condemnedPosition);
+    reference = workload.newReference();
+    transactions.forEach(this::run);
+  }
+
+  private void landed(ControlRecord record, long offset) {
+    switch (record) {
+      case ControlRecord.Claim claim when claim.deposes() == generation -> {
+        generation = lastCounted = offset;
+        fenced = false;
+      }
+      case ControlRecord.Link link when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
+        lastCounted = offset;
+        link.entries().forEach(this::counted);
+      }
+      case ControlRecord.Link link -> timeline.count(link.generation() < generation ? "links_of_deposed_leaders" : "links_repeated", 1);
+      case ControlRecord.Condemn _ -> fenced = true;
+      case ControlRecord.Claim _, ControlRecord.Knock _ -> {}
+    }
+  }
+
+  private void counted(Entry entry) {
+    switch (entry) {
+      case Snapshot next -> {
+        require(next.position() <= position, "a snapshot is ahead of the manifests");
+        snapshot = next;
+      }
+      case Roster next -> {
+        int nextRelease = bytesOf(next.code().receipt())[0];
+        require(roster == null || nextRelease == release || isAllInSnapshot(), "the code changed with input left to replay");
+        roster = next;
+        release = nextRelease;
+ releasesRun.add(release);
+      }
+      case Manifest manifest -> take(manifest);
+    }
+  }
+
+  private void take(Manifest manifest) {
+    require(manifest.span().firstPosition() == position, "a manifest does not follow the last");
+    require(manifest.span().timeMillis() >= timeMillis, "time went back");
+    timeMillis = manifest.span().timeMillis();
+    Batch batch = new Batch(List.of(manifest.span()), manifest.endPosition(), manifest.limits(), Set.of());
+    List<Piece> pieces =
+        manifest.pieces().stream()
+            .flatMap(receipt -> Pieces.decode(bytesOf(receipt)).stream())
+            .sorted(Comparator.comparingLong(Piece::firstPosition))
+            .toList();
+    for (Piece piece : pieces) {
+      require(piece.firstPosition() == position, "the pieces of a batch are not dense");
+      piece.submissions().forEach(submission -> take(submission, batch.factsAt(position++)));
+    }
+    require(position == manifest.endPosition(), "the pieces do not fill their batch");
+  }
+
+  private void take(Submission submission, Facts facts) {
+    if (submission instanceof Submission.Call call && !verdicts.containsKey(call.requestId())) {
+      byte[] sent = workload.calls().get(callIndexes.get(call.requestId())).call();
+      require(Arrays.equals(call.call(), sent), "a request is not what its client sent");
+      transactions.add(new Transaction(call.requestId(), release, facts));
+      run(transactions.getLast());
+    }
+  }
+
+  private void run(Transaction transaction) {
+    Predicate<Reply> isRight =
+        condemned.contains(transaction.facts().position())
+            ? reply -> reply.status() == Reply.Status.ABORTED
+            : reference.run(callIndexes.get(transaction.requestId()), transaction.release(), transaction.facts());
+    verdicts.put(transaction.requestId(), new Verdict(transaction.facts(), isRight));
+  }
+
+  private byte[] bytesOf(Receipt receipt) {
+    ByteWriter out = new ByteWriter();
+    for (long offset : receipt.offsets()) {
+      byte[] fragment = log.archived(receipt.stream(), offset);
+      out.writeRaw(fragment, 0, fragment.length);
+    }
+    return out.toByteArray();
+  }
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new AssertionError(otherwise);
+    }
+  }
+}

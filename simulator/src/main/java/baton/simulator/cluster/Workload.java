@@ -1,0 +1,31 @@
+package baton.simulator.cluster;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.state.StateKey;
+import baton.steps.Facts;
+import baton.steps.Program;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** An application in a few releases, the calls to make on it, and what they must give. */
+public interface Workload {
+  /** Each may replace any other, and each gives some call another result. */
+  List<Program> releases();
+
+  /** In roughly the order to send them, each with an ID of its own. */
+  List<Submission.Call> calls();
+
+  /** Starts from no entities. */
+  Reference newReference();
+
+  /** The serial run. */
+  interface Reference {
+    /** Runs the call at that index, and returns the test for its status and body. */
+    Predicate<Reply> run(int callIndex, int release, Facts facts);
+
+    /** Throws unless these are exactly its entities. */
+    void checkState(Map<StateKey, byte[]> stored);
+  }
+}
