@@ -1,5 +1,6 @@
 package baton.conformance;
 
+import baton.conformance.faults.FaultCampaign;
 import baton.conformance.schedule.ScheduleCampaign;
 import picocli.CommandLine.Command;
 
@@ -7,5 +8,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "simulate",
     description = "Runs the real engine in a seeded simulator, against the uncompiled classes.",
-    subcommands = {ScheduleCampaign.class})
+    subcommands = {ScheduleCampaign.class, FaultCampaign.class})
 public final class SimulateCommand {}

@@ -71,7 +71,7 @@ public final class Scenarios {
   }
 
   /** Small events that sell out, thin wallets and low limits, so that every refund path runs. */
-  static Scenario tickets(SplittableRandom random) {
+  public static Scenario tickets(SplittableRandom random) {
     int events = 1 + random.nextInt(4);
     int buyers = 2 + random.nextInt(random.nextBoolean() ? 10 : 100);
     List<Call> calls = new ArrayList<>();
@@ -106,7 +106,7 @@ public final class Scenarios {
     };
   }
 
-  static Scenario tangle(SplittableRandom random) {
+  public static Scenario tangle(SplittableRandom random) {
     int knots = 1 + random.nextInt(random.nextBoolean() ? 6 : 200);
     List<Call> calls = new ArrayList<>(List.of(Call.of("Tangle", "openFixtures")));
     IntStream.range(0, knots).forEach(knot -> calls.add(Call.of("Tangle", "open", knot)));

@@ -23,18 +23,27 @@ final class Audit {
     Map<StateKey, byte[]> owned = contents(cluster, roster, Share::owned);
     truth.reference().checkState(owned);
     require(
-        owned.keySet().stream().filter(StateKey::isRequest).map(StateKey::key).collect(Collectors.toSet()).equals(truth.requestIds()),
+        owned.keySet().stream()
+            .filter(StateKey::isRequest)
+            .map(StateKey::key)
+            .collect(Collectors.toSet())
+            .equals(truth.requestIds()),
         "the disks do not hold one record for each request ID");
     if (roster.size() > 1) {
       Map<StateKey, byte[]> spare = contents(cluster, roster, Share::standby);
-      require(spare.keySet().equals(owned.keySet()), "the standbys have other keys than the owners");
-      owned.forEach((key, value) -> require(Arrays.equals(value, spare.get(key)), "a standby differs on " + key));
+      require(
+          spare.keySet().equals(owned.keySet()), "the standbys have other keys than the owners");
+      owned.forEach(
+          (key, value) ->
+              require(Arrays.equals(value, spare.get(key)), "a standby differs on " + key));
     }
   }
 
-  private static Map<StateKey, byte[]> contents(Cluster cluster, Roster roster, Function<Share, BitSet> role) {
+  private static Map<StateKey, byte[]> contents(
+      Cluster cluster, Roster roster, Function<Share, BitSet> role) {
     Map<StateKey, byte[]> contents = new HashMap<>();
-    Map<String, Machine> machines = cluster.machines.stream().collect(Collectors.toMap(Machine::name, machine -> machine));
+    Map<String, Machine> machines =
+        cluster.machines.stream().collect(Collectors.toMap(Machine::name, machine -> machine));
     for (Share share : roster.shares()) {
       require(!share.owned().intersects(share.standby()), "a worker is its own standby");
       machines

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Sends the workload, retries until answered, asks again later, and checks each reply as it comes. */
+/**
+ * Sends the workload, retries until answered, asks again later, and checks each reply as it comes.
+ */
 final class Clients {
   private static final long TIMEOUT = 3 * SECOND;
 
@@ -55,11 +57,17 @@ final class Clients {
     for (int from = 0, to; from < calls.size(); from = to) {
       to = Math.min(calls.size(), from + 1 + timeline.random.nextInt(mostInGroup));
       at = timeline.chance(0.6) ? at : micros * from / calls.size();
-      askAfter(at, calls.subList(from, to).stream().map(call -> new Question(call, call.requestId(), false)).toList());
+      askAfter(
+          at,
+          calls.subList(from, to).stream()
+              .map(call -> new Question(call, call.requestId(), false))
+              .toList());
     }
     for (int left = calls.size() / 5; left > 0; left--) {
       String requestId = anyCall().requestId();
-      askAfter(timeline.random.nextLong(micros), List.of(new Question(new Submission.Lookup(requestId), requestId, false)));
+      askAfter(
+          timeline.random.nextLong(micros),
+          List.of(new Question(new Submission.Lookup(requestId), requestId, false)));
     }
   }
 
@@ -129,29 +137,42 @@ final class Clients {
     String id = question.requestId;
     timeline.count("replies_checked", 1);
     if (question.isConflict) {
-      require(reply.status() == Reply.Status.CONFLICT, "another call with the ID " + id + " was not refused");
+      require(
+          reply.status() == Reply.Status.CONFLICT,
+          "another call with the ID " + id + " was not refused");
       return;
     }
-    if (reply.status() == Reply.Status.UNKNOWN && question.submission instanceof Submission.Lookup) {
+    if (reply.status() == Reply.Status.UNKNOWN
+        && question.submission instanceof Submission.Lookup) {
       require(!question.wasAnswered, "a look-up missed " + id + ", which had been answered");
       return;
     }
     Truth.Verdict verdict =
-        truth.verdictOn(id).orElseThrow(() -> new AssertionError(id + " was answered before it was durable"));
-    require(reply.position() == verdict.facts().position(), id + " has another position than in the log");
-    require(reply.timeMillis() == verdict.facts().timeMillis(), id + " has another time than in the log");
+        truth
+            .verdictOn(id)
+            .orElseThrow(() -> new AssertionError(id + " was answered before it was durable"));
+    require(
+        reply.position() == verdict.facts().position(),
+        id + " has another position than in the log");
+    require(
+        reply.timeMillis() == verdict.facts().timeMillis(),
+        id + " has another time than in the log");
     require(verdict.isRight().test(reply), id + " has another result than the serial run");
     Reply first = firstReplies.computeIfAbsent(id, _ -> reply);
     require(Arrays.equals(first.body(), reply.body()), "a retry of " + id + " got another reply");
     highestSeenPosition = Math.max(highestSeenPosition, reply.position());
     if (question.submission instanceof Submission.Call) {
-      require(reply.position() > question.mustFollowPosition, id + " is ordered before a request that was answered before it was sent");
+      require(
+          reply.position() > question.mustFollowPosition,
+          id + " is ordered before a request that was answered before it was sent");
       highestAnsweredPosition = Math.max(highestAnsweredPosition, reply.position());
     }
   }
 
   private void maybeAskAgain(Question answered) {
-    if (!(answered.submission instanceof Submission.Call call) || answered.wasAnswered || !timeline.chance(0.2)) {
+    if (!(answered.submission instanceof Submission.Call call)
+        || answered.wasAnswered
+        || !timeline.chance(0.2)) {
       return;
     }
     String id = call.requestId();

@@ -53,17 +53,21 @@ final class Cluster {
   }
 
   long jobMicros() {
-    return timeline.chance(sluggishness) ? timeline.span(10 * MILLI, 2_000 * MILLI) : timeline.random.nextLong(mostJobMicros);
+    return timeline.chance(sluggishness)
+        ? timeline.span(10 * MILLI, 2_000 * MILLI)
+        : timeline.random.nextLong(mostJobMicros);
   }
 
   /** Whether every running worker serves, and all in one generation that has nobody else. */
   boolean isWhole() {
     List<Process> running = processes();
-    if (running.isEmpty() || running.stream().anyMatch(process -> process.worker.phase() != Status.Phase.SERVING)) {
+    if (running.isEmpty()
+        || running.stream().anyMatch(process -> process.worker.phase() != Status.Phase.SERVING)) {
       return false;
     }
     Status first = running.getFirst().worker.status();
     return first.members().size() == running.size()
-        && running.stream().allMatch(process -> process.worker.status().generation() == first.generation());
+        && running.stream()
+            .allMatch(process -> process.worker.status().generation() == first.generation());
   }
 }

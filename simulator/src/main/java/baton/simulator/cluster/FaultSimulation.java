@@ -12,7 +12,9 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One seed: a cluster, a workload, a time of faults, and then a time in which all must come right. */
+/**
+ * One seed: a cluster, a workload, a time of faults, and then a time in which all must come right.
+ */
 public final class FaultSimulation {
   /** After the last fault, and longer than a worker's worst probation. */
   private static final long TIME_TO_RECOVER = 45 * SECOND;
@@ -31,7 +33,9 @@ public final class FaultSimulation {
   public FaultSimulation(long seed, Workload workload, int workerCount, Consumer<String> trace) {
     timeline = new Timeline(seed, trace);
     int workers = workerCount > 0 ? workerCount : drawWorkerCount(timeline.random);
-    cluster = new Cluster(timeline, drawSettings(timeline.random, workers), new Releases(workload.releases()));
+    cluster =
+        new Cluster(
+            timeline, drawSettings(timeline.random, workers), new Releases(workload.releases()));
     truth = new Truth(timeline, cluster.log, workload);
     clients = new Clients(cluster, truth, workload.calls());
     for (int i = 0; i < workers; i++) {
@@ -53,7 +57,8 @@ public final class FaultSimulation {
 
   private void sufferHarmlessly() {
     timeline.runFor(SECOND);
-    await("formed", () -> cluster.isWhole() && cluster.processes().size() == cluster.machines.size());
+    await(
+        "formed", () -> cluster.isWhole() && cluster.processes().size() == cluster.machines.size());
     timeline.runFor(SECOND);
     await("formed", cluster::isWhole);
     long generation = truth.generation();
@@ -99,15 +104,20 @@ public final class FaultSimulation {
           return condition.getAsBoolean();
         };
     if (!timeline.runUntil(withAWorker, TIME_TO_RECOVER)) {
-      cluster.processes().forEach(process -> timeline.trace(process.member.name(), process.worker.status().toString()));
-      throw new AssertionError("the cluster has not " + what + ", and " + clients.openCount() + " questions are open");
+      cluster
+          .processes()
+          .forEach(
+              process -> timeline.trace(process.member.name(), process.worker.status().toString()));
+      throw new AssertionError(
+          "the cluster has not " + what + ", and " + clients.openCount() + " questions are open");
     }
   }
 
   /** Each seed has only some kinds, which finds more than an even mix of all does. */
   private List<Fault> drawFaults() {
     double share = timeline.random.nextDouble(0.05, 0.7);
-    List<Fault> faults = new ArrayList<>(Arrays.stream(Fault.values()).filter(_ -> timeline.chance(share)).toList());
+    List<Fault> faults =
+        new ArrayList<>(Arrays.stream(Fault.values()).filter(_ -> timeline.chance(share)).toList());
     faults.add(Fault.values()[timeline.random.nextInt(Fault.values().length)]);
     return faults;
   }

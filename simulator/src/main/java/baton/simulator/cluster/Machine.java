@@ -60,7 +60,11 @@ final class Machine {
     if (process != null) {
       process.deliver(from.address(), frame, reachesWorker);
     } else if (isPowered) {
-      from.process().ifPresent(sender -> cluster.timeline.after(MILLI, () -> sender.post(worker -> worker.refused(address()))));
+      from.process()
+          .ifPresent(
+              sender ->
+                  cluster.timeline.after(
+                      MILLI, () -> sender.post(worker -> worker.refused(address()))));
     }
   }
 }

@@ -55,7 +55,8 @@ final class Network {
     path.lastArrival = Math.max(path.lastArrival, Math.max(timeline.now(), path.cutUntil) + delay);
     if (timeline.chance(flakiness)) {
       timeline.count("frames_repeated", 1);
-      timeline.at(path.lastArrival + timeline.span(10, 3_000 * MILLI), () -> to.deliver(from, frame, true));
+      timeline.at(
+          path.lastArrival + timeline.span(10, 3_000 * MILLI), () -> to.deliver(from, frame, true));
     }
     if (timeline.chance(flakiness)) {
       timeline.count("frames_lost", 1);

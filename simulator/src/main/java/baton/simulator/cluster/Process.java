@@ -4,6 +4,7 @@ import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.format.Codec;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Log;
@@ -11,7 +12,6 @@ import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
-import baton.engine.cluster.format.Codec;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Pulse;
 import baton.steps.Program;
@@ -24,7 +24,7 @@ final class Process implements Effects {
   final Worker worker;
 
   /** Called after each message of its generation, so that a fault can wait for the right moment. */
- Runnable afterMessage = () -> {};
+  Runnable afterMessage = () -> {};
 
   private final Cluster cluster;
   private final Timeline timeline;
@@ -43,9 +43,12 @@ final class Process implements Effects {
     timeline = cluster.timeline;
     clockOriginNanos = timeline.random.nextLong() >> 4;
     member = new Member(machine.name(), machine.address(), timeline.random.nextLong());
-    Log log = cluster.log.connect(() -> timeline.now() < machine.cutFromLogUntil, () -> timedOut = true);
+    Log log =
+        cluster.log.connect(() -> timeline.now() < machine.cutFromLogUntil, () -> timedOut = true);
     byte[] code = Releases.codeOf(cluster.startRelease);
-    worker = new Worker(member, cluster.settings, code, new Ports(this, log, machine.disk, cluster.releases));
+    worker =
+        new Worker(
+            member, cluster.settings, code, new Ports(this, log, machine.disk, cluster.releases));
     timeline.after(timeline.random.nextLong(Settings.TICK_MILLIS * MILLI), this::tick);
   }
 
@@ -77,9 +80,9 @@ final class Process implements Effects {
     }
     if (reachesWorker) {
       post(target -> target.receive(from, frame));
- if (Codec.holds(frame, Frame.Numbered.class)) {
- afterMessage.run();
- }
+      if (Codec.holds(frame, Frame.Numbered.class)) {
+        afterMessage.run();
+      }
     }
   }
 
@@ -152,7 +155,6 @@ final class Process implements Effects {
       inbox.remove().accept(worker);
     }
     worker.flush();
-    
   }
 
   private void whenThawed(Runnable action) {

@@ -22,7 +22,6 @@ final class Saboteur {
   private final int mostMachines;
   private long lastEnd;
   private long nextCollectorPause;
-  
 
   Saboteur(Cluster cluster, Truth truth, Clients clients) {
     this.cluster = cluster;
@@ -55,21 +54,31 @@ final class Saboteur {
       case KILL -> restart(victim, micros, 0, true);
       case POWER_LOSS -> restart(victim, micros, timeline.random.nextInt(30), false);
       case EMPTY_DISK -> restart(victim, micros, Integer.MAX_VALUE, timeline.chance(0.5));
-      case OLD_DISK -> restart(victim, micros, timeline.random.nextInt(1 + victim.disk.stepCount()), true);
+      case OLD_DISK ->
+          restart(victim, micros, timeline.random.nextInt(1 + victim.disk.stepCount()), true);
       case FULL_DISK -> fillDisk(victim, micros);
-      case BLACKOUT -> cluster.machines.forEach(machine -> restart(machine, soonAfter(micros), timeline.random.nextInt(30), false));
+      case BLACKOUT ->
+          cluster.machines.forEach(
+              machine -> restart(machine, soonAfter(micros), timeline.random.nextInt(30), false));
       case REBUILD -> rebuild(micros);
       case FREEZE -> victim.process().ifPresent(process -> process.freeze(micros));
-      case SLOW_WORKER -> during(micros, lag -> victim.lagMicros = (long) lag, timeline.span(50 * MILLI, 300 * MILLI));
+      case SLOW_WORKER ->
+          during(
+              micros, lag -> victim.lagMicros = (long) lag, timeline.span(50 * MILLI, 300 * MILLI));
       case ISOLATE -> cut(victim::equals, other -> other != victim, micros, true);
       case SPLIT -> split(micros);
       case ONE_WAY_CUT -> cutOneWay(victim, micros);
-      case PAIR_CUT -> cut(victim::equals, cluster.anyMachine()::equals, micros, timeline.chance(0.5));
-      case FLAKY_NETWORK -> during(micros, chance -> cluster.network.flakiness = chance, timeline.span(1, 200) / 1000.0);
+      case PAIR_CUT ->
+          cut(victim::equals, cluster.anyMachine()::equals, micros, timeline.chance(0.5));
+      case FLAKY_NETWORK ->
+          during(
+              micros, chance -> cluster.network.flakiness = chance, timeline.span(1, 200) / 1000.0);
       case CUT_FROM_LOG -> victim.cutFromLogUntil = timeline.now() + micros;
-      case LOG_OUTAGE -> IntStream.range(0, Streams.COUNT).forEach(stream -> cluster.log.takeDown(stream, micros));
+      case LOG_OUTAGE ->
+          IntStream.range(0, Streams.COUNT).forEach(stream -> cluster.log.takeDown(stream, micros));
       case STREAM_OUTAGE -> cluster.log.takeDown(timeline.random.nextInt(Streams.COUNT), micros);
-      case FLAKY_LOG -> during(micros, chance -> cluster.log.flakiness = chance, timeline.span(10, 300) / 1000.0);
+      case FLAKY_LOG ->
+          during(micros, chance -> cluster.log.flakiness = chance, timeline.span(10, 300) / 1000.0);
       case SLUGGISH_JOBS -> during(micros, chance -> cluster.sluggishness = chance, 0.3);
       case JOIN -> (cluster.machines.size() < mostMachines ? cluster.addMachine() : victim).start();
       case LEAVE -> leave(victim);
@@ -121,10 +130,15 @@ final class Saboteur {
 
   private void cutOneWay(Machine victim, long micros) {
     boolean isDeaf = timeline.chance(0.5);
-    cut(machine -> (machine == victim) != isDeaf, machine -> (machine == victim) == isDeaf, micros, false);
+    cut(
+        machine -> (machine == victim) != isDeaf,
+        machine -> (machine == victim) == isDeaf,
+        micros,
+        false);
   }
 
-  private void cut(Predicate<Machine> senders, Predicate<Machine> receivers, long micros, boolean bothWays) {
+  private void cut(
+      Predicate<Machine> senders, Predicate<Machine> receivers, long micros, boolean bothWays) {
     boolean holds = timeline.chance(0.5);
     for (Machine from : cluster.machines.stream().filter(senders).toList()) {
       for (Machine to : cluster.machines.stream().filter(receivers).toList()) {
@@ -137,7 +151,12 @@ final class Saboteur {
   }
 
   private void leave(Machine machine) {
-    machine.process().ifPresent(process -> process.post(worker -> worker.leave(() -> timeline.after(0, () -> left(machine, process)))));
+    machine
+        .process()
+        .ifPresent(
+            process ->
+                process.post(
+                    worker -> worker.leave(() -> timeline.after(0, () -> left(machine, process)))));
   }
 
   private void left(Machine machine, Process process) {
@@ -160,17 +179,26 @@ final class Saboteur {
                         worker.deploy(
                             code,
                             refusal -> {
-                              Truth.require(isCompatible || refusal.isPresent(), "incompatible code was deployed");
-                              Truth.require(refusal.isPresent() || truth.hasRun(release), "a deploy was confirmed but never logged");
-                              timeline.count(refusal.isPresent() ? "deploys_refused" : "deploys_confirmed", 1);
+                              Truth.require(
+                                  isCompatible || refusal.isPresent(),
+                                  "incompatible code was deployed");
+                              Truth.require(
+                                  refusal.isPresent() || truth.hasRun(release),
+                                  "a deploy was confirmed but never logged");
+                              timeline.count(
+                                  refusal.isPresent() ? "deploys_refused" : "deploys_confirmed", 1);
                             })));
   }
 
-  /** As an operator would: with the workers stopped, and on a request that nobody has an answer to. */
+  /**
+   * As an operator would: with the workers stopped, and on a request that nobody has an answer to.
+   */
   private void condemn(long micros) {
     cluster.machines.forEach(machine -> restart(machine, soonAfter(micros), 0, true));
     long position = truth.lastTransactionPosition();
-    if (position > clients.highestSeenPosition() && cluster.log.isHealthy() && Operator.condemn(cluster.log.connect(() -> false, () -> {}), position).isEmpty()) {
+    if (position > clients.highestSeenPosition()
+        && cluster.log.isHealthy()
+        && Operator.condemn(cluster.log.connect(() -> false, () -> {}), position).isEmpty()) {
       timeline.count("positions_condemned", 1);
       truth.condemn(position);
     }
@@ -179,7 +207,9 @@ final class Saboteur {
   private void pauseBriefly(Machine machine) {
     if (timeline.now() >= nextCollectorPause) {
       nextCollectorPause = timeline.now() + cluster.settings.slownessMillis * MILLI;
-      machine.process().ifPresent(process -> process.freeze(cluster.settings.silenceMillis * MILLI / 2));
+      machine
+          .process()
+          .ifPresent(process -> process.freeze(cluster.settings.silenceMillis * MILLI / 2));
     }
   }
 

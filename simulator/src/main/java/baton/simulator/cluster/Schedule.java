@@ -34,7 +34,10 @@ final class Schedule {
       case 0 -> awaitSnapshot();
       case 1 -> awaitHuddle();
       case 2 -> awaitNotice(Notice.REPLAYING, "faults_during_replay");
-      case 3 -> awaitNotice(timeline.chance(0.5) ? Notice.CLAIM_WON : Notice.PLANNED_CHANGE, "faults_during_a_change");
+      case 3 ->
+          awaitNotice(
+              timeline.chance(0.5) ? Notice.CLAIM_WON : Notice.PLANNED_CHANGE,
+              "faults_during_a_change");
       case 4 -> awaitManifest();
       default -> strike(saboteur.pickVictim());
     }
@@ -87,7 +90,8 @@ final class Schedule {
   }
 
   private void strikeSoon(String counter) {
-    timeline.after(timeline.span(10, 30 * MILLI), () -> strikeCounted(saboteur.pickVictim(), counter));
+    timeline.after(
+        timeline.span(10, 30 * MILLI), () -> strikeCounted(saboteur.pickVictim(), counter));
   }
 
   private void strikeCounted(Machine victim, String counter) {

@@ -42,7 +42,8 @@ final class SimulatedDisk implements Disk {
   }
 
   void scan(int fromPartition, int toPartition, Consumer<Change> visitor) {
-    range(fromPartition, toPartition).forEach((key, value) -> visitor.accept(new Change(key, value)));
+    range(fromPartition, toPartition)
+        .forEach((key, value) -> visitor.accept(new Change(key, value)));
   }
 
   @Override
@@ -63,6 +64,7 @@ final class SimulatedDisk implements Disk {
   }
 
   private SortedMap<byte[], byte[]> range(int from, int to) {
-    return contents.subMap(new byte[] {(byte) (from >> 8), (byte) from}, new byte[] {(byte) (to >> 8), (byte) to});
+    return contents.subMap(
+        new byte[] {(byte) (from >> 8), (byte) from}, new byte[] {(byte) (to >> 8), (byte) to});
   }
 }

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  */
 final class SimulatedLog {
   private final Timeline timeline;
-  private final List<List<byte[]>> streams = Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
+  private final List<List<byte[]>> streams =
+      Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
   private final long[] starts = new long[Streams.COUNT];
   private final long[] downUntil = new long[Streams.COUNT];
   private ObjLongConsumer<byte[]> controlObserver = (_, _) -> {};
@@ -32,8 +33,8 @@ final class SimulatedLog {
   /** Lets a fault strike while a snapshot is being written. */
   Runnable stateObserver = () -> {};
 
- /** Likewise between a piece and its manifest. */
- Runnable inputObserver = () -> {};
+  /** Likewise between a piece and its manifest. */
+  Runnable inputObserver = () -> {};
 
   SimulatedLog(Timeline timeline) {
     this.timeline = timeline;
@@ -56,14 +57,16 @@ final class SimulatedLog {
     return streams.get(stream).get((int) offset);
   }
 
-  /** One client's view. {@code timedOut} is told of each call that would have taken long to fail. */
+  /**
+   * One client's view. {@code timedOut} is told of each call that would have taken long to fail.
+   */
   Log connect(BooleanSupplier isCutOff, Runnable timedOut) {
     return new Connection(isCutOff, timedOut);
- }
+  }
 
- boolean isHealthy() {
- return flakiness == 0 && downUntil[Streams.CONTROL] <= timeline.now();
- }
+  boolean isHealthy() {
+    return flakiness == 0 && downUntil[Streams.CONTROL] <= timeline.now();
+  }
 
   private long land(int stream, byte[] record) {
     long offset = streams.get(stream).size();
@@ -73,9 +76,9 @@ final class SimulatedLog {
       controlObserver.accept(record, offset);
     } else if (Streams.isRestored(stream)) {
       stateObserver.run();
- } else if (Streams.isReplayed(stream)) {
- inputObserver.run();
- }
+    } else if (Streams.isReplayed(stream)) {
+      inputObserver.run();
+    }
     return offset;
   }
 
@@ -126,8 +129,12 @@ final class SimulatedLog {
       if (fails(stream)) {
         throw timeout();
       }
-      long end = streams.get(stream).size() - (timeline.chance(flakiness) ? timeline.random.nextInt(4) : 0);
-      return LongStream.range(Math.max(offset, starts[stream]), end).mapToObj(at -> new Entry(at, fetch(stream, at))).toList();
+      long end =
+          streams.get(stream).size()
+              - (timeline.chance(flakiness) ? timeline.random.nextInt(4) : 0);
+      return LongStream.range(Math.max(offset, starts[stream]), end)
+          .mapToObj(at -> new Entry(at, fetch(stream, at)))
+          .toList();
     }
 
     @Override
@@ -137,7 +144,8 @@ final class SimulatedLog {
       }
       long kept = timeline.chance(0.2) ? timeline.random.nextInt(5) : 0;
       if (beforeOffset - kept > starts[stream]) {
-        timeline.count(Streams.isRestored(stream) ? "log_trims_of_deltas" : "log_trims_of_input", 1);
+        timeline.count(
+            Streams.isRestored(stream) ? "log_trims_of_deltas" : "log_trims_of_input", 1);
         starts[stream] = beforeOffset - kept;
       }
     }
@@ -154,7 +162,9 @@ final class SimulatedLog {
     }
 
     private boolean fails(int stream) {
-      return isCutOff.getAsBoolean() || timeline.now() < downUntil[stream] || timeline.chance(flakiness);
+      return isCutOff.getAsBoolean()
+          || timeline.now() < downUntil[stream]
+          || timeline.chance(flakiness);
     }
 
     private LogUnavailable timeout() {

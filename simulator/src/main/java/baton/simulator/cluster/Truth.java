@@ -43,7 +43,7 @@ final class Truth {
   private final Map<String, Verdict> verdicts = new HashMap<>();
   private final Set<Long> condemned = new HashSet<>();
   private final Set<Integer> releasesRun = new HashSet<>();
- private Workload.Reference reference;
+  private Workload.Reference reference;
   private long generation = -1;
   private long lastCounted = -1;
   private boolean fenced;
@@ -59,7 +59,8 @@ final class Truth {
     this.workload = workload;
     workload.calls().forEach(call -> callIndexes.put(call.requestId(), callIndexes.size()));
     reference = workload.newReference();
-    log.observeControl((bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
+    log.observeControl(
+        (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
   }
 
   Optional<Verdict> verdictOn(String requestId) {
@@ -83,8 +84,8 @@ final class Truth {
   }
 
   boolean hasRun(int someRelease) {
- return releasesRun.contains(someRelease);
- }
+    return releasesRun.contains(someRelease);
+  }
 
   boolean isAllInSnapshot() {
     return snapshot != null && snapshot.position() == position;
@@ -108,11 +109,14 @@ final class Truth {
         generation = lastCounted = offset;
         fenced = false;
       }
-      case ControlRecord.Link link when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
+      case ControlRecord.Link link
+          when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
         lastCounted = offset;
         link.entries().forEach(this::counted);
       }
-      case ControlRecord.Link link -> timeline.count(link.generation() < generation ? "links_of_deposed_leaders" : "links_repeated", 1);
+      case ControlRecord.Link link ->
+          timeline.count(
+              link.generation() < generation ? "links_of_deposed_leaders" : "links_repeated", 1);
       case ControlRecord.Condemn _ -> fenced = true;
       case ControlRecord.Claim _, ControlRecord.Knock _ -> {}
     }
@@ -126,10 +130,12 @@ final class Truth {
       }
       case Roster next -> {
         int nextRelease = bytesOf(next.code().receipt())[0];
-        require(roster == null || nextRelease == release || isAllInSnapshot(), "the code changed with input left to replay");
+        require(
+            roster == null || nextRelease == release || isAllInSnapshot(),
+            "the code changed with input left to replay");
         roster = next;
         release = nextRelease;
- releasesRun.add(release);
+        releasesRun.add(release);
       }
       case Manifest manifest -> take(manifest);
     }
@@ -139,7 +145,8 @@ final class Truth {
     require(manifest.span().firstPosition() == position, "a manifest does not follow the last");
     require(manifest.span().timeMillis() >= timeMillis, "time went back");
     timeMillis = manifest.span().timeMillis();
-    Batch batch = new Batch(List.of(manifest.span()), manifest.endPosition(), manifest.limits(), Set.of());
+    Batch batch =
+        new Batch(List.of(manifest.span()), manifest.endPosition(), manifest.limits(), Set.of());
     List<Piece> pieces =
         manifest.pieces().stream()
             .flatMap(receipt -> Pieces.decode(bytesOf(receipt)).stream())
@@ -165,7 +172,10 @@ final class Truth {
     Predicate<Reply> isRight =
         condemned.contains(transaction.facts().position())
             ? reply -> reply.status() == Reply.Status.ABORTED
-            : reference.run(callIndexes.get(transaction.requestId()), transaction.release(), transaction.facts());
+            : reference.run(
+                callIndexes.get(transaction.requestId()),
+                transaction.release(),
+                transaction.facts());
     verdicts.put(transaction.requestId(), new Verdict(transaction.facts(), isRight));
   }
 

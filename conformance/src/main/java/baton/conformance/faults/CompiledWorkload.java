@@ -1,0 +1,94 @@
+package baton.conformance.faults;
+
+import baton.conformance.schedule.BothForms;
+import baton.conformance.schedule.Scenario;
+import baton.conformance.schedule.Scenario.Request;
+import baton.conformance.schedule.Scenarios;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.state.StateKey;
+import baton.simulator.cluster.Workload;
+import baton.steps.Facts;
+import baton.steps.Program;
+import baton.testkit.Call;
+import baton.testkit.Testkit;
+import baton.testkit.state.StateText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+
+/**
+ * One seed's requests: an on-sale or a tangle of conflicts, with marks of the release among them.
+ */
+public final class CompiledWorkload implements Workload {
+  private static final String MARK_KEYS = "ab";
+
+  private final List<BothForms> releases;
+  private final List<Request> requests = new ArrayList<>();
+  private final List<Submission.Call> calls;
+
+  public CompiledWorkload(long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    boolean isOnSale = random.nextBoolean();
+    releases = isOnSale ? Releases.TICKETS : Releases.TANGLE;
+    Scenario scenario = isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
+    for (Request request : scenario.requests()) {
+      requests.add(request);
+      if (random.nextInt(6) == 0) {
+        String key = "" + MARK_KEYS.charAt(random.nextInt(MARK_KEYS.length()));
+        requests.add(
+            new Request(key + "-mark-" + requests.size(), Call.of("Edition", "mark", key)));
+      }
+    }
+    calls =
+        requests.stream()
+            .map(request -> releases.getFirst().submission(request.id(), request.call()))
+            .toList();
+  }
+
+  @Override
+  public List<Program> releases() {
+    return releases.stream().map(BothForms::program).toList();
+  }
+
+  @Override
+  public List<Submission.Call> calls() {
+    return calls;
+  }
+
+  @Override
+  public Reference newReference() {
+    return new PlainRun();
+  }
+
+  private final class PlainRun implements Reference {
+    private final Testkit oracle = releases.getFirst().plain().newTestkit();
+
+    @Override
+    public Predicate<Reply> run(int callIndex, int release, Facts facts) {
+      Request request = requests.get(callIndex);
+      boolean isMark = request.call().className().equals("Edition");
+      Call call =
+          isMark
+              ? Call.of("Edition", "markAs", request.id().substring(0, 1), release)
+              : request.call();
+      baton.testkit.Reply expected = oracle.run(request.id(), facts, call);
+      Reply.Status status = expected.committed() ? Reply.Status.COMMITTED : Reply.Status.ABORTED;
+      return reply ->
+          reply.status() == status
+              && expected.agreesWith(baton.testkit.Reply.of(expected.committed(), reply.body()));
+    }
+
+    @Override
+    public void checkState(Map<StateKey, byte[]> stored) {
+      var expected = oracle.state();
+      var actual = releases.getFirst().describe(stored);
+      if (!actual.equals(expected)) {
+        throw new AssertionError(
+            "the disks differ from the serial run: " + StateText.difference(expected, actual));
+      }
+    }
+  }
+}

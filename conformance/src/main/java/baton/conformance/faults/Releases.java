@@ -1,0 +1,59 @@
+package baton.conformance.faults;
+
+import baton.compiler.application.ApplicationReader;
+import baton.conformance.schedule.BothForms;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The applications that faults are tried on, each in releases that differ in one workflow. */
+final class Releases {
+  private static final int RELEASE_COUNT = 2;
+
+  static final List<BothForms> TICKETS = of(example("kestrel"));
+  static final List<BothForms> TANGLE = of(List.of(resource("/schedule/Tangle.java")));
+
+  private Releases() {}
+
+  private static List<BothForms> of(List<String> sources) {
+    return IntStream.range(0, RELEASE_COUNT)
+        .mapToObj(release -> compile(sources, release))
+        .toList();
+  }
+
+  private static BothForms compile(List<String> sources, int release) {
+    List<String> all = new ArrayList<>(sources);
+    all.add(resource("/faults/Edition.java").replace("RELEASE_NUMBER", "" + release));
+    return BothForms.of(ApplicationReader.fromSources(all.toArray(String[]::new)));
+  }
+
+  private static List<String> example(String name) {
+    Path folder =
+        Path.of(System.getProperty("baton.home"), "examples", name, "src/main/java", name);
+    try (Stream<Path> files = Files.list(folder)) {
+      List<String> sources = new ArrayList<>();
+      for (Path file :
+          files.sorted().filter(file -> !file.endsWith("package-info.java")).toList()) {
+        sources.add(Files.readString(file));
+      }
+      return sources;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = Releases.class.getResourceAsStream(name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
