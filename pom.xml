@@ -21,6 +21,7 @@
     <module>simulator</module>
     <module>client</module>
     <module>testkit</module>
+    <module>maven-plugin</module>
     <module>cli</module>
     <module>examples/kestrel</module>
     <module>examples/transfers</module>

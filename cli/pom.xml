@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
+      <artifactId>baton-maven-plugin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
       <artifactId>baton-compiler</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,6 +1,7 @@
 package baton.cli;
 
 import baton.cli.cluster.ClusterCommand;
+import baton.cli.project.NewCommand;
 import baton.cli.remote.CallCommand;
 import baton.cli.remote.DeployCommand;
 import baton.cli.remote.InspectCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      NewCommand.class,
       CompileCommand.class,
       ExplainCommand.class,
       DevCommand.class,

@@ -2,6 +2,7 @@ package baton.compiler.application;
 
 import baton.compiler.diagnostics.CompileFailed;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -10,7 +11,6 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,31 +39,24 @@ public final class ApplicationReader {
     if (!Files.exists(app)) {
       throw new CompileFailed(app + " does not exist.");
     }
-    try {
-      if (Files.isRegularFile(app) && !app.toString().endsWith(".java")) {
-        try (FileSystem jar = FileSystems.newFileSystem(app)) {
-          return readClasses(app, jar.getPath("/"), Map.of());
-        }
-      }
-      Path mavenSources = app.resolve("src/main/java");
-      Map<String, String> sources = sourcesIn(Files.isDirectory(mavenSources) ? mavenSources : app);
-      return sources.isEmpty() ? readClasses(app, app, Map.of()) : fromSources(sources);
-    } catch (IOException | ProviderNotFoundException e) {
-      throw new CompileFailed(app + " is not a readable folder or jar (" + e.getMessage() + ").");
-    }
+    boolean isJar = Files.isRegularFile(app) && !app.toString().endsWith(".java");
+    Path mavenSources = app.resolve("src/main/java");
+    Map<String, String> sources =
+        isJar ? Map.of() : sourcesIn(Files.isDirectory(mavenSources) ? mavenSources : app);
+    return sources.isEmpty() ? read(List.of(app), List.of()) : fromSources(sources);
   }
 
-  /** Reads classes that a build has compiled. The sources only lend their lines to errors. */
-  public static Application read(Path classes, List<Path> sourceRoots) {
-    try {
-      Map<String, String> sources = new TreeMap<>();
-      for (Path root : sourceRoots) {
-        sources.putAll(Files.isDirectory(root) ? sourcesIn(root) : Map.of());
-      }
-      return readClasses(classes, classes, byPackagePath(sources));
-    } catch (IOException e) {
-      throw new CompileFailed(classes + " cannot be read (" + e.getMessage() + ").");
+  /** Reads jars and folders of classes. The sources only lend their lines to errors. */
+  public static Application read(List<Path> classPath, List<Path> sourceRoots) {
+    Map<String, byte[]> classFiles = new TreeMap<>();
+    classPath.forEach(entry -> classesIn(entry).forEach(classFiles::putIfAbsent));
+    if (classFiles.isEmpty()) {
+      String where = classPath.isEmpty() ? "The project" : classPath.getFirst().toString();
+      throw new CompileFailed(where + " holds no Java sources or classes.");
     }
+    Map<String, String> sources = new TreeMap<>();
+    sourceRoots.forEach(root -> sources.putAll(sourcesIn(root)));
+    return new Application(classFiles.values(), byPackagePath(sources));
   }
 
   /** Compiles sources that are given by file name, such as {@code shop/Cart.java}. */
@@ -96,19 +89,21 @@ public final class ApplicationReader {
         .orElse("Main");
   }
 
-  private static Application readClasses(Path app, Path root, Map<String, String> sources)
-      throws IOException {
-    List<byte[]> classFiles = new ArrayList<>();
-    for (Path file : filesIn(root, ".class")) {
-      byte[] bytes = Files.readAllBytes(file);
-      if (!root.relativize(file).startsWith("META-INF") && !isBatonsOwn(nameOf(file, bytes))) {
-        classFiles.add(bytes);
+  private static Map<String, byte[]> classesIn(Path entry) {
+    Map<String, byte[]> classFiles = new TreeMap<>();
+    try (FileSystem jar = Files.isDirectory(entry) ? null : FileSystems.newFileSystem(entry)) {
+      Path root = jar == null ? entry : jar.getPath("/");
+      for (Path file : filesIn(root, ".class")) {
+        if (!root.relativize(file).startsWith("META-INF")) {
+          byte[] bytes = Files.readAllBytes(file);
+          classFiles.put(nameOf(file, bytes), bytes);
+        }
       }
+    } catch (IOException | ProviderNotFoundException _) {
+      throw new CompileFailed(entry + " is not a readable folder or jar.");
     }
-    if (classFiles.isEmpty()) {
-      throw new CompileFailed(app + " holds no Java sources or classes.");
-    }
-    return new Application(classFiles, sources);
+    classFiles.keySet().removeIf(ApplicationReader::isBatonsOwn);
+    return classFiles;
   }
 
   /** A jar that bundles its dependencies has a copy of the API. */
@@ -132,13 +127,18 @@ public final class ApplicationReader {
     }
   }
 
-  private static Map<String, String> sourcesIn(Path root) throws IOException {
+  private static Map<String, String> sourcesIn(Path root) {
     Map<String, String> sources = new TreeMap<>();
-    for (Path file : filesIn(root, ".java")) {
-      if (!file.endsWith("module-info.java")) {
-        Path name = file.equals(root) ? file.getFileName() : root.relativize(file);
-        sources.put(name.toString(), new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+    try {
+      for (Path file : filesIn(root, ".java")) {
+        if (!file.endsWith("module-info.java")) {
+          Path name = file.equals(root) ? file.getFileName() : root.relativize(file);
+          sources.put(
+              name.toString(), new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+        }
       }
+    } catch (IOException | UncheckedIOException e) {
+      throw new CompileFailed(root + " cannot be read (" + e.getMessage() + ").");
     }
     return sources;
   }

@@ -1,0 +1,2 @@
+/** The Maven goal {@code baton:compile}. */
+package baton.maven;
