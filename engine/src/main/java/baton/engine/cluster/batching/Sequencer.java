@@ -17,6 +17,7 @@ import baton.engine.cluster.wire.Message.Open;
 import baton.engine.cluster.wire.Message.Seal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** The leader's part in batches: when to seal, the facts of each batch, and its manifest. */
@@ -44,6 +45,9 @@ public final class Sequencer {
   private final ReplayPlan replay;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
 
+  /** By settled position, the sum of all digests up to there. */
+  private final TreeMap<Long, Long> digests = new TreeMap<>();
+
   // Positions, from the furthest ahead. Settling and becoming durable may come in either order.
   private long opened;
   private long closing;
@@ -51,7 +55,6 @@ public final class Sequencer {
   private long durable;
   private long snapshotted;
 
-  private long digest;
   private long timeMillis;
   private int undurableCount;
   private long round;
@@ -73,7 +76,7 @@ public final class Sequencer {
     this.marks = marks;
     replay = new ReplayPlan(history);
     opened = closing = settled = snapshotted = snapshot.position();
-    digest = snapshot.digest();
+    digests.put(settled, snapshot.digest());
     timeMillis = snapshot.timeMillis();
     for (Manifest manifest : history.manifests()) {
       opened = manifest.endPosition();
@@ -104,7 +107,7 @@ public final class Sequencer {
 
   /** Of everything up to the settled position. */
   public long digest() {
-    return digest;
+    return digests.get(settled);
   }
 
   public long timeMillis() {
@@ -133,9 +136,9 @@ public final class Sequencer {
   }
 
   public void settled(long endPosition, long batchDigest) {
+    digests.put(endPosition, digest() + batchDigest);
     settled = endPosition;
-    digest += batchDigest;
-    replay.check(settled, digest);
+    replay.check(settled, digest());
     closing(endPosition);
   }
 
@@ -164,9 +167,17 @@ public final class Sequencer {
     while (!unlogged.isEmpty() && unlogged.firstEntry().getValue().missingCount == 0) {
       Unlogged whole = unlogged.pollFirstEntry().getValue();
       Open open = whole.open;
+      // A later batch may have settled too, but it may yet be lost, and others take its positions.
+      Map.Entry<Long, Long> known = digests.floorEntry(open.endPosition());
+      digests.headMap(known.getKey()).clear();
       Manifest manifest =
           new Manifest(
-              open.span(), open.endPosition(), open.limits(), whole.pieces, settled, digest);
+              open.span(),
+              open.endPosition(),
+              open.limits(),
+              whole.pieces,
+              known.getKey(),
+              known.getValue());
       chain.record(
           List.of(manifest),
           () -> {

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A batch exists if and only if its manifest counts.
  *
- * @param settledPosition how far the leader had settled when it wrote this, usually not this batch
+ * @param settledPosition how far the leader had settled when it wrote this, at most to its end
  * @param settledDigest the sum of all digests up to there, which a replay must arrive at too
  */
 public record Manifest(
