@@ -65,8 +65,8 @@ class EchoBackend implements Backend, Admin, Program {
 
     @Workflow
     public static Receipt buy(String buyer, int wallet, String event, int seats) {
-      Hold hold = new Hold(1234, List.of(310, 311), 26_000, new Door(event + ".promoter"));
-      return new Receipt(new Door("order-7f3a-000012345"), hold, null);
+      Hold hold = new Hold(1234, List.of(310, 311), 26_000, door(null, event + ".promoter"));
+      return new Receipt(door(null, "order-7f3a-000012345"), hold, null);
     }
 
     @Workflow
@@ -128,7 +128,7 @@ class EchoBackend implements Backend, Admin, Program {
     }
   }
 
-  private static Entity door(EntityType type, String key) {
+  private static Door door(EntityType type, String key) {
     return Entity.find(Door.class, key).orElseGet(() -> new Door(key));
   }
 
