@@ -1,0 +1,129 @@
+package baton.cli.users;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import baton.client.BatonClient;
+import baton.client.Call;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+
+/** Drives the console in a real browser. It needs chromium and chromedriver on the PATH. */
+class ConsoleTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final String HOSTILE_KEY = "<img src=x onerror=alert(1)>/#?";
+
+  @TempDir Path folder;
+  private GuardedBank bank;
+  private BatonClient client;
+  private ChromeDriver browser;
+
+  @AfterEach
+  void stop() {
+    Optional.ofNullable(browser).ifPresent(ChromeDriver::quit);
+    Optional.ofNullable(client).ifPresent(BatonClient::close);
+    Optional.ofNullable(bank).ifPresent(GuardedBank::close);
+  }
+
+  @Test
+  void showsABankAtWork() throws Exception {
+    browser = newBrowser();
+    bank = new GuardedBank(folder);
+    bank.openAccounts();
+    client = new BatonClient(bank.asCaller());
+    client.call(call("open", HOSTILE_KEY, Long.MAX_VALUE - 1).withId("first/one"));
+
+    signIn();
+    await("#diagram", "Bank.transfer.*Account.change.*Account.change.*Account.balance");
+    await("#workers", "dev leader, here");
+    await("#rate", "[1-9]");
+    await("#p99", "\\d ms");
+    await("#events", "serving");
+    await("#hottest", "Account/<img src=x");
+    browser.executeScript("document.querySelector('#hottest button').click()");
+    await("#state", "Account/<img src=x.*\"cents\": 9223372036854775806");
+    type("requestId", "first/one");
+    await("#reply", "\"status\": \"committed\"");
+    type("requestId", "never sent");
+    await("#reply", "no request with this ID");
+
+    // An outside asset would break the page's own policy, and so be logged here too.
+    assertThat(browser.manage().logs().get("browser"))
+        .map(LogEntry::getMessage)
+        .allMatch(message -> message.matches(".*/v1/.*status of 40[134].*"));
+  }
+
+  private void signIn() throws InterruptedException {
+    browser.get(bank.url + "/console");
+    await("#phase", "locked");
+    type("token", GuardedBank.CALL_TOKEN);
+    await("#sign-in-note", "needs an admin token");
+    type("token", GuardedBank.ADMIN_TOKEN);
+    await("#phase", "serving");
+  }
+
+  private void type(String field, String text) {
+    browser.findElement(By.name(field)).clear();
+    browser.findElement(By.name(field)).sendKeys(text, Keys.ENTER);
+  }
+
+  /** Keeps one account busy meanwhile, so that there is something to show. */
+  private void await(String selector, String pattern) throws InterruptedException {
+    String wanted = "(?s).*" + pattern + ".*";
+    Instant deadline = Instant.now().plus(PATIENCE);
+    String text;
+    do {
+      Stream.generate(() -> client.submit(call("transfer", HOSTILE_KEY, HOSTILE_KEY, 1)))
+          .limit(200)
+          .toList()
+          .forEach(CompletableFuture::join);
+      Thread.sleep(100);
+      text = browser.findElement(By.cssSelector(selector)).getText();
+    } while (!text.matches(wanted) && Instant.now().isBefore(deadline));
+    assertThat(text).as(selector).matches(wanted);
+  }
+
+  private static Call<JsonNode> call(String method, Object... arguments) {
+    return Call.named("Bank", null, method, JSON.valueToTree(arguments));
+  }
+
+  private static ChromeDriver newBrowser() {
+    Optional<File> driver = onPath("chromedriver");
+    Optional<File> chromium = onPath("chromium");
+    assumeTrue(driver.isPresent() && chromium.isPresent(), "chromium is not installed");
+    ChromeOptions options = new ChromeOptions().setBinary(chromium.get());
+    options.addArguments(
+        "--headless", "--window-size=1400,1200", "--disable-gpu", "--disable-quic",
+        "--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
+    }
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build();
+    return new ChromeDriver(service, options);
+  }
+
+  private static Optional<File> onPath(String name) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst();
+  }
+}

@@ -1,0 +1,70 @@
+package baton.cli.users;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.cli.FreePorts;
+import baton.client.ClientSettings;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The tutorial's first bank under {@code baton dev}, with tokens and two accounts. */
+final class GuardedBank implements AutoCloseable {
+  static final String CALL_TOKEN = "c4ll-s3cret";
+  static final String ADMIN_TOKEN = "4dmin-s3cret";
+
+  final Terminal terminal;
+  final String url;
+
+  GuardedBank(Path folder) throws IOException {
+    for (Tutorial.Source source : sources()) {
+      source.writeUnder(folder);
+    }
+    int port = FreePorts.run(1);
+    url = "http://127.0.0.1:" + port;
+    terminal = new Terminal(folder);
+    terminal.run("export BATON_CALL_TOKEN=%s BATON_ADMIN_TOKEN=%s".formatted(CALL_TOKEN, ADMIN_TOKEN));
+    terminal.run("export BATON_URL=" + url);
+    terminal.run("baton dev src --dir data --listen 127.0.0.1 --port " + port + " >dev.log 2>&1 &");
+  }
+
+  /** Account and Bank. */
+  static List<Tutorial.Source> sources() throws IOException {
+    return Tutorial.stepsOf(Tutorial.text()).stream()
+        .filter(Tutorial.Source.class::isInstance)
+        .map(Tutorial.Source.class::cast)
+        .limit(2)
+        .toList();
+  }
+
+  void openAccounts() throws IOException {
+    String open = "baton call Bank.open ada 1000000 --timeout 60 && baton call Bank.open bob 0";
+    assertThat(terminal.run(open + " || cat dev.log").text()).isEqualTo("\"ada\"\n\"bob\"");
+  }
+
+  ClientSettings asCaller() {
+    return ClientSettings.of(List.of(url)).withToken(CALL_TOKEN);
+  }
+
+  String get(String path) throws IOException, InterruptedException {
+    ClientSettings operator = asCaller().withToken(ADMIN_TOKEN);
+    try (HttpClient http = operator.newHttpClient()) {
+      var request = operator.request(URI.create(url), path).build();
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
+  }
+
+  JsonNode getJson(String path) throws IOException, InterruptedException {
+    return new ObjectMapper().readTree(get(path));
+  }
+
+  @Override
+  public void close() {
+    terminal.close();
+  }
+}
