@@ -111,8 +111,13 @@ class ConsoleTest {
     assumeTrue(driver.isPresent() && chromium.isPresent(), "chromium is not installed");
     ChromeOptions options = new ChromeOptions().setBinary(chromium.get());
     options.addArguments(
-        "--headless", "--window-size=1400,1200", "--disable-gpu", "--disable-quic",
-        "--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage");
+        "--headless",
+        "--window-size=1400,1200",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-dev-shm-usage");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
     }

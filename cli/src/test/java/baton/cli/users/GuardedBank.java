@@ -28,7 +28,8 @@ final class GuardedBank implements AutoCloseable {
     int port = FreePorts.run(1);
     url = "http://127.0.0.1:" + port;
     terminal = new Terminal(folder);
-    terminal.run("export BATON_CALL_TOKEN=%s BATON_ADMIN_TOKEN=%s".formatted(CALL_TOKEN, ADMIN_TOKEN));
+    terminal.run(
+        "export BATON_CALL_TOKEN=%s BATON_ADMIN_TOKEN=%s".formatted(CALL_TOKEN, ADMIN_TOKEN));
     terminal.run("export BATON_URL=" + url);
     terminal.run("baton dev src --dir data --listen 127.0.0.1 --port " + port + " >dev.log 2>&1 &");
   }

@@ -137,7 +137,8 @@ class OperatingTest {
   }
 
   private static String curl(String token, String path, String body) {
-    return "curl -s $BATON_URL%s -H \"Authorization: Bearer %s\" -d '%s'".formatted(path, token, body);
+    return "curl -s $BATON_URL%s -H \"Authorization: Bearer %s\" -d '%s'"
+        .formatted(path, token, body);
   }
 
   private static List<String> matches(String pattern, String text) {

@@ -24,7 +24,8 @@ final class Terminal implements AutoCloseable {
   Terminal(Path folder) throws IOException {
     Path bin = Files.createDirectories(folder.resolve(".bin"));
     Files.writeString(bin.resolve("baton"), launcher());
-    Files.setPosixFilePermissions(bin.resolve("baton"), PosixFilePermissions.fromString("rwx------"));
+    Files.setPosixFilePermissions(
+        bin.resolve("baton"), PosixFilePermissions.fromString("rwx------"));
     ProcessBuilder builder = new ProcessBuilder("bash").directory(folder.toFile());
     builder.environment().keySet().removeIf(name -> name.matches("BATON_.*|(?i).*_proxy"));
     builder.environment().merge("PATH", bin.toString(), (old, ours) -> ours + ":" + old);

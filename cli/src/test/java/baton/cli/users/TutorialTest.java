@@ -41,6 +41,7 @@ class TutorialTest {
     return Pattern.compile("\\b(?:8080|900(\\d))\\b")
         .matcher(tutorial)
         .replaceAll(
-            port -> "" + (first + (port.group(1) == null ? 1_000 : Integer.parseInt(port.group(1)))));
+            port ->
+                "" + (first + (port.group(1) == null ? 1_000 : Integer.parseInt(port.group(1)))));
   }
 }
