@@ -1,6 +1,214 @@
 package baton.steps.codec;
 
+import baton.Entity;
+import baton.Renamed;
+import baton.steps.CompiledEntity;
 import baton.steps.EntityType;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.MalformedBytes;
+import baton.steps.codec.Description.Sort;
+import baton.steps.util.Node;
+import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-public record Catalog(List<Class<?>> classes, List<EntityType> types) {}
+/**
+ * Every kind of value that one program can write: the built-in ones, its classes, references to its
+ * entities, and its constants. Reflection is used here, once. Safe to share between threads.
+ */
+public final class Catalog {
+  private final List<Kind> byTag = new ArrayList<>(BuiltIns.byTag());
+  private final Map<Class<?>, Kind> byClass = new IdentityHashMap<>(BuiltIns.byClass());
+  private final Map<Object, Kind> constants = new IdentityHashMap<>(BuiltIns.constants());
+  private final Map<Description, Kind> byName = new HashMap<>();
+  private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
+  private final Map<Slice, Kind> byDescription = new ConcurrentHashMap<>();
+  private final Kind[] stateKinds;
+  private final Kind[] referenceKinds;
+  private int build;
+
+  /** The classes' static initialisers must have run. Whatever their statics hold is frozen. */
+  public Catalog(List<Class<?>> applicationClasses, List<EntityType> entityTypes) {
+    stateKinds = new Kind[entityTypes.size()];
+    referenceKinds = new Kind[entityTypes.size()];
+    List<Class<?>> classes = new ArrayList<>(applicationClasses);
+    classes.sort(Comparator.comparing(Class::getName));
+    Map<String, Class<?>> entityClasses = new HashMap<>();
+    for (Class<?> type : classes) {
+      namesOf(type).forEach(name -> classesByName.put(name, type));
+      if (Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers())) {
+        entityClasses.put(type.getSimpleName(), type);
+      }
+    }
+    entityTypes.forEach(type -> addEntity(type, entityClasses.get(type.name())));
+    classes.forEach(this::addClass);
+    Constants.register(this, classes);
+  }
+
+  /** A class's name, and then those that it had before. */
+  static List<String> namesOf(Class<?> type) {
+    List<String> names = new ArrayList<>(List.of(type.getName()));
+    names.addAll(Migration.oldNames(type.getDeclaredAnnotation(Renamed.class)));
+    return names;
+  }
+
+  static String nameForPeople(Class<?> type) {
+    return type.getName().replace("baton.steps.util.", "java.util.").replaceFirst("/0x.*", "");
+  }
+
+  private void addEntity(EntityType type, Class<?> javaClass) {
+    Build annotation = javaClass.getAnnotation(Build.class);
+    build = annotation == null ? 0 : annotation.value();
+    stateKinds[type.number()] = Layout.ofEntity(javaClass);
+    byName.put(new Description(Sort.STATE, type.name()), stateKinds[type.number()]);
+    Kind reference =
+        new Simple<Entity>(
+            (out, entity) -> out.writeString(entity.key()),
+            in -> in.context.shell(type, in.read()));
+    referenceKinds[type.number()] = reference;
+    add(reference, Sort.REFERENCE, List.of(type.name()));
+  }
+
+  private void addClass(Class<?> type) {
+    boolean concrete = !Modifier.isAbstract(type.getModifiers());
+    Layout layout = concrete && Coded.class.isAssignableFrom(type) ? Layout.of(type) : null;
+    if (layout != null) {
+      byClass.put(type, layout);
+      add(layout, Sort.OBJECT, namesOf(type));
+    }
+  }
+
+  /** The first name that an object is given is the one it is stored under. */
+  void addConstant(Object value, List<String> names) {
+    Kind kind = Simple.constant(value);
+    add(kind, Sort.CONSTANT, names);
+    constants.putIfAbsent(value, kind);
+  }
+
+  private void add(Kind kind, Sort sort, List<String> names) {
+    kind.tag = byTag.size();
+    byTag.add(kind);
+    names.forEach(name -> byName.put(new Description(sort, name), kind));
+    if (kind.description == null) {
+      kind.description = new Description(sort, names.getFirst()).toBytes();
+    }
+  }
+
+  int build() {
+    return build;
+  }
+
+  Kind stateKind(int entityTypeNumber) {
+    return stateKinds[entityTypeNumber];
+  }
+
+  /** Null if the value can be written only as a constant, or not at all. */
+  Kind kindOf(Object value) {
+    if (value instanceof CompiledEntity entity) {
+      return referenceKinds[entity.batonTypeNumber];
+    }
+    Kind kind = byClass.get(value.getClass());
+    if (kind != null) {
+      return kind;
+    }
+    if (value instanceof Node<?, ?>) {
+      return byClass.get(Node.class);
+    }
+    Kind constant = value instanceof Enum<?> ? constants.get(value) : null;
+    return constant != null ? constant : BuiltIns.familyOf(value);
+  }
+
+  Kind constantFor(Object value) {
+    return constants.get(value);
+  }
+
+  Kind kindTagged(int tag) {
+    Kind kind = tag < byTag.size() ? byTag.get(tag) : null;
+    if (kind == null) {
+      throw new MalformedBytes("nothing has the tag " + tag);
+    }
+    return kind;
+  }
+
+  Kind kindDescribed(byte[] bytes, int offset, int length) {
+    Kind kind = byDescription.get(new Slice(bytes, offset, length));
+    if (kind == null) {
+      byte[] description = Arrays.copyOfRange(bytes, offset, offset + length);
+      kind = match(description);
+      byDescription.put(new Slice(description, 0, length), kind);
+    }
+    return kind;
+  }
+
+  private Kind match(byte[] bytes) {
+    Description stored = Description.read(new ByteReader(bytes));
+    boolean isClass = stored.sort() == Sort.FREE_RECORD || stored.sort() == Sort.THROWABLE;
+    Kind current = byName.get(new Description(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
+    Object gone = new Migration.Gone(stored.name());
+    return switch (stored.sort()) {
+      case CONSTANT -> current != null ? current : Simple.constant(gone);
+      case REFERENCE -> current != null ? current : new Simple<>(null, in -> skipKey(in, gone));
+      default ->
+          current != null && Arrays.equals(bytes, current.description)
+              ? current
+              : new Migration(stored, (Layout) current);
+    };
+  }
+
+  private static Object skipKey(ValueReader in, Object gone) {
+    in.readValue();
+    return gone;
+  }
+
+  /** An application's class that is gone reads as Object, so that its arrays can be dropped. */
+  Class<?> classNamed(String name) {
+    Class<?> known = classesByName.get(name);
+    if (known == null) {
+      known = load(name);
+      classesByName.put(name, known);
+    }
+    return known;
+  }
+
+  private Class<?> load(String name) {
+    if (name.startsWith("[L")) {
+      return classNamed(name.substring(2, name.length() - 1)).arrayType();
+    } else if (name.startsWith("[[")) {
+      return classNamed(name.substring(1)).arrayType();
+    }
+    try {
+      Class<?> primitive = Class.forPrimitiveName(name);
+      return primitive != null ? primitive : Class.forName(name, false, Catalog.class.getClassLoader());
+    } catch (ClassNotFoundException e) {
+      return Object.class;
+    }
+  }
+
+  /** Part of an array, as a key. The hash reads few bytes, since every decode looks some up. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Slice(byte[] bytes, int offset, int length) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Slice that
+          && Arrays.equals(
+              bytes, offset, offset + length, that.bytes, that.offset, that.offset + that.length);
+    }
+
+    @Override
+    public int hashCode() {
+      if (length < Long.BYTES) {
+        return length == 0 ? 0 : 31 * length + bytes[offset + length - 1];
+      }
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      long ends = 31 * buffer.getLong(offset) + buffer.getLong(offset + length - Long.BYTES);
+      return Long.hashCode(ends * 0x9E3779B97F4A7C15L) + length;
+    }
+  }
+}

@@ -1,5 +1,197 @@
 package baton.steps.codec;
 
-public interface ValueReader {
-  Object readValue();
+import baton.Entity;
+import baton.steps.CompiledEntity;
+import baton.steps.Context;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.MalformedBytes;
+import baton.steps.journal.Marks;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads what a {@link ValueWriter} wrote. One reader serves many encodings in turn. */
+public final class ValueReader {
+  private record Waiting(Kind kind, Object value) {}
+
+  final Catalog catalog;
+  final Context context;
+  ByteReader bytes;
+
+  private final List<Object> seen = new ArrayList<>();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final List<Kind> described = new ArrayList<>();
+  private boolean stored;
+  private long newMark;
+  private String lastString;
+  private int depth;
+
+  public ValueReader(Catalog catalog, Context context) {
+    this.catalog = catalog;
+    this.context = context;
+  }
+
+  /** Begins a message, whose objects get that mark unless they are frozen. */
+  public ValueReader begin(ByteReader in, long newMark) {
+    this.newMark = newMark;
+    bytes = in;
+    stored = false;
+    lastString = null;
+    depth = 0;
+    seen.clear();
+    if (!waiting.isEmpty()) {
+      waiting.clear();
+    }
+    return this;
+  }
+
+  /** Fills in a shell from the entity's stored form. */
+  public void readState(Entity shell, byte[] state) {
+    begin(new ByteReader(state), Marks.KEPT);
+    stored = true;
+    described.clear();
+    if (!(readKind(readTag()) instanceof Layout layout) || layout.type != shell.getClass()) {
+      throw new MalformedBytes("this is not the state of " + shell);
+    }
+    readBody(layout, shell);
+    CompiledEntity entity = (CompiledEntity) shell;
+    entity.batonMark(Marks.KEPT);
+    entity.batonSizeBound = bytes.readUnsigned();
+    // Another version's fields may add up to more than the stored size says.
+    if (described.stream().anyMatch(kind -> kind instanceof Migration)) {
+      entity.batonSizeBound = Integer.MAX_VALUE;
+    }
+  }
+
+  public Object readValue() {
+    int tag = readTag();
+    return switch (tag) {
+      case Tags.NULL -> null;
+      case Tags.SAME_STRING -> lastString;
+      case Tags.STRING -> readNewString();
+      case Tags.AGAIN -> readAgain();
+      case Tags.INTEGER -> readInt();
+      case Tags.FROZEN -> readFrozen();
+      default -> readWhole(readKind(tag), newMark);
+    };
+  }
+
+  /** A stand-in's generic fields are only ever given what they wrote. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  public <T> T read() {
+    return (T) readValue();
+  }
+
+  public boolean readBoolean() {
+    return bytes.readBoolean();
+  }
+
+  public int readByte() {
+    return (byte) bytes.readByte();
+  }
+
+  public int readInt() {
+    return (int) bytes.readSigned();
+  }
+
+  public long readLong() {
+    return bytes.readSigned();
+  }
+
+  public float readFloat() {
+    return Float.intBitsToFloat(bytes.readInt());
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(bytes.readLong());
+  }
+
+  public ByteReader uncounted() {
+    return bytes;
+  }
+
+  public int build() {
+    return catalog.build();
+  }
+
+  Class<?> readClass() {
+    return catalog.classNamed((String) readValue());
+  }
+
+  private int readTag() {
+    return bytes.readBelow(Integer.MAX_VALUE);
+  }
+
+  private String readNewString() {
+    lastString = bytes.readString();
+    seen.add(lastString);
+    return lastString;
+  }
+
+  private Object readAgain() {
+    Object value = seen.get(bytes.readBelow(seen.size()));
+    if (value instanceof String text) {
+      lastString = text;
+    }
+    return value;
+  }
+
+  private Object readFrozen() {
+    long name = bytes.readLong();
+    return readWhole(readKind(readTag()), name);
+  }
+
+  private Object readWhole(Kind kind, long mark) {
+    int number = seen.size();
+    if (kind.hasIdentity()) {
+      seen.add(null);
+    }
+    depth++;
+    Object value = kind.readHead(this);
+    depth--;
+    if (kind.hasIdentity()) {
+      seen.set(number, value);
+      Marks.set(value, mark);
+    }
+    if (kind.hasBody() && depth >= ValueWriter.DEEPEST_BODY) {
+      waiting.add(new Waiting(kind, value));
+    } else if (kind.hasBody()) {
+      readBody(kind, value);
+    } else if (depth == 0) {
+      readWaiting();
+    }
+    return value;
+  }
+
+  private void readBody(Kind kind, Object value) {
+    depth++;
+    kind.readBody(this, value);
+    if (--depth == 0) {
+      readWaiting();
+    }
+  }
+
+  private void readWaiting() {
+    depth++;
+    for (Waiting next = waiting.poll(); next != null; next = waiting.poll()) {
+      next.kind.readBody(this, next.value);
+    }
+    depth--;
+  }
+
+  private Kind readKind(int tag) {
+    if (tag == Tags.DESCRIPTION) {
+      int length = bytes.readCount();
+      Kind kind = catalog.kindDescribed(bytes.array(), bytes.skip(length), length);
+      described.add(kind);
+      return kind;
+    }
+    if (!stored || tag < Tags.FIRST_OWN) {
+      return catalog.kindTagged(tag);
+    }
+    if (tag - Tags.FIRST_OWN >= described.size()) {
+      throw new MalformedBytes("tag " + tag + " was never described");
+    }
+    return described.get(tag - Tags.FIRST_OWN);
+  }
 }

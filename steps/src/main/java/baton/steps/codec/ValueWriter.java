@@ -1,5 +1,257 @@
 package baton.steps.codec;
 
-public interface ValueWriter {
-  void writeValue(Object value);
+import baton.Entity;
+import baton.steps.CompiledEntity;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.journal.Marks;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes values, keeping the sharing among them, and measures them by {@link Sizes} as it goes.
+ * Equal values give equal bytes wherever they have been. One writer serves many encodings in turn.
+ */
+public final class ValueWriter {
+  /** Below this depth bodies wait in a queue, so that a long chain cannot overflow the stack. */
+  static final int DEEPEST_BODY = 32;
+
+  /** The JDK's immutable containers must be read inside out, so they can only nest so far. */
+  private static final int DEEPEST_HEAD = 1_000;
+
+  private record Waiting(Kind kind, Object value) {}
+
+  final Catalog catalog;
+  ByteWriter bytes;
+
+  private final Seen seen = new Seen();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final List<Kind> described = new ArrayList<>();
+  private boolean stored;
+  private Walk walk;
+  private String lastString;
+  private int depth;
+  private long sizeBytes;
+  private long limitBytes;
+
+  public ValueWriter(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Begins a message. */
+  public ValueWriter begin(ByteWriter out, Walk walk, long limitBytes) {
+    this.walk = walk;
+    this.limitBytes = limitBytes;
+    bytes = out;
+    stored = false;
+    lastString = null;
+    depth = 0;
+    sizeBytes = 0;
+    seen.clear();
+    if (!waiting.isEmpty()) {
+      waiting.clear();
+    }
+    return this;
+  }
+
+  /** Writes an entity's stored form, straight after {@link #begin}. */
+  public void writeState(Entity entity) {
+    stored = true;
+    described.clear();
+    Kind kind = catalog.stateKind(((CompiledEntity) entity).batonTypeNumber);
+    writeTag(kind);
+    writeBody(kind, entity);
+    requireWithinLimit();
+    bytes.writeUnsigned(sizeBytes);
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  public void writeValue(Object value) {
+    sizeBytes += Sizes.REFERENCE_BYTES;
+    if (value == null) {
+      bytes.writeByte(Tags.NULL);
+    } else if (value instanceof String text) {
+      writeString(text);
+    } else if (value instanceof Integer number) {
+      bytes.writeByte(Tags.INTEGER);
+      writeInt(number);
+    } else {
+      writeObject(value, null);
+    }
+  }
+
+  /** Writes an object that no one but its holder can reach, and which shares the holder's fate. */
+  public void writePart(Object part, Object holder) {
+    writeObject(part, holder);
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeByte(int value) {
+    sizeBytes++;
+    bytes.writeByte(value);
+  }
+
+  public void writeInt(int value) {
+    sizeBytes += Integer.BYTES;
+    bytes.writeSigned(value);
+  }
+
+  public void writeLong(long value) {
+    sizeBytes += Long.BYTES;
+    bytes.writeSigned(value);
+  }
+
+  public void writeFloat(float value) {
+    sizeBytes += Float.BYTES;
+    bytes.writeInt(Float.floatToIntBits(value));
+  }
+
+  public void writeDouble(double value) {
+    sizeBytes += Double.BYTES;
+    bytes.writeLong(Double.doubleToLongBits(value));
+  }
+
+  /** The bytes themselves, for bookkeeping that does not count towards the size. */
+  public ByteWriter uncounted() {
+    return bytes;
+  }
+
+  /** Tells the code that computed a stored hash from any other version's. */
+  public int build() {
+    return catalog.build();
+  }
+
+  public void writeBytes(byte[] source) {
+    count(source.length);
+    bytes.writeBytes(source);
+  }
+
+  /** Says that this object cannot be written as it is now. */
+  public void refuse(Object value, String what) {
+    if (!walk.tolerate(value)) {
+      throw new Unencodable(what, false);
+    }
+  }
+
+  public void count(long moreBytes) {
+    sizeBytes += moreBytes;
+    requireWithinLimit();
+  }
+
+  public void requireWithinLimit() {
+    if (sizeBytes > limitBytes) {
+      throw new Unencodable("over " + limitBytes + " bytes", true);
+    }
+  }
+
+  void writeClass(Class<?> type) {
+    writeString(type.getName());
+  }
+
+  void writeString(String text) {
+    if (text.equals(lastString)) {
+      bytes.writeByte(Tags.SAME_STRING);
+      return;
+    }
+    lastString = text;
+    int number = seen.numberOf(text, true);
+    if (number == Seen.NEW) {
+      count(Sizes.OBJECT_BYTES + (long) text.length());
+      bytes.writeByte(Tags.STRING).writeString(text);
+    } else {
+      bytes.writeByte(Tags.AGAIN).writeUnsigned(number);
+    }
+  }
+
+  private void writeObject(Object value, Object holder) {
+    Kind kind = catalog.kindOf(value);
+    if (kind == null) {
+      writeUnknown(value);
+    } else if (!kind.hasIdentity()) {
+      writeWhole(kind, value);
+    } else if (walk.meet(value, holder)) {
+      writeOnce(kind, value);
+    }
+  }
+
+  private void writeUnknown(Object value) {
+    Kind constant = catalog.constantFor(value);
+    if (constant != null) {
+      writeTag(constant);
+    } else if (!walk.tolerate(value)) {
+      throw new Unencodable(Catalog.nameForPeople(value.getClass()), false);
+    }
+  }
+
+  private void writeOnce(Kind kind, Object value) {
+    long mark = Marks.of(value);
+    boolean frozen = Marks.isFrozen(mark);
+    Kind constant = frozen ? catalog.constantFor(value) : null;
+    if (constant != null) {
+      writeTag(constant);
+      return;
+    }
+    int number = frozen ? seen.numberOf(mark, true) : seen.numberOf(value, false);
+    if (number != Seen.NEW) {
+      bytes.writeByte(Tags.AGAIN).writeUnsigned(number);
+      return;
+    }
+    if (frozen) {
+      bytes.writeByte(Tags.FROZEN).writeLong(mark);
+    }
+    writeWhole(kind, value);
+  }
+
+  private void writeWhole(Kind kind, Object value) {
+    count(Sizes.OBJECT_BYTES);
+    writeTag(kind);
+    if (++depth > DEEPEST_HEAD) {
+      throw new Unencodable("nested over " + DEEPEST_HEAD + " deep", true);
+    }
+    kind.writeHead(this, value);
+    depth--;
+    if (kind.hasBody() && depth >= DEEPEST_BODY) {
+      waiting.add(new Waiting(kind, value));
+    } else if (kind.hasBody()) {
+      writeBody(kind, value);
+    } else if (depth == 0) {
+      writeWaiting();
+    }
+  }
+
+  private void writeBody(Kind kind, Object value) {
+    depth++;
+    kind.writeBody(this, value);
+    if (--depth == 0) {
+      writeWaiting();
+    }
+  }
+
+  private void writeWaiting() {
+    depth++;
+    for (Waiting next = waiting.poll(); next != null; next = waiting.poll()) {
+      next.kind.writeBody(this, next.value);
+    }
+    depth--;
+  }
+
+  private void writeTag(Kind kind) {
+    if (!stored || kind.description == null) {
+      bytes.writeUnsigned(kind.tag);
+      return;
+    }
+    int number = described.indexOf(kind);
+    if (number >= 0) {
+      bytes.writeUnsigned(Tags.FIRST_OWN + number);
+    } else {
+      described.add(kind);
+      bytes.writeByte(Tags.DESCRIPTION).writeBytes(kind.description);
+    }
+  }
 }

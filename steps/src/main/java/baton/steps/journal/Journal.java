@@ -1,28 +1,196 @@
 package baton.steps.journal;
 
+import baton.Abort;
 import baton.Entity;
 import baton.steps.Cell;
+import baton.steps.CompiledEntity;
+import baton.steps.Context;
 import baton.steps.Undo;
 import baton.steps.meter.Meter;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The signatures that the runner needs. Undo is not written yet. */
+/**
+ * The old values of everything that was overwritten, in order. An entry is a target and three
+ * values, kept in parallel arrays so that recording one allocates nothing.
+ *
+ * <p>A visit's entries are bounded by the memory that it changed, however often it wrote: once it
+ * has made many, an object is saved whole and then left alone.
+ */
 public final class Journal implements Undo {
-  public Journal(Meter meter) {}
+  /** The number of entries in a visit above which objects are saved whole. */
+  static final int MANY_ENTRIES = 64;
 
+  private static final int INITIAL_CAPACITY = 1024;
+  private static final int LARGEST_IDLE_CAPACITY = 1 << 20;
+  private static final int THAW = -1;
+  private static final int CREATION = -2;
+  private static final long EPOCH_STEP = Marks.FLAGS + 1;
+
+  /** Journals start far apart, so that an object of one never looks newborn to another. */
+  private static final AtomicLong JOURNALS = new AtomicLong();
+
+  /** Serves code that runs outside any visit, to which every object is newborn. */
+  private static final Journal DETACHED = new Journal(new Meter(), 0);
+
+  final ArrayWrites arrays = new ArrayWrites(this);
+  final Additions additions = new Additions();
+  long epoch;
+
+  private final Meter meter;
+  private Object[] targets = new Object[INITIAL_CAPACITY];
+  private int[] slots = new int[INITIAL_CAPACITY];
+  private long[] numbers = new long[INITIAL_CAPACITY];
+  private Object[] references = new Object[INITIAL_CAPACITY];
+  private int size;
+  private int epochStart;
+  private long clearCount;
+
+  public Journal(Meter meter) {
+    this(meter, (JOURNALS.incrementAndGet() % (1 << 20) + 1) << 42);
+  }
+
+  private Journal(Meter meter, long epoch) {
+    this.meter = meter;
+    this.epoch = epoch;
+  }
+
+  public static Journal current() {
+    Context context = Context.current();
+    return context == null ? DETACHED : context.journal;
+  }
+
+  /** From now on, every object made so far is old. */
+  public void beginEpoch() {
+    epoch += EPOCH_STEP;
+    epochStart = size;
+    arrays.beginEpoch();
+  }
+
+  /** The mark of an object that is born now. */
+  public long epoch() {
+    return epoch;
+  }
+
+  public Additions additions() {
+    return additions;
+  }
+
+  public ArrayWrites arrays() {
+    return arrays;
+  }
+
+  /** How often {@link #clear} was called. No transaction outlasts a call. */
+  public long clearCount() {
+    return clearCount;
+  }
+
+  /** Puts a new entity in its empty cell. */
   public void create(Cell cell, Entity entity) {
+    record(cell, CREATION, 0, null);
     cell.entity = entity;
+    ((CompiledEntity) entity).batonMark(epoch | Marks.SAVED | Marks.KEPT);
+  }
+
+  /** Makes every later write to the object abort, and gives it the name that its copies share. */
+  public void freeze(Object value, long name) {
+    long mark = Marks.of(value);
+    if ((mark & ~Marks.KEPT) != epoch && !arrays.forgetNewborn(value)) {
+      record(value, THAW, mark, null);
+    }
+    arrays.forgetSaved(value);
+    Marks.set(value, name);
+  }
+
+  /**
+   * The barrier of a collection with this mark. Aborts if it is frozen, and says whether it is old
+   * enough for the change to need an entry.
+   */
+  public boolean isOld(long mark, Object collection) {
+    if (Marks.isFrozen(mark)) {
+      throw frozen(collection);
+    }
+    return (mark & ~Marks.KEPT) != epoch;
+  }
+
+  /** Whether saving this many elements at once now costs less than the visit's entries did. */
+  public boolean shouldSaveWhole(int elements, int entriesSinceSaved) {
+    return Math.min(entriesSinceSaved, size - epochStart) > MANY_ENTRIES + elements;
+  }
+
+  /** The target is an array or a {@link Restorable}, and the slot is not negative. */
+  public void record(Object target, int slot, long number, Object reference) {
+    if (size == targets.length) {
+      resize(Math.multiplyExact(size, 2));
+    }
+    targets[size] = target;
+    slots[size] = slot;
+    numbers[size] = number;
+    references[size] = reference;
+    size++;
+  }
+
+  /** Records a field of an object that is neither frozen nor of this epoch. */
+  void recordField(Tracked object, long mark, int slot, long number, Object reference) {
+    if (size - epochStart < MANY_ENTRIES) {
+      record(object, slot, number, reference);
+    } else {
+      object.saveFields(this);
+      object.batonMark(epoch | Marks.SAVED | (mark & Marks.KEPT));
+    }
+  }
+
+  boolean isBusy() {
+    return size - epochStart > MANY_ENTRIES;
+  }
+
+  Abort frozen(Object target) {
+    return meter.unsupported(
+        "a change to a shared "
+            + target.getClass().getSimpleName()
+            + ": it is a constant, or has passed between entities while the sender still held it."
+            + " Pass a copy, or change a copy");
   }
 
   @Override
   public int mark() {
-    return 0;
+    return size;
   }
 
   @Override
   public void revert(int fromMark, int toMark) {
-    throw new UnsupportedOperationException("Undo is not written yet.");
+    for (int entry = toMark - 1; entry >= fromMark; entry--) {
+      Object target = targets[entry];
+      int slot = slots[entry];
+      if (slot == THAW) {
+        Marks.thaw(target, numbers[entry]);
+      } else if (slot == CREATION) {
+        ((Cell) target).entity = null;
+      } else if (target instanceof Restorable restorable) {
+        restorable.batonRestore(slot, numbers[entry], references[entry]);
+      } else {
+        ArrayWrites.restore(target, slot, numbers[entry], references[entry]);
+      }
+    }
+    beginEpoch();
   }
 
   @Override
-  public void clear() {}
+  public void clear() {
+    Arrays.fill(targets, 0, size, null);
+    Arrays.fill(references, 0, size, null);
+    size = 0;
+    clearCount++;
+    if (targets.length > LARGEST_IDLE_CAPACITY) {
+      resize(LARGEST_IDLE_CAPACITY);
+    }
+    beginEpoch();
+  }
+
+  private void resize(int capacity) {
+    targets = Arrays.copyOf(targets, capacity);
+    slots = Arrays.copyOf(slots, capacity);
+    numbers = Arrays.copyOf(numbers, capacity);
+    references = Arrays.copyOf(references, capacity);
+  }
 }

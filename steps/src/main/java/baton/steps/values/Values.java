@@ -1,61 +1,157 @@
 package baton.steps.values;
 
+import baton.Abort;
 import baton.Entity;
+import baton.steps.CompiledEntity;
 import baton.steps.Context;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.*;
+import baton.steps.codec.Catalog;
+import baton.steps.codec.Sizes;
+import baton.steps.codec.StateJson;
+import baton.steps.codec.Unencodable;
+import baton.steps.codec.ValueReader;
+import baton.steps.codec.ValueWriter;
+import baton.steps.codec.Walk;
+import baton.steps.journal.Additions;
+import baton.steps.journal.Journal;
 
-/** The signatures that the runner needs. The codecs and the crossing are not written yet. */
+/**
+ * Everything that one runner does with values: passing them between entities, writing them into
+ * messages, and storing them. A call between entities crosses its values in the same way whether it
+ * is local or remote, so placement cannot change an answer.
+ */
 public final class Values {
-  public Values(Context context) {}
+  final Moves moves = new Moves();
 
-  public void open(Catalog catalog) {}
+  private final Context context;
+  private final Journal journal;
+  private final Additions additions;
+  private final ByteWriter stateBytes = new ByteWriter(4096);
+  private ValueWriter messageWriter;
+  private ValueReader messageReader;
+  private ValueWriter stateWriter;
+  private ValueReader stateReader;
+  private Keeper keeper;
+  private Crossing crossing;
 
-  public void beginVisit(Facts facts) {}
+  public Values(Context context) {
+    this.context = context;
+    journal = context.journal;
+    additions = journal.additions();
+  }
 
-  public void save(ByteWriter out) {}
+  /** Must come before anything else. */
+  public void open(Catalog catalog) {
+    messageWriter = new ValueWriter(catalog);
+    messageReader = new ValueReader(catalog, context);
+    stateWriter = new ValueWriter(catalog);
+    stateReader = new ValueReader(catalog, context);
+    keeper = new Keeper(context, catalog);
+    crossing = new Crossing(context, catalog, keeper, moves);
+  }
 
-  public void restore(ByteReader in) {}
+  public void beginVisit(Facts facts) {
+    journal.beginEpoch();
+    moves.clear();
+    keeper.beginVisit(facts.position());
+    crossing.beginVisit(facts.position());
+  }
 
+  /** Writes what the transaction's next visit needs to {@link #restore}. */
+  public void save(ByteWriter out) {
+    out.writeUnsigned(crossing.namesGiven);
+  }
+
+  public void restore(ByteReader in) {
+    crossing.namesGiven = in.readUnsigned();
+  }
+
+  /**
+   * What the callee gets for a call's only argument that is a reference. The sender is the instance
+   * that has the calling entity's state, or null if the caller has none.
+   */
   public Object crossArgument(Object argument, Entity sender) {
-    return argument;
+    return passesFree(argument) ? argument : cross(new Object[] {argument}, sender, false)[0];
   }
 
-  public void crossArguments(Object[] arguments, Entity sender) {}
+  /** Replaces the arguments by what the callee gets. Sharing among them survives. */
+  public void crossArguments(Object[] arguments, Entity sender) {
+    for (Object argument : arguments) {
+      if (!passesFree(argument)) {
+        cross(arguments, sender, false);
+        return;
+      }
+    }
+  }
 
+  /** What the caller gets for a result or an exception. Crossing that again changes nothing. */
   public Object crossResult(Object result, Entity sender) {
-    return result;
+    return passesFree(result) ? result : cross(new Object[] {result}, sender, true)[0];
   }
 
+  /** Whether the value may be copied into a message with no one able to tell. */
   public boolean canTravel(Object value) {
-    return false;
+    return Sizes.ofFree(value, 0) < Sizes.UNKNOWN;
   }
 
-  public boolean canTravelAlone(Throwable exception) {
-    return false;
+  /**
+   * Aborts if the entity (null for none) now holds too much, or what cannot be stored. It must be
+   * called wherever control may leave an entity, while its cell is still current.
+   */
+  public void leave(Entity current) {
+    if (additions.bytes() != 0) {
+      try {
+        keeper.leave((CompiledEntity) current);
+      } catch (Unencodable problem) {
+        throw abort(problem, current + " would hold");
+      }
+    }
   }
 
-  public void leave(Entity current) {}
-
+  /** Begins a message, whose values must have been crossed or be able to travel. */
   public ValueWriter writer(ByteWriter out) {
-    throw notWritten();
+    return messageWriter.begin(out, Walk.PLAIN, Long.MAX_VALUE);
   }
 
   public ValueReader reader(ByteReader in) {
-    throw notWritten();
+    return messageReader.begin(in, journal.epoch());
   }
 
   public byte[] encode(Entity entity) {
-    throw notWritten();
+    stateWriter.begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE).writeState(entity);
+    return stateBytes.toByteArray();
   }
 
+  /** Fills in a shell. It journals nothing and runs none of the application's code. */
   public void decode(Entity shell, byte[] state) {
-    throw notWritten();
+    stateReader.readState(shell, state);
   }
 
-  private static RuntimeException notWritten() {
-    return new UnsupportedOperationException("The codecs are not written yet.");
+  /** The entity's fields, for people to read. */
+  public String json(Entity entity) {
+    return StateJson.of(entity);
+  }
+
+  private boolean passesFree(Object value) {
+    long sizeBound = Sizes.ofFree(value, 0);
+    return sizeBound < Sizes.UNKNOWN && sizeBound <= context.meter.limits().valueBytes();
+  }
+
+  private Object[] cross(Object[] values, Entity sender, boolean isResult) {
+    try {
+      crossing.replaceByCopies(values, (CompiledEntity) sender, isResult);
+      return values;
+    } catch (Unencodable problem) {
+      throw abort(problem, "a value passed between entities holds");
+    }
+  }
+
+  private Abort abort(Unencodable problem, String what) {
+    return problem.isTooLarge()
+        ? context.meter.limitExceeded(what + " too much: " + problem.getMessage())
+        : context.meter.unsupported(
+            what + " a " + problem.getMessage() + ", which cannot be stored or sent");
   }
 }

@@ -1,0 +1,86 @@
+package baton.compiler.values;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Slot;
+import baton.steps.values.Identity;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+
+/** Makes {@code ==} give one answer whether its operands are originals or copies. */
+final class CompareIdentities {
+  private final Hierarchy hierarchy;
+  private final Set<String> compared = new TreeSet<>();
+
+  private CompareIdentities(Hierarchy hierarchy) {
+    this.hierarchy = hierarchy;
+  }
+
+  /** Returns the application's classes that may be on both sides of an {@code ==}. */
+  static Set<String> rewrite(Application application) {
+    CompareIdentities pass = new CompareIdentities(application.hierarchy());
+    application.methods().forEach(pass::rewrite);
+    return pass.compared;
+  }
+
+  private void rewrite(Method method) {
+    List<JumpInsnNode> jumps =
+        Instructions.of(method.node(), JumpInsnNode.class).stream()
+            .filter(jump -> jump.getOpcode() == IF_ACMPEQ || jump.getOpcode() == IF_ACMPNE)
+            .toList();
+    Flow flow = jumps.isEmpty() ? null : new Flow(method, hierarchy);
+    for (JumpInsnNode jump : jumps) {
+      Slot left = flow.operand(jump, 1);
+      Slot right = flow.operand(jump, 0);
+      if (isNeverCopied(left) || isNeverCopied(right)) {
+        continue;
+      }
+      Code code = new Code();
+      if (isShortcutInEquals(method, jump, left, right)) {
+        code.call(Identity.class, "isSurelySame");
+      } else {
+        code.call(Identity.class, "same");
+        String rightType = right.type().getInternalName();
+        hierarchy.subtypes(left.type().getInternalName()).stream()
+            .filter(type -> hierarchy.isSubtype(type.name, rightType))
+            .forEach(type -> compared.add(type.name));
+      }
+      code.jump(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ, jump.label);
+      Instructions.replace(method.node(), jump, code);
+    }
+  }
+
+  /** Entities are compared by name, which the pass for entities sees to. */
+  private boolean isNeverCopied(Slot slot) {
+    String type = slot.type().getInternalName();
+    return slot.isNull()
+        || type.equals("java/lang/Class")
+        || hierarchy.isSubtype(type, "java/lang/Enum")
+        || hierarchy.isEntity(type);
+  }
+
+  /** {@code if (this == other) return true;} before the real comparison, which it only saves. */
+  private static boolean isShortcutInEquals(Method method, JumpInsnNode jump, Slot left, Slot right) {
+    AbstractInsnNode next = nextInstruction(jump);
+    return method.node().name.equals("equals")
+        && (left.isThis() || right.isThis())
+        && jump.getOpcode() == IF_ACMPNE
+        && next.getOpcode() == ICONST_1
+        && nextInstruction(next).getOpcode() == IRETURN
+        && nextInstruction(jump.label).getOpcode() != ICONST_0;
+  }
+
+  private static AbstractInsnNode nextInstruction(AbstractInsnNode instruction) {
+    AbstractInsnNode next = instruction.getNext();
+    return next.getOpcode() >= 0 ? next : nextInstruction(next);
+  }
+}

@@ -1,0 +1,151 @@
+package baton.compiler.values;
+
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
+import baton.steps.values.Moves;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/**
+ * Tells the run time which arguments of a call to an entity no frame of the caller's will use
+ * again, so that they may move rather than be frozen.
+ */
+final class OfferArguments {
+  private record Site(Method caller, MethodInsnNode call, List<Method> targets) {}
+
+  private final Hierarchy hierarchy;
+  private final List<Site> sites = new ArrayList<>();
+  private final Map<Method, List<Site>> callers = new HashMap<>();
+  private final Map<Method, Regions> regions = new HashMap<>();
+  private final Map<Method, Boolean> ownsParameters = new HashMap<>();
+
+  private OfferArguments(Application application) {
+    hierarchy = application.hierarchy();
+    for (Method method : application.methods()) {
+      for (MethodInsnNode call : Instructions.calls(method.node())) {
+        List<Method> targets = hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc);
+        Site site = new Site(method, call, targets);
+        sites.add(site);
+        targets.forEach(each -> callers.computeIfAbsent(each, _ -> new ArrayList<>()).add(site));
+      }
+    }
+  }
+
+  static void insert(Application application) {
+    OfferArguments pass = new OfferArguments(application);
+    Set<Method> callees = new LinkedHashSet<>();
+    Map<Site, Code> offers = new java.util.LinkedHashMap<>();
+    for (Site site : pass.sites) {
+      Code code = pass.mayCross(site) ? pass.offersAt(site) : null;
+      if (code != null) {
+        offers.put(site, code);
+        callees.addAll(site.targets);
+      }
+    }
+    offers.forEach(
+        (site, code) ->
+            site.caller.node().instructions.insertBefore(site.call, code.instructions()));
+    for (Method callee : callees) {
+      callee.node().instructions.insert(new Code().call(Moves.class, "withdraw").instructions());
+    }
+  }
+
+  private boolean mayCross(Site site) {
+    return site.call.getOpcode() != INVOKESTATIC
+        && Type.getArgumentCount(site.call.desc) > 0
+        && !site.targets.isEmpty()
+        // A JDK method would not withdraw the offer.
+        && !site.call.owner.startsWith("java/")
+        && hierarchy.mayBeEntity(site.call.owner);
+  }
+
+  /** Null if nothing can be offered. */
+  private Code offersAt(Site site) {
+    Regions known = regionsOf(site.caller);
+    if (known.flow().before(site.call) == null || known.flow().receiver(site.call).isThis()) {
+      return null;
+    }
+    Type[] parameters = Type.getArgumentTypes(site.call.desc);
+    int firstSlot = Instructions.freeSlot(site.caller.node());
+    Code code = new Code().storeAll(parameters, firstSlot);
+    boolean offersAny = false;
+    for (int i = 0; i < parameters.length; i++) {
+      int depth = parameters.length - 1 - i;
+      if (!known.isMutable(site.call, depth)) {
+        continue;
+      }
+      boolean whole = letsGo(site, depth, new HashSet<>());
+      if (whole || known.isNewAndUnshared(site.call, depth)) {
+        code.load(Code.OBJECT, firstSlot + Code.slotOf(parameters, i));
+        code.call(Moves.class, whole ? "offerWhole" : "offerOutermost");
+        offersAny = true;
+      }
+    }
+    return offersAny ? code.loadAll(parameters, firstSlot) : null;
+  }
+
+  /** Whether neither the caller nor any frame beneath it will use any part of that operand. */
+  private boolean letsGo(Site site, int depth, Set<Method> assumed) {
+    Regions known = regionsOf(site.caller);
+    return known.isDeadAfter(site.call, depth)
+        && (!known.meetsParameters(site.call, depth) || ownsParameters(site.caller, assumed));
+  }
+
+  /** Methods on a cycle of calls are assumed to, so only the outermost answer can be kept. */
+  private boolean ownsParameters(Method method, Set<Method> assumed) {
+    Boolean known = ownsParameters.get(method);
+    boolean isOutermost = assumed.isEmpty();
+    if (known != null || !assumed.add(method)) {
+      return known == null || known;
+    }
+    boolean owns =
+        !isCalledByLibrary(method)
+            && callers.getOrDefault(method, List.of()).stream()
+                .allMatch(site -> letsGoOfAll(site, assumed));
+    if (isOutermost || !owns) {
+      ownsParameters.put(method, owns);
+    }
+    return owns;
+  }
+
+  private boolean letsGoOfAll(Site site, Set<Method> assumed) {
+    int count = Type.getArgumentCount(site.call.desc) + (site.call.getOpcode() == INVOKESTATIC ? 0 : 1);
+    for (int depth = 0; depth < count; depth++) {
+      if (regionsOf(site.caller).isMutable(site.call, depth) && !letsGo(site, depth, assumed)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isCalledByLibrary(Method method) {
+    return !method.is(ACC_STATIC | ACC_PRIVATE)
+        && !method.isConstructor()
+        && hierarchy.subtypes(method.owner().name).stream()
+            .flatMap(type -> hierarchy.supertypes(type.name).stream())
+            .filter(type -> type.startsWith("java/"))
+            .anyMatch(
+                type ->
+                    hierarchy.resolveMethod(type, method.node().name, method.node().desc) != null);
+  }
+
+  /** The arguments of a client's call are read from JSON, so they share nothing. */
+  private Regions regionsOf(Method method) {
+    return regions.computeIfAbsent(
+        method, _ -> new Regions(method, hierarchy, callers.containsKey(method)));
+  }
+}

@@ -1,0 +1,104 @@
+package baton.compiler.values;
+
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.NOP;
+
+import baton.compiler.application.Method;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/** The instructions that may have made each value of a method. */
+final class Origins {
+  /** Stands for the origin of every caught exception. */
+  final AbstractInsnNode caught = new InsnNode(NOP);
+
+  private final Map<Integer, AbstractInsnNode> parameters = new HashMap<>();
+  private final Map<AbstractInsnNode, Frame<SourceValue>> frames = new IdentityHashMap<>();
+
+  /** Without {@code throughLocals}, loading a variable counts as making its value. */
+  Origins(Method method, boolean throughLocals) {
+    try {
+      Frame<SourceValue>[] found =
+          new Analyzer<>(new Tracer(throughLocals))
+              .analyzeAndComputeMaxs(method.owner().name, method.node());
+      int index = 0;
+      for (AbstractInsnNode instruction : method.node().instructions) {
+        frames.put(instruction, found[index++]);
+      }
+    } catch (AnalyzerException e) {
+      throw new IllegalStateException("the code of " + method + " is not valid", e);
+    }
+  }
+
+  /** The stand-in origin of each parameter, by its slot. */
+  Map<Integer, AbstractInsnNode> parameters() {
+    return parameters;
+  }
+
+  /** Of the operand with {@code depth} others above it. Empty in dead code. */
+  Set<AbstractInsnNode> ofOperand(AbstractInsnNode instruction, int depth) {
+    Frame<SourceValue> frame = frames.get(instruction);
+    return frame == null ? Set.of() : frame.getStack(frame.getStackSize() - 1 - depth).insns;
+  }
+
+  Set<AbstractInsnNode> ofLocal(AbstractInsnNode instruction, int slot) {
+    return frames.get(instruction).getLocal(slot).insns;
+  }
+
+  private final class Tracer extends SourceInterpreter {
+    private final boolean throughLocals;
+
+    Tracer(boolean throughLocals) {
+      super(ASM9);
+      this.throughLocals = throughLocals;
+    }
+
+    @Override
+    public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+      return new SourceValue(
+          type.getSize(), parameters.computeIfAbsent(local, _ -> new InsnNode(NOP)));
+    }
+
+    @Override
+    public SourceValue newExceptionValue(
+        TryCatchBlockNode block, Frame<SourceValue> handler, Type type) {
+      return new SourceValue(1, caught);
+    }
+
+    @Override
+    public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+      return throughLocals || instruction.getOpcode() == DUP
+          ? value
+          : super.copyOperation(instruction, value);
+    }
+
+    @Override
+    public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
+      return instruction.getOpcode() == CHECKCAST ? value : super.unaryOperation(instruction, value);
+    }
+
+    @Override
+    public SourceValue merge(SourceValue first, SourceValue second) {
+      if (first.size <= second.size && first.insns.containsAll(second.insns)) {
+        return first;
+      }
+      Set<AbstractInsnNode> both = new LinkedHashSet<>(first.insns);
+      both.addAll(second.insns);
+      return new SourceValue(Math.min(first.size, second.size), both);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package baton.steps.codec;
+
+/** An exception class of the application's. */
+public interface CodedThrowable extends Coded {
+  /** The message that was given to the constructor, whatever {@code getMessage} says now. */
+  String batonMessage();
+
+  Throwable batonCause();
+
+  void batonCause(Throwable cause);
+}

@@ -1,0 +1,117 @@
+package baton.steps.codec;
+
+import baton.Renamed;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.journal.Marks;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds what the application's statics hold. Every worker shares those objects among its entities,
+ * so they are frozen, and are written by name: the field's, and a number for what lies beneath it.
+ */
+final class Constants implements Walk {
+  private final Catalog catalog;
+  private final ValueWriter writer;
+  private final Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<Object> found = new ArrayList<>();
+
+  private Constants(Catalog catalog) {
+    this.catalog = catalog;
+    writer = new ValueWriter(catalog);
+  }
+
+  static void register(Catalog catalog, List<Class<?>> classes) {
+    Constants constants = new Constants(catalog);
+    List<Field> statics = classes.stream().flatMap(type -> staticsOf(type).stream()).toList();
+    for (Field field : statics) {
+      if (field.isEnumConstant()) {
+        catalog.addConstant(read(field, null), namesOf(field));
+      }
+    }
+    statics.forEach(constants::add);
+  }
+
+  private void add(Field field) {
+    Object value = read(field, null);
+    if (!field.isEnumConstant()) {
+      addBeneath(value, namesOf(field));
+      return;
+    }
+    Marks.set(value, nameOf(namesOf(field).getFirst()));
+    for (Map.Entry<String, Field> member : Layout.fieldsOf(value.getClass()).entrySet()) {
+      addBeneath(read(member.getValue(), value), suffixed(namesOf(field), "." + member.getKey()));
+    }
+  }
+
+  private void addBeneath(Object root, List<String> names) {
+    found.clear();
+    writer.begin(new ByteWriter(), this, Long.MAX_VALUE).writeValue(root);
+    if (root != null && catalog.constantFor(root) != null && !found.contains(root)) {
+      catalog.addConstant(root, names);
+    }
+    for (int i = 0; i < found.size(); i++) {
+      List<String> own = i == 0 ? names : suffixed(names, "#" + i);
+      Marks.set(found.get(i), nameOf(own.getFirst()));
+      catalog.addConstant(found.get(i), own);
+    }
+  }
+
+  @Override
+  public boolean meet(Object value, Object holder) {
+    return met.add(value) && found.add(value);
+  }
+
+  @Override
+  public boolean tolerate(Object value) {
+    meet(value, null);
+    return true;
+  }
+
+  private static long nameOf(String name) {
+    long digest = 0;
+    for (int i = 0; i < name.length(); i++) {
+      digest = Marks.name(digest, name.charAt(i));
+    }
+    return digest;
+  }
+
+  private static List<Field> staticsOf(Class<?> type) {
+    return Arrays.stream(type.getDeclaredFields())
+        .filter(field -> Modifier.isStatic(field.getModifiers()))
+        .filter(field -> !field.isSynthetic() && !field.getType().isPrimitive())
+        .sorted(Comparator.comparing(Field::getName))
+        .toList();
+  }
+
+  private static List<String> namesOf(Field field) {
+    List<String> names = new ArrayList<>();
+    for (String owner : Catalog.namesOf(field.getDeclaringClass())) {
+      names.add(owner + "." + field.getName());
+      Migration.oldNames(field.getAnnotation(Renamed.class))
+          .forEach(old -> names.add(owner + "." + old));
+    }
+    return names;
+  }
+
+  private static List<String> suffixed(List<String> names, String suffix) {
+    return names.stream().map(name -> name + suffix).toList();
+  }
+
+  static Object read(Field field, Object owner) {
+    try {
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

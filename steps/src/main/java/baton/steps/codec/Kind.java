@@ -1,0 +1,30 @@
+package baton.steps.codec;
+
+/** What a tag stands for: how the values of one class, or one constant, are written and read. */
+abstract class Kind {
+  /** Its tag in messages. A built-in kind has the same tag in stored state. */
+  int tag;
+
+  /** What stored state says in place of the tag. Null for a built-in kind. */
+  byte[] description;
+
+  /** Whether sharing and cycles among its values survive. */
+  boolean hasIdentity() {
+    return false;
+  }
+
+  /** Whether {@link #writeBody} has anything to write. */
+  boolean hasBody() {
+    return hasIdentity();
+  }
+
+  /** Writes what is needed to make the object. */
+  abstract void writeHead(ValueWriter out, Object value);
+
+  abstract Object readHead(ValueReader in);
+
+  /** Writes what can be filled in afterwards, which may lead back to the object itself. */
+  void writeBody(ValueWriter out, Object value) {}
+
+  void readBody(ValueReader in, Object value) {}
+}

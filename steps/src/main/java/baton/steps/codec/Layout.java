@@ -1,0 +1,133 @@
+package baton.steps.codec;
+
+import baton.steps.codec.Description.Member;
+import baton.steps.codec.Description.Sort;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One of the application's classes as it is now, which its generated code writes and reads. */
+class Layout extends Kind {
+  /** Null only if stored state has a class that the application no longer does. */
+  final Class<?> type;
+
+  final Sort sort;
+  private final Coded prototype;
+
+  Layout(Class<?> type, Sort sort, Coded prototype) {
+    this.type = type;
+    this.sort = sort;
+    this.prototype = prototype;
+  }
+
+  /** Null if the class cannot be encoded. */
+  static Layout of(Class<?> type) {
+    try {
+      Coded prototype = (Coded) type.getConstructor(Blank.class).newInstance(Blank.PLAIN);
+      Sort sort =
+          switch (prototype) {
+            case Free _ -> Sort.FREE_RECORD;
+            case CodedThrowable _ -> Sort.THROWABLE;
+            default -> Sort.OBJECT;
+          };
+      return new Layout(type, sort, prototype).describedAs(type.getName());
+    } catch (NoSuchMethodException e) {
+      return null;
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot make a blank " + type.getName(), e);
+    }
+  }
+
+  static Layout ofEntity(Class<?> type) {
+    return new Layout(type, Sort.STATE, null).describedAs(type.getSimpleName());
+  }
+
+  /**
+   * The application's instance fields in the order they are written, by the names they are stored
+   * under. A field that hides another has its class's name in front.
+   */
+  static Map<String, Field> fieldsOf(Class<?> type) {
+    if (type == null || type.getModule().isNamed() || type.getName().startsWith("baton.steps.")) {
+      return new LinkedHashMap<>();
+    }
+    Map<String, Field> fields = fieldsOf(type.getSuperclass());
+    Field[] declared = type.getDeclaredFields();
+    Arrays.sort(declared, Comparator.comparing(Field::getName));
+    for (Field field : declared) {
+      if (!Modifier.isStatic(field.getModifiers()) && !field.getName().startsWith("baton$")) {
+        field.setAccessible(true);
+        String prefix = fields.containsKey(field.getName()) ? type.getSimpleName() + "." : "";
+        fields.put(prefix + field.getName(), field);
+      }
+    }
+    return fields;
+  }
+
+  private Layout describedAs(String name) {
+    List<Member> members = new ArrayList<>();
+    fieldsOf(type).forEach((key, field) -> members.add(new Member(letterOf(field), key)));
+    description = new Description(sort, name, BuiltIns.baseTagOf(type), members).toBytes();
+    return this;
+  }
+
+  private static char letterOf(Field field) {
+    return field.getType().isPrimitive() ? field.getType().descriptorString().charAt(0) : 'L';
+  }
+
+  Coded prototype() {
+    return prototype;
+  }
+
+  @Override
+  boolean hasIdentity() {
+    return sort != Sort.FREE_RECORD;
+  }
+
+  @Override
+  boolean hasBody() {
+    return true;
+  }
+
+  @Override
+  void writeHead(ValueWriter out, Object value) {
+    if (sort == Sort.THROWABLE) {
+      out.writeValue(((CodedThrowable) value).batonMessage());
+    }
+  }
+
+  @Override
+  Object readHead(ValueReader in) {
+    Blank blank = sort == Sort.THROWABLE ? new Blank(in.read()) : Blank.PLAIN;
+    return prototype.batonBlank(blank);
+  }
+
+  @Override
+  void writeBody(ValueWriter out, Object value) {
+    Coded coded = (Coded) value;
+    if (sort == Sort.THROWABLE) {
+      Throwables.writeLinks(out, (Throwable) value);
+    } else if (sort == Sort.OBJECT) {
+      coded.writeContents(out);
+    }
+    coded.writeFields(out);
+  }
+
+  @Override
+  void readBody(ValueReader in, Object value) {
+    readInherited(in, value);
+    ((Coded) value).readFields(in);
+  }
+
+  final void readInherited(ValueReader in, Object value) {
+    if (sort == Sort.THROWABLE) {
+      Throwables.readLinks(in, (Throwable) value);
+    } else if (sort == Sort.OBJECT) {
+      ((Coded) value).readContents(in);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package baton.steps.codec;
+
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** A kind of immutable value with no identity, which is made from what is read. */
+final class Simple<T> extends Kind {
+  private final BiConsumer<ValueWriter, T> writer;
+  private final Function<ValueReader, T> reader;
+
+  Simple(BiConsumer<ValueWriter, T> writer, Function<ValueReader, T> reader) {
+    this.writer = writer;
+    this.reader = reader;
+  }
+
+  static Kind constant(Object value) {
+    return new Simple<>((_, _) -> {}, _ -> value);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The catalog chose this kind by the value's class.
+  void writeHead(ValueWriter out, Object value) {
+    writer.accept(out, (T) value);
+  }
+
+  @Override
+  Object readHead(ValueReader in) {
+    return reader.apply(in);
+  }
+}

@@ -1,0 +1,26 @@
+package baton.steps.codec;
+
+/** The tags that stand for no {@link Kind}. Stored state has them, so they never change. */
+final class Tags {
+  static final int NULL = 0;
+
+  /** A string or an object that was met before, by its number. */
+  static final int AGAIN = 1;
+
+  /** The string that was written last. */
+  static final int SAME_STRING = 2;
+
+  static final int STRING = 3;
+  static final int INTEGER = 4;
+
+  /** A name, and then the frozen object that has it. */
+  static final int FROZEN = 5;
+
+  /** In stored state, the description of a kind. It takes the next tag from {@link #FIRST_OWN}. */
+  static final int DESCRIPTION = 6;
+
+  static final int FIRST_BUILT_IN = 8;
+  static final int FIRST_OWN = 104;
+
+  private Tags() {}
+}

@@ -1,0 +1,136 @@
+package baton.steps.codec;
+
+import baton.steps.bytes.MalformedBytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Modifier;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * The JDK's and Baton's exceptions: their class, message, cause and suppressed exceptions. Stack
+ * traces are left out, since they differ with placement.
+ */
+final class Throwables extends Kind {
+  private static final int BY_MESSAGE = 0;
+  private static final int SERIALISED = 1;
+  private static final int UNCHECKED_IO = 2;
+  private static final int PARSE_FAILURE = 3;
+
+  /** The constructor that makes an equal exception from the message, if the class has one. */
+  private static final ClassValue<Optional<Constructor<?>>> FROM_MESSAGE =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Constructor<?>> computeValue(Class<?> type) {
+          return Arrays.<Constructor<?>>stream(type.getConstructors())
+              .filter(each -> each.getParameterCount() == 1 && keepsOnlyItsMessage(type))
+              .filter(each -> each.getParameterTypes()[0].isAssignableFrom(String.class))
+              .findFirst();
+        }
+      };
+
+  @Override
+  boolean hasIdentity() {
+    return true;
+  }
+
+  @Override
+  void writeHead(ValueWriter out, Object value) {
+    Throwable thrown = (Throwable) value;
+    if (thrown instanceof DateTimeParseException failure) {
+      out.writeByte(PARSE_FAILURE);
+      out.writeValue(failure.getMessage());
+      out.writeValue(failure.getParsedString());
+      out.writeInt(failure.getErrorIndex());
+    } else if (thrown instanceof UncheckedIOException) {
+      out.writeByte(UNCHECKED_IO);
+      out.writeValue(thrown.getMessage());
+      out.writeValue(thrown.getCause());
+    } else if (FROM_MESSAGE.get(thrown.getClass()).isPresent() || thrown instanceof MatchException) {
+      out.writeByte(BY_MESSAGE);
+      out.writeClass(thrown.getClass());
+      out.writeValue(thrown.getMessage());
+    } else {
+      byte[] serialised = SerialisedThrowables.write(thrown);
+      out.writeByte(SERIALISED);
+      out.count(serialised.length);
+      out.bytes.writeBytes(serialised);
+    }
+  }
+
+  @Override
+  Object readHead(ValueReader in) {
+    return switch (in.readByte()) {
+      case PARSE_FAILURE -> new DateTimeParseException(in.read(), in.<String>read(), in.readInt());
+      case UNCHECKED_IO -> new UncheckedIOException(in.read(), in.<IOException>read());
+      case BY_MESSAGE -> make(in.readClass(), in.read());
+      default -> SerialisedThrowables.read(in.bytes.readBytes());
+    };
+  }
+
+  @Override
+  void writeBody(ValueWriter out, Object value) {
+    writeLinks(out, (Throwable) value);
+  }
+
+  @Override
+  void readBody(ValueReader in, Object value) {
+    readLinks(in, (Throwable) value);
+  }
+
+  static void writeLinks(ValueWriter out, Throwable thrown) {
+    out.writeValue(thrown instanceof CodedThrowable own ? own.batonCause() : thrown.getCause());
+    Throwable[] suppressed = thrown.getSuppressed();
+    out.writeInt(suppressed.length);
+    for (Throwable each : suppressed) {
+      out.writeValue(each);
+    }
+  }
+
+  static void readLinks(ValueReader in, Throwable thrown) {
+    Throwable cause = in.read();
+    if (cause != null && thrown instanceof CodedThrowable own) {
+      own.batonCause(cause);
+    } else if (cause != null && thrown.getCause() == null) {
+      adopt(thrown, cause);
+    }
+    for (int left = in.readInt(); left > 0; left--) {
+      thrown.addSuppressed(in.read());
+    }
+  }
+
+  private static void adopt(Throwable thrown, Throwable cause) {
+    try {
+      thrown.initCause(cause);
+    } catch (IllegalStateException fixedByConstructor) {
+      // A few of the JDK's constructors rule out a cause for good. The rest of it is still right.
+    }
+  }
+
+  private static Throwable make(Class<?> type, String message) {
+    if (type == MatchException.class) {
+      return new MatchException(message, null);
+    } else if (type == AssertionError.class && message == null) {
+      return new AssertionError();
+    }
+    try {
+      return (Throwable) FROM_MESSAGE.get(type).orElseThrow().newInstance(message);
+    } catch (ReflectiveOperationException e) {
+      throw new MalformedBytes("cannot make a " + type.getName());
+    }
+  }
+
+  private static boolean keepsOnlyItsMessage(Class<?> type) {
+    for (Class<?> each = type; each != Throwable.class; each = each.getSuperclass()) {
+      boolean hasFields =
+          Arrays.stream(each.getDeclaredFields())
+              .anyMatch(f -> (f.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0);
+      if (hasFields) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

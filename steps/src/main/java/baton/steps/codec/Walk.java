@@ -1,0 +1,18 @@
+package baton.steps.codec;
+
+/** Sees each object with an identity that a {@link ValueWriter} meets, and may change its mark. */
+public interface Walk {
+  /** Writes everything as it is. */
+  Walk PLAIN = (_, _) -> true;
+
+  /**
+   * Returns whether to go into the object. {@code holder} is the collection of which the object is
+   * a private part, or else null.
+   */
+  boolean meet(Object value, Object holder);
+
+  /** Meets an object that has no encoding, and returns whether to carry on without it. */
+  default boolean tolerate(Object value) {
+    return false;
+  }
+}

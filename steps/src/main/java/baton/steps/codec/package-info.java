@@ -1,0 +1,9 @@
+/**
+ * Turns values into bytes and back, for messages and for stored state. The compiler generates the
+ * code for each of the application's classes. Decoding never runs application code.
+ *
+ * <p>A value is a tag and then its body. In a message the tag of an application's class is its
+ * number in the {@link baton.steps.codec.Catalog}. Stored state spells out each class's name and
+ * fields where it is first used, so that later versions of the application can read it.
+ */
+package baton.steps.codec;

@@ -1,0 +1,129 @@
+package baton.steps.journal;
+
+/** What compiled code calls when it makes an object or writes to one. */
+public final class Barriers {
+  private Barriers() {}
+
+  public static long newMark() {
+    return Journal.current().epoch;
+  }
+
+  /** Follows the making of an array, or a call of {@code Object.clone}. */
+  public static void born(Object made) {
+    if (made instanceof Tracked tracked) {
+      tracked.batonMark(newMark());
+    } else {
+      Journal.current().arrays.born(made);
+    }
+  }
+
+  /** Precedes a write to a primitive field, whose values are given as bits. */
+  public static void beforeNumber(Tracked object, long mark, int slot, long old, long next) {
+    Journal journal = Journal.current();
+    if (old != next && (mark & ~Marks.FLAGS) != journal.epoch) {
+      if (Marks.isFrozen(mark)) {
+        throw journal.frozen(object);
+      }
+      journal.recordField(object, mark, slot, old, null);
+    }
+  }
+
+  /**
+   * Precedes a write to a reference field. Whether two equal strings are one object depends on
+   * placement, so nothing but the need for an entry may depend on {@code old == next}.
+   */
+  public static void beforeReference(Tracked object, long mark, int slot, Object old, Object next) {
+    Journal journal = Journal.current();
+    if (mark == journal.epoch) {
+      return;
+    }
+    if (Marks.isFrozen(mark)) {
+      throw journal.frozen(object);
+    }
+    if (old != next && (mark & ~Marks.FLAGS) != journal.epoch) {
+      journal.recordField(object, mark, slot, 0, old);
+    }
+    if (Marks.isKept(mark)) {
+      journal.additions.add(next);
+    }
+  }
+
+  /** Any array may be part of the state, so whatever is stored in one counts as added to it. */
+  public static void store(Object[] array, int index, Object value) {
+    Object old = array[index];
+    Journal journal = Journal.current();
+    journal.arrays.beforeElement(array, array.length, index, old != value, 0, old);
+    array[index] = value;
+    journal.additions.add(value);
+  }
+
+  public static void store(int[] array, int index, int value) {
+    before(array, array.length, index, array[index], value);
+    array[index] = value;
+  }
+
+  public static void store(long[] array, int index, long value) {
+    before(array, array.length, index, array[index], value);
+    array[index] = value;
+  }
+
+  public static void store(char[] array, int index, int value) {
+    before(array, array.length, index, array[index], (char) value);
+    array[index] = (char) value;
+  }
+
+  public static void store(short[] array, int index, int value) {
+    before(array, array.length, index, array[index], (short) value);
+    array[index] = (short) value;
+  }
+
+  public static void store(float[] array, int index, float value) {
+    int old = Float.floatToRawIntBits(array[index]);
+    before(array, array.length, index, old, Float.floatToRawIntBits(value));
+    array[index] = value;
+  }
+
+  public static void store(double[] array, int index, double value) {
+    long old = Double.doubleToRawLongBits(array[index]);
+    before(array, array.length, index, old, Double.doubleToRawLongBits(value));
+    array[index] = value;
+  }
+
+  /** One instruction stores into arrays of bytes and of booleans. */
+  public static void storeByte(Object array, int index, int value) {
+    if (array instanceof boolean[] flags) {
+      before(flags, flags.length, index, flags[index] ? 1 : 0, value & 1);
+      flags[index] = (value & 1) != 0;
+    } else {
+      byte[] bytes = (byte[]) array;
+      before(bytes, bytes.length, index, bytes[index], (byte) value);
+      bytes[index] = (byte) value;
+    }
+  }
+
+  /** Precedes a JDK call that may write anywhere in the array. */
+  public static void beforeWriting(Object array) {
+    beforeWriting(array, 0, Integer.MAX_VALUE);
+  }
+
+  /** Precedes a JDK call that may write from one index up to another. */
+  public static void beforeWriting(Object array, int from, int to) {
+    if (array != null && array.getClass().isArray()) {
+      Journal.current().arrays.beforeRange(array, from, to);
+    }
+  }
+
+  /** Follows a JDK call that stored new references in that range. */
+  public static void afterWriting(Object array, int from, int to) {
+    if (array instanceof Object[] references) {
+      Additions additions = Journal.current().additions;
+      for (int i = Math.max(from, 0); i < Math.min(to, references.length); i++) {
+        additions.add(references[i]);
+      }
+    }
+  }
+
+  private static void before(Object array, int length, int index, long old, long next) {
+    Journal.current().arrays.beforeElement(array, length, index, old != next, old, null);
+  }
+}

@@ -1,0 +1,230 @@
+package baton.steps.util;
+
+import baton.steps.codec.ValueReader;
+import baton.steps.codec.ValueWriter;
+import baton.steps.jdk.Hashes;
+import baton.steps.journal.Barriers;
+import baton.steps.journal.Journal;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Restorable;
+import baton.steps.util.HashTable.Link;
+import baton.steps.values.Identity;
+import java.io.Serializable;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NoSuchElementException;
+
+/**
+ * Stands in for {@link java.util.HashMap}, and iterates in order of insertion.
+ *
+ * <p>Hashes that the application computes are stored with the map, so that decoding need not run
+ * its code. If the code has changed since, they are computed afresh at the first look-up.
+ */
+public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serializable {
+  HashTable<K, V> table = new HashTable<>(this);
+
+  private long mark = Barriers.newMark();
+
+  /** The build that computed the hashes, if it is not this one. */
+  private Integer staleBuild;
+
+  public HashMap() {}
+
+  public HashMap(int capacity) {
+    this(capacity, 1);
+  }
+
+  public HashMap(int capacity, float loadFactor) {
+    if (capacity < 0) {
+      throw new IllegalArgumentException("Illegal initial capacity: " + capacity);
+    } else if (!(loadFactor > 0)) {
+      throw new IllegalArgumentException("Illegal load factor: " + loadFactor);
+    }
+  }
+
+  public HashMap(Map<? extends K, ? extends V> entries) {
+    entries.entrySet().forEach(entry -> addQuietly(entry.getKey(), entry.getValue()));
+  }
+
+  public static <K, V> HashMap<K, V> newHashMap(int expectedCount) {
+    return new HashMap<>(expectedCount);
+  }
+
+  @Override
+  public long batonMark() {
+    return mark;
+  }
+
+  @Override
+  public void batonMark(long mark) {
+    this.mark = mark;
+  }
+
+  @Override
+  final int count() {
+    return table.count;
+  }
+
+  @Override
+  final int changes() {
+    return table.changes;
+  }
+
+  @Override
+  final Link<K, V> find(Object key) {
+    return find(key, Hashes.of(key));
+  }
+
+  @Override
+  Node<K, V> findOrAdd(K key, V value) {
+    return findOrAddAtEnd(key, value, false);
+  }
+
+  @Override
+  final Node<K, V> delete(Object key) {
+    Link<K, V> link = find(key);
+    if (link != null) {
+      table.remove(link);
+    }
+    return link;
+  }
+
+  final Link<K, V> findOrAddAtEnd(K key, V value, boolean first) {
+    int hash = Hashes.of(key);
+    Link<K, V> existing = find(key, hash);
+    if (existing == null) {
+      table.add(newLink(key, value, hash), first);
+      if (Marks.isKept(mark)) {
+        Journal.current().additions().add(key);
+        Journal.current().additions().add(value);
+      }
+    }
+    return existing;
+  }
+
+  private void addQuietly(K key, V value) {
+    Link<K, V> existing = findOrAddAtEnd(key, value, false);
+    if (existing != null) {
+      existing.value = value;
+    }
+  }
+
+  private Link<K, V> newLink(K key, V value, int hash) {
+    Link<K, V> link = new Link<>();
+    link.owner = this;
+    link.key = key;
+    link.value = value;
+    link.hash = hash;
+    link.mark = Barriers.newMark();
+    return link;
+  }
+
+  private Link<K, V> find(Object key, int hash) {
+    if (staleBuild != null) {
+      rehash();
+    }
+    int expectedChanges = table.changes;
+    for (Link<K, V> link = table.bucket(hash); link != null; link = link.sameBucket) {
+      if (link.hash == hash) {
+        boolean matches = Hashes.isSameKey(key, link.key);
+        requireUnchanged(expectedChanges);
+        if (matches) {
+          return link;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void rehash() {
+    int[] hashes = new Keys<>(this).stream().mapToInt(Hashes::of).toArray();
+    Integer oldBuild = staleBuild;
+    Journal.current().record((Restorable) (_, _, _) -> staleBuild = oldBuild, 0, 0, null);
+    staleBuild = null;
+    table.rehash(hashes);
+  }
+
+  @Override
+  final Iterator<Node<K, V>> nodes(boolean backwards) {
+    return new Walker(backwards);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public Object clone() {
+    try {
+      HashMap<K, V> copy = (HashMap<K, V>) super.clone();
+      copy.mark = Barriers.newMark();
+      copy.table = new HashTable<>(copy);
+      copy.staleBuild = null;
+      nodes(false).forEachRemaining(node -> copy.addQuietly(node.key, node.value));
+      return copy;
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void writeContents(ValueWriter out) {
+    writeNodes(out);
+    boolean storesHashes = !table.allMatch(link -> Hashes.isSimpleKey(link.key));
+    out.uncounted().writeBoolean(storesHashes);
+    if (storesHashes) {
+      out.uncounted().writeInt(staleBuild != null ? staleBuild : out.build());
+      table.allMatch(link -> out.uncounted().writeInt(link.hash) != null);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public void readContents(ValueReader in) {
+    Link<K, V>[] links = readNodes(in, new Link[in.uncounted().readCount()], Link::new);
+    boolean storesHashes = in.readBoolean();
+    int build = storesHashes ? in.uncounted().readInt() : in.build();
+    staleBuild = build == in.build() ? null : build;
+    for (Link<K, V> link : links) {
+      link.owner = this;
+      link.hash = storesHashes ? in.uncounted().readInt() : Hashes.of(link.key);
+      table.append(link);
+    }
+  }
+
+  private final class Walker implements Iterator<Node<K, V>> {
+    private final boolean backwards;
+    private int expectedChanges = table.changes;
+    private Link<K, V> next;
+    private Link<K, V> last;
+
+    Walker(boolean backwards) {
+      this.backwards = backwards;
+      next = backwards ? table.ends.before : table.ends.after;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return next != table.ends;
+    }
+
+    @Override
+    public Node<K, V> next() {
+      requireUnchanged(expectedChanges);
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      last = next;
+      next = backwards ? last.before : last.after;
+      return last;
+    }
+
+    @Override
+    public void remove() {
+      if (last == null) {
+        throw new IllegalStateException();
+      }
+      requireUnchanged(expectedChanges);
+      table.remove(last);
+      last = null;
+      expectedChanges = table.changes;
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package baton.steps.util;
+
+import java.io.Serializable;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+
+/** Stands in for {@link java.util.LinkedList}. */
+public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Cloneable, Serializable {
+  public LinkedList() {}
+
+  @SuppressWarnings("this-escape") // The JDK's constructor calls addAll too.
+  public LinkedList(Collection<? extends E> elements) {
+    addAll(elements);
+  }
+
+  @Override
+  final int checked(int index) {
+    if (index < 0 || index >= count()) {
+      throw new IndexOutOfBoundsException("Index: " + index + ", Size: " + count());
+    }
+    return index;
+  }
+
+  @Override
+  public boolean offer(E element) {
+    return add(element);
+  }
+
+  @Override
+  public void addFirst(E element) {
+    insert(0, element);
+  }
+
+  @Override
+  public void addLast(E element) {
+    insert(count(), element);
+  }
+
+  @Override
+  public E getFirst() {
+    return at(existing(0));
+  }
+
+  @Override
+  public E getLast() {
+    return at(existing(count() - 1));
+  }
+
+  @Override
+  public E removeFirst() {
+    return take(existing(0));
+  }
+
+  @Override
+  public E removeLast() {
+    return take(existing(count() - 1));
+  }
+
+  @Override
+  public boolean removeFirstOccurrence(Object element) {
+    return remove(element);
+  }
+
+  @Override
+  public boolean removeLastOccurrence(Object element) {
+    return deleteFound(find(element, true));
+  }
+
+  @Override
+  public Iterator<E> descendingIterator() {
+    return reversed().iterator();
+  }
+
+  @Override
+  public LinkedList<E> reversed() {
+    return new Reversed<>(this);
+  }
+
+  @Override
+  public Object clone() {
+    return copy();
+  }
+
+  private int existing(int index) {
+    if (count() == 0) {
+      throw new NoSuchElementException();
+    }
+    return index;
+  }
+
+  /** The JDK promises a {@code LinkedList} here. It can be used, but not stored or sent. */
+  private static final class Reversed<E> extends LinkedList<E> {
+    private final LinkedList<E> forwards;
+
+    Reversed(LinkedList<E> forwards) {
+      this.forwards = forwards;
+    }
+
+    @Override
+    int count() {
+      return forwards.count();
+    }
+
+    @Override
+    int changes() {
+      return forwards.changes();
+    }
+
+    @Override
+    E at(int index) {
+      return forwards.at(count() - 1 - index);
+    }
+
+    @Override
+    void put(int index, E element) {
+      forwards.put(count() - 1 - index, element);
+    }
+
+    @Override
+    void insert(int index, E element) {
+      forwards.insert(count() - index, element);
+    }
+
+    @Override
+    void delete(int index) {
+      forwards.delete(count() - 1 - index);
+    }
+
+    @Override
+    void splice(int from, int to, Object[] elements) {
+      forwards.splice(count() - to, count() - from, backwards(elements));
+    }
+
+    @Override
+    Object[] elements() {
+      return backwards(forwards.elements());
+    }
+
+    @Override
+    public LinkedList<E> reversed() {
+      return forwards;
+    }
+
+    @Override
+    public Object clone() {
+      return new LinkedList<>(this);
+    }
+
+    private static Object[] backwards(Object[] elements) {
+      return java.util.Arrays.asList(elements).reversed().toArray();
+    }
+  }
+}

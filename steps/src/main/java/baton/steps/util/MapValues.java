@@ -1,0 +1,35 @@
+package baton.steps.util;
+
+import baton.steps.values.Identity;
+import java.util.SequencedCollection;
+
+/** What {@code values} gives. */
+final class MapValues<K, V> extends MapView<K, V, V> implements SequencedCollection<V> {
+  MapValues() {
+    this(null);
+  }
+
+  MapValues(TrackedMap<K, V> map) {
+    super(map);
+  }
+
+  @Override
+  V elementOf(Node<K, V> node) {
+    return node.value;
+  }
+
+  @Override
+  public SequencedCollection<V> reversed() {
+    return new MapValues<>(new ReversedMap<>(map));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return Identity.same(this, other);
+  }
+
+  @Override
+  public int hashCode() {
+    return 0;
+  }
+}

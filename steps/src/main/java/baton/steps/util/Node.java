@@ -1,0 +1,118 @@
+package baton.steps.util;
+
+import baton.steps.codec.Coded;
+import baton.steps.codec.ValueReader;
+import baton.steps.codec.ValueWriter;
+import baton.steps.jdk.Hashes;
+import baton.steps.journal.Barriers;
+import baton.steps.journal.Journal;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
+import baton.steps.values.Identity;
+import java.util.Map;
+
+/**
+ * A map's entry. One that passes to another entity is frozen, and its copy belongs to no map. One
+ * that is still part of its map cannot be stored apart from it.
+ */
+public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
+  K key;
+  V value;
+
+  /** The holder of the map's mark, or null. */
+  Tracked owner;
+
+  long mark;
+
+  Node() {}
+
+  Node(Tracked owner, K key, V value, long mark) {
+    this.owner = owner;
+    this.key = key;
+    this.value = value;
+    this.mark = mark;
+  }
+
+  /** Null for a pair that stands alone, rather than the live entry of a map. */
+  public final Object owner() {
+    return owner;
+  }
+
+  @Override
+  public K getKey() {
+    return key;
+  }
+
+  @Override
+  public V getValue() {
+    return value;
+  }
+
+  @Override
+  public V setValue(V next) {
+    V old = value;
+    long ownerMark = owner == null ? 0 : owner.batonMark();
+    Journal journal = Journal.current();
+    if (Marks.isFrozen(mark) || owner == null || journal.isOld(ownerMark, owner)) {
+      Barriers.beforeReference(this, mark, 0, old, next);
+    }
+    value = next;
+    if (Marks.isKept(ownerMark)) {
+      journal.additions().add(next);
+    }
+    return old;
+  }
+
+  @Override
+  public long batonMark() {
+    return mark;
+  }
+
+  @Override
+  public void batonMark(long mark) {
+    this.mark = mark;
+  }
+
+  @Override
+  public void saveFields(Journal journal) {
+    journal.record(this, 0, 0, value);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public void batonRestore(int slot, long unused, Object old) {
+    value = (V) old;
+  }
+
+  @Override
+  public void writeContents(ValueWriter out) {
+    if (owner != null && !Marks.isFrozen(mark)) {
+      out.refuse(this, "live entry of a map");
+    }
+    out.writeValue(key);
+    out.writeValue(value);
+  }
+
+  @Override
+  public void readContents(ValueReader in) {
+    key = in.read();
+    value = in.read();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Map.Entry<?, ?> entry
+        && Identity.equal(key, entry.getKey())
+        && Identity.equal(value, entry.getValue());
+  }
+
+  @Override
+  public int hashCode() {
+    return Hashes.of(key) ^ Hashes.of(value);
+  }
+
+  @Override
+  public String toString() {
+    return key + "=" + value;
+  }
+}

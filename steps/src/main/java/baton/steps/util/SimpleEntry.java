@@ -1,0 +1,17 @@
+package baton.steps.util;
+
+import baton.steps.journal.Barriers;
+import java.util.Map;
+
+/** Stands in for {@link java.util.AbstractMap.SimpleEntry}. */
+public final class SimpleEntry<K, V> extends Node<K, V> {
+  SimpleEntry() {}
+
+  public SimpleEntry(K key, V value) {
+    super(null, key, value, Barriers.newMark());
+  }
+
+  public SimpleEntry(Map.Entry<? extends K, ? extends V> entry) {
+    this(entry.getKey(), entry.getValue());
+  }
+}

@@ -1,0 +1,132 @@
+package baton.steps.values;
+
+import baton.steps.CompiledEntity;
+import baton.steps.Context;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.codec.Catalog;
+import baton.steps.codec.ValueReader;
+import baton.steps.codec.ValueWriter;
+import baton.steps.codec.Walk;
+import baton.steps.journal.Journal;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
+import baton.steps.util.Node;
+import baton.steps.util.TrackedMap;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+
+/**
+ * Copies values for another entity. An object that the sender can no longer reach is moved: its
+ * copy may be changed. Any other is frozen, and so is its copy.
+ *
+ * <p>The sender reaches an object through its state or its frames. The state is known at run time,
+ * from the kept marks. A result's frames are gone, and the compiler speaks for an argument's.
+ */
+final class Crossing implements Walk {
+  /** How many objects the transaction has frozen. With its position, this names the next. */
+  long namesGiven;
+
+  private final Context context;
+  private final Journal journal;
+  private final Keeper keeper;
+  private final Moves moves;
+  private final ValueWriter writer;
+  private final ValueReader reader;
+  private final ByteWriter scratch = new ByteWriter();
+  private Set<Object> movedMaps = newIdentitySet();
+  private long position;
+  private CompiledEntity sender;
+  private boolean isResult;
+  private boolean framesLetGo;
+  private Set<Object> sendersArrays;
+
+  Crossing(Context context, Catalog catalog, Keeper keeper, Moves moves) {
+    this.context = context;
+    this.keeper = keeper;
+    this.moves = moves;
+    journal = context.journal;
+    writer = new ValueWriter(catalog);
+    reader = new ValueReader(catalog, context);
+  }
+
+  void beginVisit(long position) {
+    this.position = position;
+    namesGiven = 0;
+  }
+
+  void replaceByCopies(Object[] values, CompiledEntity sender, boolean isResult) {
+    keeper.keepAdditions();
+    this.sender = sender;
+    this.isResult = isResult;
+    try {
+      writer.begin(scratch.clear(), this, context.meter.limits().valueBytes());
+      for (Object value : values) {
+        framesLetGo = isResult || moves.isWhollyOffered(value);
+        writer.writeValue(value);
+      }
+      writer.requireWithinLimit();
+    } finally {
+      moves.clear();
+      if (!movedMaps.isEmpty()) {
+        movedMaps = newIdentitySet();
+      }
+      sendersArrays = null;
+      this.sender = null;
+    }
+    reader.begin(new ByteReader(scratch.array(), 0, scratch.size()), journal.epoch());
+    for (int i = 0; i < values.length; i++) {
+      values[i] = reader.readValue();
+    }
+  }
+
+  @Override
+  public boolean meet(Object value, Object holder) {
+    long mark = Marks.of(value);
+    if (Marks.isFrozen(mark)) {
+      return true;
+    }
+    boolean moved = holder == null ? canMove(value, mark) : !Marks.isFrozen(Marks.of(holder));
+    if (value instanceof Node<?, ?> node && node.owner() != null) {
+      // The copy of a map's entry has no map, so neither of them may change.
+      requireUnmoved(node);
+      freeze(node);
+    } else if (!moved) {
+      freeze(value);
+    } else if (value instanceof TrackedMap<?, ?> map) {
+      movedMaps.add(TrackedMap.ownerOfEntries(map));
+    }
+    return true;
+  }
+
+  private boolean canMove(Object value, long mark) {
+    if (!framesLetGo && !moves.isOffered(value)) {
+      return false;
+    } else if (value instanceof Tracked) {
+      return !Marks.isKept(mark);
+    } else if (!value.getClass().isArray()) {
+      return isResult && value instanceof Throwable;
+    } else if (sender == null || journal.arrays().isNewborn(value)) {
+      return true;
+    }
+    if (sendersArrays == null) {
+      sendersArrays = keeper.arraysIn(sender);
+    }
+    return !sendersArrays.contains(value);
+  }
+
+  private void requireUnmoved(Node<?, ?> node) {
+    if (movedMaps.contains(node.owner())) {
+      throw context.meter.unsupported("a map passed between entities along with one of its entries");
+    }
+  }
+
+  private static Set<Object> newIdentitySet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>(2));
+  }
+
+  private void freeze(Object value) {
+    journal.freeze(value, Marks.name(position, namesGiven++));
+  }
+}

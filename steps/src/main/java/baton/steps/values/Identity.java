@@ -1,0 +1,105 @@
+package baton.steps.values;
+
+import baton.Entity;
+import baton.steps.Context;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/** {@code ==} and the default {@code equals}, as they would be if nothing were ever copied. */
+public final class Identity {
+  private static final Class<?> SHORT_LIST = List.of(0).getClass();
+  private static final Class<?> LONG_LIST = List.of().getClass();
+
+  private Identity() {}
+
+  /**
+   * An object and its copies share a frozen mark. Strings, boxes and the JDK's value-based classes
+   * have no identity that Java promises, so equal ones count as the same.
+   */
+  public static boolean same(Object first, Object second) {
+    if (first instanceof BigDecimal || first instanceof BigInteger || first instanceof UUID) {
+      return refuseIfEqual(first, second);
+    }
+    if (first == second) {
+      return true;
+    } else if (first == null || second == null || first instanceof Enum) {
+      return false;
+    } else if (first instanceof Entity) {
+      return first.equals(second);
+    } else if (hasIdentity(first)) {
+      return isCopy(first, second);
+    }
+    return sameValue(first, second);
+  }
+
+  /** {@code Objects.equals}, knowing that arrays and the JDK's exceptions may be copies. */
+  public static boolean equal(Object first, Object second) {
+    if (first instanceof String text) {
+      return text.equals(second);
+    } else if (first == null || second == null) {
+      return first == second;
+    }
+    boolean comparesByIdentity = !(first instanceof Tracked) && hasIdentity(first);
+    return comparesByIdentity ? first == second || isCopy(first, second) : first.equals(second);
+  }
+
+  private static boolean hasIdentity(Object value) {
+    return value instanceof Tracked
+        || value instanceof Throwable
+        || value.getClass().isArray()
+        || value.getClass() == Object.class;
+  }
+
+  private static boolean isCopy(Object first, Object second) {
+    long mark = Marks.of(first);
+    return Marks.isFrozen(mark) && mark == Marks.of(second);
+  }
+
+  private static boolean sameValue(Object first, Object second) {
+    if (isImmutableList(first) && isImmutableList(second)) {
+      List<?> left = (List<?>) first;
+      List<?> right = (List<?>) second;
+      boolean alike = left.size() == right.size();
+      for (int i = 0; alike && i < left.size(); i++) {
+        alike = samePart(left.get(i), right.get(i));
+      }
+      return alike;
+    } else if (first.getClass() != second.getClass()) {
+      return false;
+    } else if (first instanceof Optional<?> optional) {
+      return samePart(optional.orElse(null), ((Optional<?>) second).orElse(null));
+    } else if (first instanceof Map.Entry<?, ?> left && second instanceof Map.Entry<?, ?> right) {
+      return samePart(left.getKey(), right.getKey()) && samePart(left.getValue(), right.getValue());
+    }
+    return first.equals(second);
+  }
+
+  private static boolean samePart(Object first, Object second) {
+    return first instanceof Number || first instanceof UUID || first instanceof Record
+        ? first.equals(second)
+        : same(first, second);
+  }
+
+  private static boolean isImmutableList(Object value) {
+    return value.getClass() == SHORT_LIST || value.getClass() == LONG_LIST;
+  }
+
+  /** These do have an identity in Java, but no room for a mark. */
+  private static boolean refuseIfEqual(Object first, Object second) {
+    if (first.equals(second)) {
+      throw Context.current()
+          .meter
+          .unsupported(
+              "== between two equal values of "
+                  + first.getClass().getSimpleName()
+                  + ", one of which may be a copy. Use equals or compareTo");
+    }
+    return false;
+  }
+}

@@ -1,0 +1,157 @@
+package baton.steps.values;
+
+import baton.steps.CompiledEntity;
+import baton.steps.Context;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.codec.Catalog;
+import baton.steps.codec.Sizes;
+import baton.steps.codec.Unencodable;
+import baton.steps.codec.ValueWriter;
+import baton.steps.codec.Walk;
+import baton.steps.journal.Additions;
+import baton.steps.journal.Journal;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Set;
+
+/**
+ * Accounts for what is stored into entities: marks it {@link Marks#KEPT}, and holds each entity to
+ * the size limit. An entity has only an upper bound on its size, which additions raise. It is
+ * measured when that passes the limit, and only the measurement can abort, so the verdict does not
+ * depend on when the entity was last decoded or measured.
+ */
+final class Keeper implements Walk {
+  private final Context context;
+  private final Journal journal;
+  private final Additions additions;
+  private final ValueWriter writer;
+  private final ByteWriter scratch = new ByteWriter();
+
+  /**
+   * The transactions in which an entity was measured. Their frames may hold kept objects that the
+   * measurement left out, and may put them back.
+   */
+  private final Set<Long> measuredPositions = new HashSet<>();
+
+  private long measuredClearCount;
+  private long position;
+
+  /** Whether the additions' bytes may not cover all that was added. */
+  private boolean inDoubt;
+
+  Keeper(Context context, Catalog catalog) {
+    this.context = context;
+    journal = context.journal;
+    additions = journal.additions();
+    writer = new ValueWriter(catalog);
+    additions.whenFull(this::keepAdditions);
+  }
+
+  void beginVisit(long position) {
+    this.position = position;
+    additions.clear();
+    inDoubt = false;
+  }
+
+  void leave(CompiledEntity entity) {
+    keepAdditions();
+    long addedBytes = additions.bytes();
+    boolean wasInDoubt = inDoubt;
+    additions.clear();
+    inDoubt = false;
+    if (entity != null) {
+      entity.batonSizeBound += addedBytes;
+      if (wasInDoubt || entity.batonSizeBound > limitBytes()) {
+        measure(entity);
+      }
+    }
+  }
+
+  /** Afterwards, every unfrozen tracked object in the current entity's state is marked as kept. */
+  void keepAdditions() {
+    if (additions.values().isEmpty()) {
+      return;
+    }
+    for (Object value : additions.values()) {
+      long sizeBound = Sizes.ofFree(value, 0);
+      additions.addBytes(sizeBound < Sizes.UNKNOWN ? sizeBound : keep(value));
+    }
+    additions.values().clear();
+  }
+
+  /** Whether the entity's state reaches this array, which has no mark that could say. */
+  Set<Object> arraysIn(CompiledEntity entity) {
+    Set<Object> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
+    Walk collect =
+        new Walk() {
+          @Override
+          public boolean meet(Object value, Object holder) {
+            if (value.getClass().isArray()) {
+              arrays.add(value);
+            }
+            return !value.getClass().isArray() || value instanceof Object[];
+          }
+
+          @Override
+          public boolean tolerate(Object value) {
+            return true;
+          }
+        };
+    writer.begin(scratch.clear(), collect, limitBytes()).writeState(entity);
+    return arrays;
+  }
+
+  private long keep(Object value) {
+    try {
+      writer.begin(scratch.clear(), this, limitBytes()).writeValue(value);
+    } catch (Unencodable tooLarge) {
+      inDoubt = true;
+    }
+    return writer.sizeBytes();
+  }
+
+  @Override
+  public boolean meet(Object value, Object holder) {
+    if (Marks.isKept(Marks.of(value))) {
+      inDoubt |= wasMeasuredInThisTransaction();
+      return false;
+    }
+    return markKept(value, holder);
+  }
+
+  @Override
+  public boolean tolerate(Object value) {
+    inDoubt = true;
+    return true;
+  }
+
+  private boolean markKept(Object value, Object holder) {
+    if (!(value instanceof Tracked tracked)) {
+      journal.arrays().forgetNewborn(value);
+    } else if (!Marks.isFrozen(tracked.batonMark())) {
+      Marks.keep(tracked);
+    }
+    return true;
+  }
+
+  private void measure(CompiledEntity entity) {
+    if (measuredClearCount != journal.clearCount()) {
+      measuredClearCount = journal.clearCount();
+      measuredPositions.clear();
+    }
+    measuredPositions.add(position);
+    writer.begin(scratch.clear(), this::markKept, limitBytes()).writeState(entity);
+    entity.lowerSizeBound(journal, writer.sizeBytes());
+  }
+
+  private boolean wasMeasuredInThisTransaction() {
+    return !measuredPositions.isEmpty() && measuredPositions.contains(position);
+  }
+
+  private long limitBytes() {
+    return context.meter.limits().valueBytes();
+  }
+}
