@@ -13,6 +13,7 @@ import baton.compiler.meter.Meters;
 import baton.compiler.remote.*;
 import baton.compiler.route.Route;
 import baton.compiler.split.*;
+import baton.compiler.values.ValuePasses;
 import baton.steps.run.ProgramIndex;
 import java.nio.file.Path;
 import java.util.*;
@@ -56,6 +57,8 @@ public final class Compiler {
 
     run(new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
     Meters.insert(application);
+    ValuePasses values = new ValuePasses(application);
+    values.runBeforeSplitting();
 
     DepthMeter depth = new DepthMeter(application);
     run(new BindApi());
@@ -68,6 +71,7 @@ public final class Compiler {
 
     depth.insert(
         methods.stream().flatMap(method -> StepWriter.write(method, frames).stream()).toList());
+    values.runAfterSplitting();
     ProgramIndex index = StepsClass.add(application, frames, blocksAnywhere(methods));
     run(new CheapExceptions());
     run(new HoistContext());

@@ -1,17 +1,45 @@
 package baton.steps;
 
 import baton.Entity;
+import baton.steps.codec.Coded;
+import baton.steps.journal.Journal;
+import baton.steps.journal.Restorable;
+import baton.steps.journal.Tracked;
 
 /**
  * What the application's entity classes extend once compiled. Any instance is a reference to the
  * entity with its class and key, but only the one in the {@link Cell} has the state.
  */
-public abstract class CompiledEntity extends Entity {
+public abstract class CompiledEntity extends Entity implements Tracked, Coded {
+  /** More than the fields of a new entity count for, before anything is stored in them. */
+  private static final int NEW_SIZE_BOUND = 1024;
+
   /** The number of the concrete class's {@link EntityType}. */
   public final transient int batonTypeNumber;
+
+  /** The state's size in bytes is at most this. */
+  public transient long batonSizeBound = NEW_SIZE_BOUND;
+
+  private transient long mark;
 
   protected CompiledEntity(String key, int typeNumber) {
     super(key, Unregistered.INSTANCE);
     batonTypeNumber = typeNumber;
+  }
+
+  @Override
+  public final long batonMark() {
+    return mark;
+  }
+
+  @Override
+  public final void batonMark(long mark) {
+    this.mark = mark;
+  }
+
+  /** A rewind may bring back what was measured as gone, so the old bound is journalled. */
+  public final void lowerSizeBound(Journal journal, long measuredBytes) {
+    journal.record((Restorable) (_, old, _) -> batonSizeBound = old, 0, batonSizeBound, null);
+    batonSizeBound = measuredBytes;
   }
 }

@@ -67,6 +67,7 @@ public final class CallGraph {
     return className.equals(Hierarchy.ENTITY)
         || className.startsWith("baton/steps/run/")
         || className.startsWith("baton/steps/journal/")
+        || className.startsWith("baton/steps/values/")
         || className.startsWith("baton/steps/meter/")
         || className.startsWith("baton/steps/values/");
   }

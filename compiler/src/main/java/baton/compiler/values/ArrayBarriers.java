@@ -124,7 +124,10 @@ final class ArrayBarriers {
   private void guard(MethodInsnNode call, int firstSlot) {
     String signature = call.owner + "." + call.name + call.desc;
     Writer writer =
-        WRITERS.stream().filter(each -> each.call.matcher(signature).matches()).findFirst().orElse(null);
+        WRITERS.stream()
+            .filter(each -> each.call.matcher(signature).matches())
+            .findFirst()
+            .orElse(null);
     if (writer == null || isOwn(call)) {
       return;
     }

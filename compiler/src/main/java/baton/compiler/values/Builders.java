@@ -4,7 +4,6 @@ import static org.objectweb.asm.Opcodes.*;
 
 import baton.compiler.application.Application;
 import baton.compiler.code.Code;
-import baton.compiler.code.Instructions;
 import baton.steps.Lambda;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -32,7 +31,8 @@ final class Builders {
     for (ClassNode type : application.classes()) {
       boolean inField =
           !type.interfaces.contains(Type.getInternalName(Lambda.class))
-              && type.fields.stream().anyMatch(field -> (field.desc + field.signature).contains(JDK));
+              && type.fields.stream()
+                  .anyMatch(field -> (field.desc + field.signature).contains(JDK));
       boolean inMethod =
           application.hierarchy().isEntity(type.name)
               && type.methods.stream()

@@ -20,7 +20,6 @@ import java.util.zip.CRC32C;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Gives each of the application's classes the methods by which it is written and read. */
 final class Codecs {
@@ -82,7 +81,10 @@ final class Codecs {
     if (!classes.isRoot(type)) {
       constructor.load(BLANK, 1).construct(type.superName, BLANK);
     } else if (isThrowable) {
-      constructor.load(BLANK, 1).call(Blank.class, "message").construct(type.superName, Code.STRING);
+      constructor
+          .load(BLANK, 1)
+          .call(Blank.class, "message")
+          .construct(type.superName, Code.STRING);
       defineThrowable(type);
     } else {
       constructor.construct(type.superName);

@@ -69,7 +69,8 @@ final class CompareIdentities {
   }
 
   /** {@code if (this == other) return true;} before the real comparison, which it only saves. */
-  private static boolean isShortcutInEquals(Method method, JumpInsnNode jump, Slot left, Slot right) {
+  private static boolean isShortcutInEquals(
+      Method method, JumpInsnNode jump, Slot left, Slot right) {
     AbstractInsnNode next = nextInstruction(jump);
     return method.node().name.equals("equals")
         && (left.isThis() || right.isThis())

@@ -87,7 +87,8 @@ final class FieldBarriers {
     root.interfaces.add(StateClasses.TRACKED);
     Type mark = Type.LONG_TYPE;
     root.fields.add(
-        new FieldNode(ACC_PRIVATE | ACC_TRANSIENT | ACC_SYNTHETIC, StateClasses.MARK, "J", null, null));
+        new FieldNode(
+            ACC_PRIVATE | ACC_TRANSIENT | ACC_SYNTHETIC, StateClasses.MARK, "J", null, null));
     for (MethodNode method : root.methods) {
       if (method.name.equals("<init>")) {
         Code birth = new Code().self().call(Barriers.class, "newMark");
@@ -97,7 +98,8 @@ final class FieldBarriers {
     }
     Code getter = new Code().self().field(GETFIELD, root.name, StateClasses.MARK, mark);
     getter.op(LRETURN).define(root, ACCESS, "batonMark", "()J");
-    Code setter = new Code().self().load(mark, 1).field(PUTFIELD, root.name, StateClasses.MARK, mark);
+    Code setter =
+        new Code().self().load(mark, 1).field(PUTFIELD, root.name, StateClasses.MARK, mark);
     setter.op(RETURN).define(root, ACCESS, "batonMark", "(J)V");
     Code same = new Code().self().load(Code.OBJECT, 1).call(Identity.class, "same").op(IRETURN);
     overrideIfInherited(root, same, "equals", "(Ljava/lang/Object;)Z");
@@ -105,7 +107,11 @@ final class FieldBarriers {
   }
 
   private void overrideIfInherited(ClassNode root, Code code, String name, String descriptor) {
-    if (hierarchy.resolveMethod(root.name, name, descriptor).owner().name.equals(Hierarchy.OBJECT)) {
+    if (hierarchy
+        .resolveMethod(root.name, name, descriptor)
+        .owner()
+        .name
+        .equals(Hierarchy.OBJECT)) {
       code.define(root, ACCESS, name, descriptor);
     }
   }
@@ -116,8 +122,10 @@ final class FieldBarriers {
       return;
     }
     int firstSlot = classes.firstSlotOf(type);
-    boolean parentHasSlots = firstSlot > 0 || type.superName.startsWith("baton/steps/")
-        || classes.libraryBase(type).startsWith("baton/steps/");
+    boolean parentHasSlots =
+        firstSlot > 0
+            || type.superName.startsWith("baton/steps/")
+            || classes.libraryBase(type).startsWith("baton/steps/");
     Code save = new Code();
     if (firstSlot > 0) {
       save.self().load(Code.OBJECT, 1).add(superCall(type, "saveFields", SAVE));
@@ -138,7 +146,8 @@ final class FieldBarriers {
     if (Types.isReference(fieldType)) {
       code.op(LCONST_0).self().field(GETFIELD, type.name, field.name, fieldType);
     } else {
-      toBits(code.self().field(GETFIELD, type.name, field.name, fieldType), fieldType).op(ACONST_NULL);
+      toBits(code.self().field(GETFIELD, type.name, field.name, fieldType), fieldType)
+          .op(ACONST_NULL);
     }
   }
 
@@ -150,7 +159,8 @@ final class FieldBarriers {
     if (Types.isReference(fieldType)) {
       code.load(fieldType, 1).call(Barriers.class, "beforeReference");
     } else {
-      toBits(toBits(code, fieldType).load(fieldType, 1), fieldType).call(Barriers.class, "beforeNumber");
+      toBits(toBits(code, fieldType).load(fieldType, 1), fieldType)
+          .call(Barriers.class, "beforeNumber");
     }
     code.self().load(fieldType, 1).field(PUTFIELD, type.name, field.name, fieldType).op(RETURN);
     String descriptor = "(" + Types.of(type) + field.desc + ")V";

@@ -37,7 +37,8 @@ final class OfferArguments {
     hierarchy = application.hierarchy();
     for (Method method : application.methods()) {
       for (MethodInsnNode call : Instructions.calls(method.node())) {
-        List<Method> targets = hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc);
+        List<Method> targets =
+            hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc);
         Site site = new Site(method, call, targets);
         sites.add(site);
         targets.forEach(each -> callers.computeIfAbsent(each, _ -> new ArrayList<>()).add(site));
@@ -123,7 +124,8 @@ final class OfferArguments {
   }
 
   private boolean letsGoOfAll(Site site, Set<Method> assumed) {
-    int count = Type.getArgumentCount(site.call.desc) + (site.call.getOpcode() == INVOKESTATIC ? 0 : 1);
+    int count =
+        Type.getArgumentCount(site.call.desc) + (site.call.getOpcode() == INVOKESTATIC ? 0 : 1);
     for (int depth = 0; depth < count; depth++) {
       if (regionsOf(site.caller).isMutable(site.call, depth) && !letsGo(site, depth, assumed)) {
         return false;

@@ -88,7 +88,9 @@ final class Origins {
 
     @Override
     public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
-      return instruction.getOpcode() == CHECKCAST ? value : super.unaryOperation(instruction, value);
+      return instruction.getOpcode() == CHECKCAST
+          ? value
+          : super.unaryOperation(instruction, value);
     }
 
     @Override

@@ -88,6 +88,7 @@ final class RecordMethods {
   }
 
   private static MethodInsnNode ofBox(Type primitive, String name, String descriptor) {
-    return new MethodInsnNode(INVOKESTATIC, Types.boxOf(primitive).getInternalName(), name, descriptor);
+    return new MethodInsnNode(
+        INVOKESTATIC, Types.boxOf(primitive).getInternalName(), name, descriptor);
   }
 }

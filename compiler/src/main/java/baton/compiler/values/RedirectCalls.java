@@ -45,13 +45,15 @@ final class RedirectCalls {
     RedirectCalls pass = new RedirectCalls(application);
     for (Method method : application.methods()) {
       int firstSlot = Instructions.freeSlot(method.node());
-      Instructions.calls(method.node()).forEach(call -> pass.redirect(method.node(), call, firstSlot));
+      Instructions.calls(method.node())
+          .forEach(call -> pass.redirect(method.node(), call, firstSlot));
     }
   }
 
   private void redirect(MethodNode method, MethodInsnNode call, int firstSlot) {
     if (call.owner.equals("java/lang/Math")) {
-      boolean isStrictToo = hierarchy.resolveMethod("java/lang/StrictMath", call.name, call.desc) != null;
+      boolean isStrictToo =
+          hierarchy.resolveMethod("java/lang/StrictMath", call.name, call.desc) != null;
       // Only what gives a double may vary, and the rest is faster left as it is.
       call.owner = isStrictToo && call.desc.endsWith("D") ? "java/lang/StrictMath" : call.owner;
     } else if (call.name.equals("of") && call.owner.matches("java/util/(Set|Map)")) {

@@ -144,11 +144,14 @@ final class Regions {
 
   private static boolean mayKeep(AbstractInsnNode instruction, boolean isFirstOperand) {
     if (!(instruction instanceof MethodInsnNode call)) {
-      return !isFirstOperand || (instruction.getOpcode() != AALOAD && instruction.getOpcode() != AASTORE);
+      return !isFirstOperand
+          || (instruction.getOpcode() != AALOAD && instruction.getOpcode() != AASTORE);
     }
     Type result = Type.getReturnType(call.desc);
-    boolean givesNoView = Types.isScalar(result) || result.getInternalName().equals(Hierarchy.OBJECT);
-    boolean onlyUses = call.getOpcode() == INVOKESTATIC ? USERS.contains(call.name) : isFirstOperand;
+    boolean givesNoView =
+        Types.isScalar(result) || result.getInternalName().equals(Hierarchy.OBJECT);
+    boolean onlyUses =
+        call.getOpcode() == INVOKESTATIC ? USERS.contains(call.name) : isFirstOperand;
     return !(call.owner.startsWith("java/") && givesNoView && onlyUses);
   }
 

@@ -1,19 +1,22 @@
 package baton.steps.calls;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import baton.steps.util.ArrayDeque;
+import baton.steps.util.ArrayList;
+import baton.steps.util.LinkedHashMap;
+import baton.steps.util.LinkedHashSet;
+import baton.steps.util.LinkedList;
+import baton.steps.util.PriorityQueue;
+import baton.steps.util.TreeMap;
+import baton.steps.util.TreeSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 
-/** The collections that arguments arrive in. A declared type gets the first kind that fits it. */
+/**
+ * The collections that arguments arrive in. A declared type gets the first kind that fits it. Only
+ * a class that has not been compiled can name one of the JDK's own.
+ */
 final class Containers {
   record Kind<T>(Class<?> type, Supplier<T> maker, boolean allowsNull) {}
 
@@ -24,12 +27,20 @@ final class Containers {
           new Kind<>(ArrayDeque.class, ArrayDeque::new, false),
           new Kind<>(TreeSet.class, TreeSet::new, false),
           new Kind<>(LinkedList.class, LinkedList::new, true),
-          new Kind<>(PriorityQueue.class, PriorityQueue::new, false));
+          new Kind<>(PriorityQueue.class, PriorityQueue::new, false),
+          new Kind<>(java.util.ArrayList.class, java.util.ArrayList::new, true),
+          new Kind<>(java.util.LinkedHashSet.class, java.util.LinkedHashSet::new, true),
+          new Kind<>(java.util.ArrayDeque.class, java.util.ArrayDeque::new, false),
+          new Kind<>(java.util.TreeSet.class, java.util.TreeSet::new, false),
+          new Kind<>(java.util.LinkedList.class, java.util.LinkedList::new, true),
+          new Kind<>(java.util.PriorityQueue.class, java.util.PriorityQueue::new, false));
 
   private static final List<Kind<Map<Object, Object>>> MAPS =
       List.of(
           new Kind<>(LinkedHashMap.class, LinkedHashMap::new, true),
-          new Kind<>(TreeMap.class, TreeMap::new, true));
+          new Kind<>(TreeMap.class, TreeMap::new, true),
+          new Kind<>(java.util.LinkedHashMap.class, java.util.LinkedHashMap::new, true),
+          new Kind<>(java.util.TreeMap.class, java.util.TreeMap::new, true));
 
   private Containers() {}
 

@@ -150,7 +150,8 @@ public final class Catalog {
   private Kind match(byte[] bytes) {
     Description stored = Description.read(new ByteReader(bytes));
     boolean isClass = stored.sort() == Sort.FREE_RECORD || stored.sort() == Sort.THROWABLE;
-    Kind current = byName.get(new Description(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
+    Kind current =
+        byName.get(new Description(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
     Object gone = new Migration.Gone(stored.name());
     return switch (stored.sort()) {
       case CONSTANT -> current != null ? current : Simple.constant(gone);
@@ -185,7 +186,9 @@ public final class Catalog {
     }
     try {
       Class<?> primitive = Class.forPrimitiveName(name);
-      return primitive != null ? primitive : Class.forName(name, false, Catalog.class.getClassLoader());
+      return primitive != null
+          ? primitive
+          : Class.forName(name, false, Catalog.class.getClassLoader());
     } catch (ClassNotFoundException e) {
       return Object.class;
     }

@@ -48,7 +48,8 @@ final class Throwables extends Kind {
       out.writeByte(UNCHECKED_IO);
       out.writeValue(thrown.getMessage());
       out.writeValue(thrown.getCause());
-    } else if (FROM_MESSAGE.get(thrown.getClass()).isPresent() || thrown instanceof MatchException) {
+    } else if (FROM_MESSAGE.get(thrown.getClass()).isPresent()
+        || thrown instanceof MatchException) {
       out.writeByte(BY_MESSAGE);
       out.writeClass(thrown.getClass());
       out.writeValue(thrown.getMessage());

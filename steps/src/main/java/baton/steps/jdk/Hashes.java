@@ -97,8 +97,7 @@ public final class Hashes {
    * application's code only where being one object does not depend on placement.
    */
   public static boolean isSameKey(Object first, Object second) {
-    return (first instanceof baton.steps.journal.Tracked && Identity.same(first, second))
-        || Identity.equal(first, second);
+    return Identity.isSurelySame(first, second) || Identity.equal(first, second);
   }
 
   public static int ofList(List<?> list) {

@@ -101,11 +101,6 @@ public final class Barriers {
     }
   }
 
-  /** Precedes a JDK call that may write anywhere in the array. */
-  public static void beforeWriting(Object array) {
-    beforeWriting(array, 0, Integer.MAX_VALUE);
-  }
-
   /** Precedes a JDK call that may write from one index up to another. */
   public static void beforeWriting(Object array, int from, int to) {
     if (array != null && array.getClass().isArray()) {

@@ -183,7 +183,9 @@ public final class Nesting {
     return new ClassValue<>() {
       @Override
       protected Boolean computeValue(Class<?> type) {
-        return methodOfObject(type, method).getDeclaringClass() == Object.class;
+        // The compiler gives such classes a synthetic hashCode, which only tables may see.
+        Method found = methodOfObject(type, method);
+        return found.getDeclaringClass() == Object.class || found.isSynthetic();
       }
     };
   }

@@ -62,7 +62,8 @@ public class BitSet extends java.util.BitSet implements Tracked, Coded {
     int words = length() / Long.SIZE;
     int end = (int) Math.min(to, Integer.MAX_VALUE);
     entriesSinceSaved = Math.min(entriesSinceSaved + 1, 1 << 30);
-    if (end - from > length() / 2 + Long.SIZE || journal.shouldSaveWhole(words, entriesSinceSaved)) {
+    if (end - from > length() / 2 + Long.SIZE
+        || journal.shouldSaveWhole(words, entriesSinceSaved)) {
       journal.record(this, BITS, Integer.MAX_VALUE, super.get(0, length()));
       savedEpoch = journal.epoch();
       entriesSinceSaved = 0;

@@ -18,7 +18,9 @@ final class Cursor<E> implements ListIterator<E> {
     expectedChanges = list.changes();
   }
 
-  /** The JDK's array lists notice that they have shrunk past the cursor; its linked one does not. */
+  /**
+   * The JDK's array lists notice that they have shrunk past the cursor; its linked one does not.
+   */
   @Override
   public boolean hasNext() {
     return list instanceof LinkedList ? next < list.count() : next != list.count();

@@ -8,7 +8,6 @@ import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Restorable;
 import baton.steps.util.HashTable.Link;
-import baton.steps.values.Identity;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.Map;

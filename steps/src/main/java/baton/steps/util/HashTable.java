@@ -6,9 +6,9 @@ import baton.steps.journal.Tracked;
 import java.util.function.Predicate;
 
 /**
- * The journalled links of a hash map: buckets, and a ring in order of iteration. Each bucket is kept
- * in that order too, so keys with equal hashes are tried in the same order whatever the table's
- * size or history.
+ * The journalled links of a hash map: buckets, and a ring in order of iteration. Each bucket is
+ * kept in that order too, so keys with equal hashes are tried in the same order whatever the
+ * table's size or history.
  */
 final class HashTable<K, V> implements Restorable {
   private static final int LINK = 0;

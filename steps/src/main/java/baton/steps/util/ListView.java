@@ -3,7 +3,6 @@ package baton.steps.util;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Journal;
-import baton.steps.journal.Marks;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Objects;

@@ -74,7 +74,9 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
       @SuppressWarnings("unchecked")
       public E next() {
         E next = elements.next();
-        return style == Style.ENTRIES ? (E) new SimpleImmutableEntry<>((Map.Entry<?, ?>) next) : next;
+        return style == Style.ENTRIES
+            ? (E) new SimpleImmutableEntry<>((Map.Entry<?, ?>) next)
+            : next;
       }
 
       @Override

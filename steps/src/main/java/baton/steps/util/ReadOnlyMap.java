@@ -77,7 +77,7 @@ public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements Sequenc
 
   @Override
   Iterator<Node<K, V>> nodes(boolean backwards) {
-    return MapView.mapped(entrySet().iterator(), SimpleEntry::new);
+    return MapView.mapped(entrySet().iterator(), baton.steps.util.SimpleEntry::new);
   }
 
   private Object checked(Object part) {

@@ -216,7 +216,8 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
     Objects.requireNonNull(function);
     Node<K, V> node = findToChange(key);
     int expectedChanges = changes();
-    return settle(key, node, function.apply(key, node == null ? null : node.value), expectedChanges);
+    return settle(
+        key, node, function.apply(key, node == null ? null : node.value), expectedChanges);
   }
 
   @Override

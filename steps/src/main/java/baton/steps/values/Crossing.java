@@ -5,6 +5,8 @@ import baton.steps.Context;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.codec.Catalog;
+import baton.steps.codec.Sizes;
+import baton.steps.codec.Unencodable;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.codec.Walk;
@@ -81,6 +83,22 @@ final class Crossing implements Walk {
     }
   }
 
+  /** Whether nothing that can change is reached from the exception, apart from itself. */
+  boolean holdsOnlyValues(Throwable exception) {
+    int[] mutableCount = {0};
+    Walk count =
+        (value, _) -> {
+          mutableCount[0] += Marks.isFrozen(Marks.of(value)) ? 0 : 1;
+          return value == exception && mutableCount[0] <= 1;
+        };
+    try {
+      writer.begin(scratch.clear(), count, Sizes.UNKNOWN).writeValue(exception);
+    } catch (Unencodable e) {
+      return false;
+    }
+    return mutableCount[0] <= 1 && !Marks.isKept(Marks.of(exception));
+  }
+
   @Override
   public boolean meet(Object value, Object holder) {
     long mark = Marks.of(value);
@@ -118,7 +136,8 @@ final class Crossing implements Walk {
 
   private void requireUnmoved(Node<?, ?> node) {
     if (movedMaps.contains(node.owner())) {
-      throw context.meter.unsupported("a map passed between entities along with one of its entries");
+      throw context.meter.unsupported(
+          "a map passed between entities along with one of its entries");
     }
   }
 

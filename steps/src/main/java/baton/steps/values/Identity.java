@@ -38,6 +38,11 @@ public final class Identity {
     return sameValue(first, second);
   }
 
+  /** For a test that only saves work. It is false of anything without an identity of its own. */
+  public static boolean isSurelySame(Object first, Object second) {
+    return first instanceof Tracked && same(first, second);
+  }
+
   /** {@code Objects.equals}, knowing that arrays and the JDK's exceptions may be copies. */
   public static boolean equal(Object first, Object second) {
     if (first instanceof String text) {

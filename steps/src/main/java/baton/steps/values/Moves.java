@@ -21,7 +21,7 @@ public final class Moves {
     Context.current().values.moves.outermost.add(value);
   }
 
-  /** Precedes the offers of a call, and begins its callee, since the call may not have crossed. */
+  /** Begins the callee of a call with offers, since the call may not have crossed. */
   public static void withdraw() {
     Context.current().values.moves.clear();
   }

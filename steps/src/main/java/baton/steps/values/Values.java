@@ -96,6 +96,11 @@ public final class Values {
     return Sizes.ofFree(value, 0) < Sizes.UNKNOWN;
   }
 
+  /** Whether an exception that only one frame refers to may be copied along with that frame. */
+  public boolean canTravelAlone(Throwable exception) {
+    return crossing.holdsOnlyValues(exception);
+  }
+
   /**
    * Aborts if the entity (null for none) now holds too much, or what cannot be stored. It must be
    * called wherever control may leave an entity, while its cell is still current.
