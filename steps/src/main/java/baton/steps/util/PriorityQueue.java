@@ -63,7 +63,7 @@ public class PriorityQueue<E> extends SequenceQueue<E> {
   public boolean offer(E element) {
     Objects.requireNonNull(element);
     if (order == null) {
-      Comparable.class.cast(element);
+      var _ = (Comparable<?>) element;
     }
     int hole = elements.count();
     int place = placeAbove(hole, element);

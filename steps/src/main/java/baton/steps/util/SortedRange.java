@@ -50,7 +50,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
   private int search(Object key) {
     SortedNodes<K, V> nodes = root.own;
     if (root.order == null) {
-      Comparable.class.cast(Objects.requireNonNull(key));
+      var _ = (Comparable<?>) Objects.requireNonNull(key);
     }
     int expectedChanges = changes();
     int from = 0;
