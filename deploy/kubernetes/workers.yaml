@@ -51,7 +51,7 @@ spec:
             - --dir=/data/worker
             - --log=baton-log-0.baton-log:9092,baton-log-1.baton-log:9092,baton-log-2.baton-log:9092
             - --expect-workers=4
-            - --app=/app/app.jar # Keep it the same as the last deploy: a cold start switches to it.
+            - --app=/app/app.jar # For the first start. Use `baton deploy` after that.
             - --call-token-file=/tokens/call
             - --admin-token-file=/tokens/admin
             - --peer-cert=/peers/tls.crt
