@@ -34,7 +34,7 @@ Only the third was built, so the others have no numbers.
 ## Cost
 
 `HttpCost` opens a checkout-shaped call, builds its four arguments and writes a receipt of 127 bytes:
-0.60 µs (0.53 to 0.75 over ten runs, with other work on the machine).
+0.60 µs (0.53 to 0.75 over seven runs, with other work on the machine).
 
 Fields are read by reflection, from a table made once for each class. We expected that to dominate and
 to need generated accessors. A profile put it at about a quarter, with the rest spread over strings and

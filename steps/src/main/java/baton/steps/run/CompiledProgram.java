@@ -103,6 +103,12 @@ final class CompiledProgram implements Program {
   }
 
   @Override
+  public String stateJson(EntityType type, String key, byte[] state) {
+    StepRunner reader = new StepRunner(this, null);
+    return reader.json(reader.decode(type, key, state));
+  }
+
+  @Override
   public byte[] resource(String name) {
     byte[] entry = loader.entry(name);
     return entry == null ? null : entry.clone();

@@ -183,6 +183,15 @@ final class StepRunner implements Runner {
     }
   }
 
+  String json(Entity entity) {
+    Context outer = Context.install(execution);
+    try {
+      return execution.values.json(entity);
+    } finally {
+      Context.install(outer);
+    }
+  }
+
   @Override
   public long callCount() {
     return execution.callCount;
