@@ -25,7 +25,7 @@ final class StaticsCheck {
       Pattern.compile(
           "Ljava/(util/(Random|SplittableRandom|random/.*|concurrent/atomic/.*|StringJoiner"
               + "|.*Iterator|Spliterator|.*SummaryStatistics|regex/Matcher|stream/.*Stream.*"
-              + "|zip/.*)|lang/StringBuffer|security/MessageDigest);");
+              + "|zip/.*)|lang/StringBuffer|text/.*Format|security/MessageDigest);");
 
   private final Application application;
   private final Hierarchy hierarchy;

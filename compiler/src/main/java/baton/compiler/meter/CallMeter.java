@@ -36,6 +36,7 @@ final class CallMeter {
   private static final Charge SIZE_BEFORE = Charge.named("Allocation.sizeBefore", 1);
   private static final Charge PRINTED = Charge.named("Nesting.printed", 1);
   private static final Charge DEEP = Charge.named("Nesting.deep", 1);
+  private static final Charge DEEP_ELEMENTS = Charge.named("Nesting.deepElements", 1);
   private static final String STREAM = "java/util/stream/BaseStream";
   private static final Type STRING = Type.getType(String.class);
 
@@ -61,7 +62,10 @@ final class CallMeter {
     boolean isSuperCall = hasReceiver && call.getOpcode() == INVOKESPECIAL;
     Type receiver = hasReceiver ? Type.getObjectType(call.owner) : null;
     List<Term> terms =
-        found.get().terms().stream().filter(t -> !isSuperCall || t.replaces() == null).toList();
+        found.get().terms().stream()
+            .filter(term -> !isSuperCall || term.replaces() == null)
+            .map(term -> site.isInHashCode() ? forTable(term) : term)
+            .toList();
     charge(site, receiver, call.desc, terms);
     if (found.get().instead() != null) {
       call.desc = "(" + receiver.getDescriptor() + call.desc.substring(1);
@@ -76,6 +80,15 @@ final class CallMeter {
       case "java/lang/runtime/ObjectMethods" -> recordMethod(site, call);
       default -> {}
     }
+  }
+
+  /** A hashCode method serves hash tables, which hide whatever stands in for an identity hash. */
+  private static Term forTable(Term term) {
+    return switch (term.charge().method().getName()) {
+      case "hashed" -> new Term(null, DEEP, term.operands());
+      case "hashedElements", "deeplyHashedElements" -> new Term(null, DEEP_ELEMENTS, term.operands());
+      default -> term;
+    };
   }
 
   private Optional<Cost> costOf(MethodInsnNode call) {

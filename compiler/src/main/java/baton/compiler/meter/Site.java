@@ -33,6 +33,10 @@ final class Site {
     this.nextSlot = firstScratchSlot;
   }
 
+  boolean isInHashCode() {
+    return code.name.equals("hashCode") && code.desc.equals("()I");
+  }
+
   Scratch scratch(Type type) {
     Scratch scratch = new Scratch(type, nextSlot);
     nextSlot += type.getSize();

@@ -28,20 +28,6 @@ public final class Nesting {
   private static final ClassValue<Boolean> HASHES_IDENTITY = inheritsFromObject("hashCode");
   private static final ClassValue<Boolean> PRINTS_HASH = inheritsFromObject("toString");
 
-  private static final ClassValue<List<Field>> HASHED_COMPONENTS =
-      new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-          if (!type.isRecord() || !hasImplicitHashCode(type)) {
-            return List.of();
-          }
-          return Arrays.stream(type.getDeclaredFields())
-              .filter(field -> !Modifier.isStatic(field.getModifiers()) && !field.isSynthetic())
-              .filter(field -> !field.getType().isPrimitive() && field.trySetAccessible())
-              .toList();
-        }
-      };
-
   private final Meter meter;
   private final Purpose purpose;
   private final boolean entersArrays;
@@ -138,7 +124,7 @@ public final class Nesting {
 
   private Iterable<?> parts(Object value) {
     if (!Sizes.isLibrary(value)) {
-      return purpose == Purpose.HASH ? componentsOf(value) : List.of();
+      return List.of();
     }
     return switch (value) {
       case Collection<?> elements -> elements;
@@ -161,40 +147,18 @@ public final class Nesting {
     }
   }
 
-  private static List<Object> componentsOf(Object value) {
-    List<Field> fields = HASHED_COMPONENTS.get(value.getClass());
-    Object[] components = new Object[fields.size()];
-    try {
-      for (int index = 0; index < components.length; index++) {
-        components[index] = fields.get(index).get(value);
-      }
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("a component was made accessible", e);
-    }
-    return Arrays.asList(components);
-  }
-
-  /** javac makes the method final when it writes it itself. */
-  private static boolean hasImplicitHashCode(Class<?> recordType) {
-    return Modifier.isFinal(methodOfObject(recordType, "hashCode").getModifiers());
-  }
-
   private static ClassValue<Boolean> inheritsFromObject(String method) {
     return new ClassValue<>() {
       @Override
       protected Boolean computeValue(Class<?> type) {
-        // The compiler gives such classes a synthetic hashCode, which only tables may see.
-        Method found = methodOfObject(type, method);
-        return found.getDeclaringClass() == Object.class || found.isSynthetic();
+        try {
+          // The compiler gives such classes a synthetic hashCode, which only tables may see.
+          Method found = type.getMethod(method);
+          return found.getDeclaringClass() == Object.class || found.isSynthetic();
+        } catch (NoSuchMethodException e) {
+          throw new IllegalStateException("every class has " + method, e);
+        }
       }
     };
-  }
-
-  private static Method methodOfObject(Class<?> type, String name) {
-    try {
-      return type.getMethod(name);
-    } catch (NoSuchMethodException e) {
-      throw new IllegalStateException("every class has " + name, e);
-    }
   }
 }

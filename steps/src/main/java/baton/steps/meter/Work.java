@@ -3,7 +3,6 @@ package baton.steps.meter;
 import static baton.steps.meter.Sizes.count;
 import static baton.steps.meter.Sizes.times;
 
-import java.util.LinkedList;
 import java.util.Map;
 import java.util.Set;
 
@@ -69,20 +68,9 @@ public final class Work {
         eitherIsSet ? count(first) + count(second) : times(count(first), count(second)));
   }
 
-  /** Going to an index, which only a linked list is slow at. */
-  public static void seek(Object list, long index, Meter meter) {
-    if (list instanceof LinkedList) {
-      meter.spendTicks(Math.max(0, Math.min(index, count(list) - index)));
-    }
-  }
-
-  /** Opening or closing a gap at an index. */
+  /** Opening or closing a gap at an index, which moves memory in bulk. */
   public static void shift(Object list, long index, Meter meter) {
-    if (list instanceof LinkedList) {
-      seek(list, index, meter);
-    } else {
-      span((count(list) - Math.max(index, 0)) / BLOCK_ELEMENTS_PER_TICK, meter);
-    }
+    span((count(list) - Math.max(index, 0)) / BLOCK_ELEMENTS_PER_TICK, meter);
   }
 
   public static void sort(Object container, Meter meter) {
