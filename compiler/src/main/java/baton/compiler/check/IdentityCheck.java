@@ -21,6 +21,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * fine, since no table's order depends on hashes.
  */
 final class IdentityCheck {
+  private static final String CLASS = "java/lang/Class";
   private static final String HASH_CODE = "hashCode";
   private static final String TO_STRING = "toString";
 
@@ -59,6 +60,9 @@ final class IdentityCheck {
               && (used.equals(HASH_CODE)
                   || hierarchy.concreteSubtypes(operand.type()).stream()
                       .anyMatch(type -> isObjects(type.name, HASH_CODE)));
+    } else if (operand.type().equals(CLASS) && site.method().node().name.equals(HASH_CODE)) {
+      // A common way to write hashCode, and a class hashes as its name does.
+      refused = false;
     } else {
       List<String> classes = possibleClasses(operand);
       refused =
@@ -80,7 +84,7 @@ final class IdentityCheck {
     if (operand.exact() && hierarchy.isInterface(type)) {
       return List.of(Hierarchy.OBJECT);
     }
-    if (operand.exact() || type.startsWith("[") || type.equals("java/lang/Class")) {
+    if (operand.exact() || type.startsWith("[") || type.equals(CLASS)) {
       return List.of(type);
     }
     ClassNode declared = application.find(type);
