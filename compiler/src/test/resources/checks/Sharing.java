@@ -65,6 +65,27 @@ public class Sharing {
     }
   }
 
+  static class Club extends Entity {
+    private final Set<String> members;
+
+    Club(String key, Set<String> members) {
+      super(key);
+      this.members = members;
+    }
+
+    @Workflow
+    public void join(String name) {
+      members.add(name); // B016
+    }
+  }
+
+  @Workflow
+  public static void oneSetForTwo() {
+    Set<String> members = new HashSet<>();
+    new Club("chess", members);
+    new Club("go", members);
+  }
+
   static void append(List<String> list) {
     list.add("x"); // B016
   }

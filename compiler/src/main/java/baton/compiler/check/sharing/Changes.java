@@ -115,14 +115,22 @@ final class Changes {
       return;
     }
     Member source = ownership.entityField(value);
-    boolean ofAnotherEntity =
-        source != null
-            && !source.parent().equals(member.parent())
-            && (ownership.isSurelyOther(source.parent())
-                || ownership.isSurelyOther(member.parent()));
-    if (ofAnotherEntity) {
+    if (source != null && areOfTwoEntities(source, member)) {
       violations.adopted(member.field(), value, site);
     }
+    state.stores.forEach(
+        (earlier, held) -> {
+          boolean isTwin = held.equals(value) && earlier.equals(ownership.entityField(earlier));
+          if (isTwin && !value.isImmutable() && areOfTwoEntities(earlier, member)) {
+            violations.adopted(earlier.field(), value, site);
+            violations.adopted(member.field(), value, site);
+          }
+        });
+  }
+
+  private boolean areOfTwoEntities(Member one, Member other) {
+    return !one.parent().equals(other.parent())
+        && (ownership.isSurelyOther(one.parent()) || ownership.isSurelyOther(other.parent()));
   }
 
   /** Marks a value, and whatever has been stored in it, as passed to another entity. */

@@ -1,0 +1,30 @@
+/** The compiler cannot see that these show an identity hash. */
+public class Main extends Boxes {
+  static class Plain {}
+
+  record Holder(Object thing) {}
+
+  // > shares
+  @Workflow
+  public static String inAList() {
+    return "" + List.of(new Plain());
+  }
+
+  // > shares
+  @Workflow
+  public static String inARecord() {
+    return new Holder(new int[1]).toString();
+  }
+
+  // > shares
+  @Workflow
+  public static String formatted() {
+    return String.format("%s", new Plain());
+  }
+
+  // > shares
+  @Workflow
+  public static int asAnObject() {
+    return new Holder(new Plain()).thing().hashCode();
+  }
+}
