@@ -49,7 +49,8 @@ public final class Reach {
     // Second, so that chains begin at a workflow wherever one leads there.
     for (Method method : application.methods()) {
       boolean isTool = method.isStatic() && method.node().name.equals("main");
-      boolean isCallable = !isTool && !method.is(ACC_SYNTHETIC | ACC_PRIVATE) && !method.isStaticInitialiser();
+      boolean isCallable =
+          !isTool && !method.is(ACC_SYNTHETIC | ACC_PRIVATE) && !method.isStaticInitialiser();
       boolean ofEntity = hierarchy.isEntity(method.owner().name) && !method.isStatic();
       if (isCallable && (workflows.isEmpty() || ofEntity)) {
         root(method);

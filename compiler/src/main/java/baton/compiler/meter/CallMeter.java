@@ -86,7 +86,8 @@ final class CallMeter {
   private static Term forTable(Term term) {
     return switch (term.charge().method().getName()) {
       case "hashed" -> new Term(null, DEEP, term.operands());
-      case "hashedElements", "deeplyHashedElements" -> new Term(null, DEEP_ELEMENTS, term.operands());
+      case "hashedElements", "deeplyHashedElements" ->
+          new Term(null, DEEP_ELEMENTS, term.operands());
       default -> term;
     };
   }

@@ -38,8 +38,12 @@ class ApplicationReaderTest {
     assertThat(sources.sourceLine("shop/Cart.java", 1)).contains("package shop;");
     for (String form : new String[] {"src", "classes", "app.jar"}) {
       Application read = ApplicationReader.read(folder.resolve(form));
-      assertThat(read.classes()).map(type -> type.name).containsExactly("shop/Cart", "shop/Cart$Line");
-      assertThat(read.hierarchy().entityClasses()).map(type -> type.name).containsExactly("shop/Cart");
+      assertThat(read.classes())
+          .map(type -> type.name)
+          .containsExactly("shop/Cart", "shop/Cart$Line");
+      assertThat(read.hierarchy().entityClasses())
+          .map(type -> type.name)
+          .containsExactly("shop/Cart");
     }
   }
 

@@ -36,7 +36,9 @@ class DocumentationTest {
     for (MatchResult example : examples) {
       String members = example.group(1);
       String source =
-          "import baton.*; import java.util.*; import java.time.*; class Example {\n" + members + "}";
+          "import baton.*; import java.util.*; import java.time.*; class Example {\n"
+              + members
+              + "}";
       Diagnostics diagnostics = new Diagnostics();
       Checks.run(ApplicationReader.fromSources(source), diagnostics);
 

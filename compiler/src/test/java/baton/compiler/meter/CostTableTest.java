@@ -33,7 +33,8 @@ class CostTableTest {
     try (var table = Meters.class.getResourceAsStream("costs.txt")) {
       List<String> types =
           new ArrayList<>(
-              List.of("java/util/stream/Stream", "java/util/stream/IntStream", "java/util/TreeMap"));
+              List.of(
+                  "java/util/stream/Stream", "java/util/stream/IntStream", "java/util/TreeMap"));
       new String(table.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
           .filter(line -> line.startsWith("["))
@@ -102,7 +103,11 @@ class CostTableTest {
     }
     code.loadArgs();
     code.visitMethodInsn(
-        opcode, owner.getInternalName(), callee.getName(), callee.getDescriptor(), type.isInterface());
+        opcode,
+        owner.getInternalName(),
+        callee.getName(),
+        callee.getDescriptor(),
+        type.isInterface());
     code.returnValue();
     code.endMethod();
   }
