@@ -17,7 +17,7 @@ public enum Expectation {
   /** It aborts with {@code baton.LimitExceeded}. A plain run might never end. */
   EXCEEDS,
 
-  /** It commits and changes nothing, with a result that Java leaves open. */
+  /** It commits what the plain run does, but with a result that Java leaves open. */
   OPEN;
 
   public boolean equalsThePlainRun() {

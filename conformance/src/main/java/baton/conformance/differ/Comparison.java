@@ -155,6 +155,7 @@ public final class Comparison {
     }
     if (expectation == Expectation.OPEN) {
       require(actual.committed(), "expected a commit, but it " + actual);
+      plain.run(requestId(facts), facts, trial.call());
     } else if (expectation != Expectation.SHARES || !UNSUPPORTED.equals(actual.errorType())) {
       progress.accept(trial.call() + " uncompiled");
       Reply expected = plain.run(requestId(facts), facts, trial.call());
