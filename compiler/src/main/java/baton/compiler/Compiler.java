@@ -73,6 +73,7 @@ public final class Compiler {
         methods.stream().flatMap(method -> StepWriter.write(method, frames).stream()).toList());
     values.runAfterSplitting();
     ProgramIndex index = StepsClass.add(application, frames, blocksAnywhere(methods));
+    values.renameIn(frames.nodes());
     run(new CheapExceptions());
     run(new HoistContext());
 

@@ -6,6 +6,7 @@ import baton.compiler.split.Split;
 import baton.steps.run.Frame;
 import java.util.*;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Numbers the sites of a program, and makes the frame class of each. */
 public final class FrameClasses {
@@ -57,6 +58,10 @@ public final class FrameClasses {
     FrameClass frame = new FrameClass(name, site, fields, application.hierarchy());
     classes.add(frame);
     return frame;
+  }
+
+  public List<ClassNode> nodes() {
+    return classes.stream().map(FrameClass::node).toList();
   }
 
   /** In the order of their sites. */

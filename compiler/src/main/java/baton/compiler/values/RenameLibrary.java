@@ -2,7 +2,6 @@ package baton.compiler.values;
 
 import static org.objectweb.asm.Opcodes.ASM9;
 
-import baton.compiler.application.Application;
 import baton.compiler.code.Instructions;
 import java.util.HashMap;
 import java.util.List;
@@ -53,9 +52,8 @@ final class RenameLibrary {
     backwards = new SimpleRemapper(ASM9, oldNames);
   }
 
-  static void rename(Application application, boolean holdsBuilders) {
-    application.classes().forEach(new RenameLibrary(holdsBuilders)::rename);
-    application.hierarchy().forgetAnswers();
+  static void rename(List<ClassNode> classes, boolean holdsBuilders) {
+    classes.forEach(new RenameLibrary(holdsBuilders)::rename);
   }
 
   /** Other passes hold on to the class's node, so it is changed in place. */

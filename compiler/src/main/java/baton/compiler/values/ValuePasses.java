@@ -1,7 +1,9 @@
 package baton.compiler.values;
 
 import baton.compiler.application.Application;
+import java.util.List;
 import java.util.Set;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Runs this package's passes, some before methods are split and the rest after. */
 public final class ValuePasses {
@@ -21,9 +23,15 @@ public final class ValuePasses {
     ArrayBarriers.insert(application);
   }
 
+  /** Frames join the application late, and name the JDK's collections as its own code did. */
+  public void renameIn(List<ClassNode> classes) {
+    RenameLibrary.rename(classes, holdsBuilders);
+    application.hierarchy().forgetAnswers();
+  }
+
   public void runAfterSplitting() {
     RecordMethods.expand(application);
-    RenameLibrary.rename(application, holdsBuilders);
+    renameIn(application.classes());
     RedirectCalls.redirect(application);
     StateClasses classes = new StateClasses(application, freeRecords);
     FieldBarriers.insert(classes);

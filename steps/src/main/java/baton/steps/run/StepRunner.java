@@ -135,6 +135,9 @@ final class StepRunner implements Runner {
     } catch (Fiber.Discarded discarded) {
       return; // The execution is busy with another transaction by now.
     } catch (Throwable thrown) {
+      if (execution.suspended) {
+        execution.hostFailure = thrown; // Frames are lost, so nothing that follows could be right.
+      }
       execution.answer = null;
       execution.thrown = thrown;
     }
