@@ -8,7 +8,7 @@ public final class Flow {
   /** A loop counts its turns in a local variable, and pays only this often. */
   private static final int TURNS_PER_PAYMENT = 1024;
 
-  private static final int TICKS_PER_CALL = 2;
+  private static final int TICKS_PER_CALL = 4;
 
   /** An exception leaves a loop's last turns unpaid, and takes long itself. */
   private static final int TICKS_PER_CATCH = 64 * Meter.TICKS_PER_TURN;

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * Each public method but the first two stands for the JDK's of that name, with the receiver first.
  */
 public final class MeteredRegex {
-  private static final int TICKS_PER_READ = 4;
+  private static final int TICKS_PER_READ = Meter.TICKS_PER_TURN;
   private static final int TICKS_PER_COMPILED_CHARACTER = 16;
   private static final int SHORT_CHARACTERS = 4096;
 

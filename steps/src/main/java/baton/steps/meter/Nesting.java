@@ -22,6 +22,7 @@ public final class Nesting {
   }
 
   private static final int TICKS_PER_ELEMENT = 2;
+  private static final int TICKS_PER_OBJECT = Meter.TICKS_PER_TURN;
 
   private static final ClassValue<Boolean> HASHES_IDENTITY = inheritsFromObject("hashCode");
   private static final ClassValue<Boolean> PRINTS_HASH = inheritsFromObject("toString");
@@ -97,6 +98,7 @@ public final class Nesting {
     if (isFlat(value) || (value == parent && purpose != Purpose.HASH)) {
       return;
     }
+    meter.spendTicks(TICKS_PER_OBJECT);
     if (depth > meter.limits().depth()) {
       throw meter.tooDeep();
     }
