@@ -21,17 +21,24 @@ final class Sizes {
 
   /** The number of elements, characters or words. The application's own classes have none. */
   static long count(Object value) {
+    if (value instanceof String text) {
+      return text.length();
+    }
+    if (value instanceof Object[] array) {
+      return array.length;
+    }
+    if (value == null || !isLibrary(value)) {
+      return 0;
+    }
+    return value instanceof Collection<?> elements ? elements.size() : countOfRarer(value);
+  }
+
+  private static long countOfRarer(Object value) {
     return switch (value) {
-      case null -> 0;
-      case String text -> text.length();
-      case StringBuilder text -> text.length();
-      case Object _ when value.getClass().isArray() -> Array.getLength(value);
-      case Object _ when !isLibrary(value) -> 0;
-      case Collection<?> elements -> elements.size();
       case Map<?, ?> entries -> entries.size();
       case CharSequence text -> text.length();
       case BitSet bits -> bits.length() / Long.SIZE + 1;
-      default -> 0;
+      default -> value.getClass().isArray() ? Array.getLength(value) : 0;
     };
   }
 
