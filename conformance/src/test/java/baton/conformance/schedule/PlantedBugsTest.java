@@ -1,0 +1,104 @@
+package baton.conformance.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.Constructor;
+import java.util.function.IntSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shows that the campaign can fail, by running it on an engine with one method emptied. */
+class PlantedBugsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Outbox.retraction",
+        "Outbox.duplicate",
+        "Rewinder.undoAborted",
+        "Rewinder.rewindReaders",
+        "Timeline.rollBack",
+        "Lending.sendHome"
+      })
+  void isCaught(String emptiedMethod) throws ReflectiveOperationException {
+    assertThat(countFailures(emptiedMethod)).isPositive();
+  }
+
+  @Test
+  void theSameSeedsPassWithNothingPlanted() throws ReflectiveOperationException {
+    assertThat(countFailures("Nothing.atAll")).isZero();
+  }
+
+  private static int countFailures(String emptiedMethod) throws ReflectiveOperationException {
+    Constructor<?> seeds =
+        new PlantingLoader(emptiedMethod).loadClass(Seeds.class.getName()).getDeclaredConstructor();
+    seeds.setAccessible(true);
+    return ((IntSupplier) seeds.newInstance()).getAsInt();
+  }
+
+  static final class Seeds implements IntSupplier {
+    @Override
+    public int getAsInt() {
+      return (int) LongStream.range(0, 20).filter(n -> fails(4 * n)).limit(1).count();
+    }
+
+    private static boolean fails(long seed) {
+      try {
+        SeededRun.run(Scenarios.of(seed), seed);
+        return false;
+      } catch (AssertionError | IllegalStateException caught) {
+        return true;
+      }
+    }
+  }
+
+  /** Loads its own copy of the engine and of all that uses it. */
+  private static final class PlantingLoader extends ClassLoader {
+    private final String className;
+    private final String methodName;
+
+    PlantingLoader(String emptiedMethod) {
+      super(PlantedBugsTest.class.getClassLoader());
+      className = "baton.engine.schedule." + emptiedMethod.split("\\.")[0];
+      methodName = emptiedMethod.split("\\.")[1];
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      if (!name.matches("baton\\.(engine|simulator|conformance)\\..*")) {
+        return super.loadClass(name, resolve);
+      }
+      if (findLoadedClass(name) instanceof Class<?> loaded) {
+        return loaded;
+      }
+      try (InputStream in = getResourceAsStream(name.replace('.', '/') + ".class")) {
+        byte[] bytes = name.equals(className) ? plant(in.readAllBytes()) : in.readAllBytes();
+        return defineClass(name, bytes, 0, bytes.length);
+      } catch (IOException e) {
+        throw new ClassNotFoundException(name, e);
+      }
+    }
+
+    private byte[] plant(byte[] original) {
+      ClassTransform emptying =
+          (type, element) -> {
+            if (element instanceof MethodModel method
+                && method.methodName().equalsString(methodName)) {
+              int flags = method.flags().flagsMask();
+              type.withMethodBody(
+                  method.methodName(), method.methodType(), flags, CodeBuilder::return_);
+            } else {
+              type.with(element);
+            }
+          };
+      return ClassFile.of().transformClass(ClassFile.of().parse(original), emptying);
+    }
+  }
+}

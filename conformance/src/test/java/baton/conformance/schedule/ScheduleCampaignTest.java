@@ -1,0 +1,31 @@
+package baton.conformance.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.schedule.Counter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ScheduleCampaignTest {
+  private static final List<Counter> RARE_PATHS =
+      List.of(
+          Counter.RETRACTIONS,
+          Counter.REVIVED_ABORTS,
+          Counter.REWOUND_PARKED_FRAMES,
+          Counter.SECOND_HUDDLES,
+          Counter.MISSES,
+          Counter.HUDDLE_CAPS,
+          Counter.COPIES,
+          Counter.SPOILED_PREFIXES,
+          Counter.OVERFULL_PREFIXES,
+          Counter.DUPLICATE_REQUESTS);
+
+  @Test
+  void everySeedEqualsTheSerialRunAndEveryRarePathRuns() {
+    ScheduleCampaign.Report report =
+        ScheduleCampaign.run(0, 2_000, Runtime.getRuntime().availableProcessors());
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(RARE_PATHS).allMatch(counter -> report.totals().get(counter) > 0);
+  }
+}
