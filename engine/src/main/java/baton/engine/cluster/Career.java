@@ -42,7 +42,7 @@ final class Career implements Succession.Outcomes {
     this.ended = ended;
     environment = household.environment();
     standing = household.standing();
-    seeker = new Seeker(environment, household.post(), standing, this::won);
+    seek();
   }
 
   Optional<Generation> generation() {
@@ -65,8 +65,11 @@ final class Career implements Succession.Outcomes {
   void tick() {
     if (generation != null) {
       generation.tick();
+    } else if (seeker != null
+        && household.shelf().troubleMillis() > environment.settings.logPatienceMillis) {
+      seek(); // It must not hold up a plan while it cannot warm up.
     } else if (seeker != null) {
-      seeker.tick(household.shelf().troubleMillis() < environment.settings.logPatienceMillis);
+      seeker.tick();
     } else if (founding != null && founding.hasFailed()) {
       gaveUp("its roster did not count");
     } else if (founding != null) {
@@ -214,6 +217,13 @@ final class Career implements Succession.Outcomes {
     environment.notice(Notice.LEFT_GENERATION, why);
     retire();
     standing.exited();
+    seek();
+  }
+
+  /** An outsider hears of no snapshots, so what it was fetching may be trimmed by now. */
+  private void seek() {
+    asOutsider(Seeker::close);
+    household.shelf().want(new BitSet(), new BitSet());
     seeker = new Seeker(environment, household.post(), standing, this::won);
   }
 

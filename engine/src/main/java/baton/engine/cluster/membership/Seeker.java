@@ -54,13 +54,11 @@ public final class Seeker {
     startedAt = environment.now();
   }
 
-  /** {@code canWarm}: whether this worker can read what it is asked to warm up with. */
-  public void tick(boolean canWarm) {
+  public void tick() {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
       post.send(
-          leader,
-          new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, 0, environment.realMillis()));
-      post.send(leader, new Frame.Join(generation, environment.self, canWarm && isEager()));
+          leader, new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, 0, environment.now()));
+      post.send(leader, new Frame.Join(generation, environment.self, isEager()));
     }
     if (!busy && environment.now() >= readAt && (leader == null || leaderIsGone || isSilent())) {
       consult(() -> History.read(environment.log));
@@ -89,7 +87,7 @@ public final class Seeker {
       return;
     }
     heardAt = environment.now();
-    boolean prompt = environment.realMillis() - pong.ping().sentAtMillis() <= Links.PROMPT_MILLIS;
+    boolean prompt = environment.now() - pong.ping().sentAt() <= Links.PROMPT_MILLIS;
     promptPings = prompt ? promptPings + 1 : 0;
   }
 

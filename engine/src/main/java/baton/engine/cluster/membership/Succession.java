@@ -52,7 +52,7 @@ public final class Succession implements Links.Trouble {
   private List<Integer> neighbours;
   private long troubledSince = NEVER;
   private long canvassedAt = NEVER;
-  private long canvassedRealMillis;
+
   private Roster plan;
   private boolean claimed;
   private boolean claiming;
@@ -149,7 +149,7 @@ public final class Succession implements Links.Trouble {
     long supporters =
         1
             + neighbours.stream()
-                .filter(worker -> links.hasAnsweredSince(worker, canvassedRealMillis))
+                .filter(worker -> links.hasAnsweredSince(worker, canvassedAt))
                 .count();
     long margin = 2 * supporters - (neighbours.size() + 1);
     long delayMillis =
@@ -163,7 +163,7 @@ public final class Succession implements Links.Trouble {
     troubledSince = Math.min(troubledSince, environment.now());
     if (canvassedAt == NEVER && (self == Tree.LEADER || accused.contains(Tree.LEADER))) {
       canvassedAt = environment.now();
-      canvassedRealMillis = environment.realMillis();
+
       neighbours.forEach(links::watch);
     }
     report();

@@ -60,6 +60,10 @@ public final class Shelf {
     this.owned = owned;
     wanted = (BitSet) owned.clone();
     wanted.or(others);
+    if (wanted.isEmpty()) {
+      restoringOwned.failingSince = Long.MAX_VALUE;
+      restoringOthers.failingSince = Long.MAX_VALUE;
+    }
     mayHaveWork = true;
   }
 

@@ -22,13 +22,7 @@ public sealed interface Frame {
 
   /** Tells how many messages came before it, so that the loss of the last one shows. */
   record Ping(
-      long generation,
-      int from,
-      int to,
-      boolean toChild,
-      long sent,
-      long confirmed,
-      long sentAtMillis)
+      long generation, int from, int to, boolean toChild, long sent, long confirmed, long sentAt)
       implements Inner {}
 
   /** Shows only that the process lives. */

@@ -20,6 +20,7 @@ public final class Links {
   public static final long PROMPT_MILLIS = 80;
 
   private static final int SLOW_FACTOR = 8;
+  private static final int FEWEST_ROUND_TRIPS = 10;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Told again and again while the trouble lasts. */
@@ -38,7 +39,7 @@ public final class Links {
     long received;
     long unansweredSince = NEVER;
     long unconfirmedSince = NEVER;
-    long lastAnsweredPingMillis = Long.MIN_VALUE;
+    long lastAnsweredPingAt = Long.MIN_VALUE;
     long roundTripsMillis;
     int roundTrips;
 
@@ -86,9 +87,9 @@ public final class Links {
     watch(worker);
   }
 
-  /** Whether it has answered a ping that was sent at or after that real time. */
-  public boolean hasAnsweredSince(int worker, long realMillis) {
-    return link(worker).lastAnsweredPingMillis >= realMillis;
+  /** Whether it has answered a ping that was sent at or after that time. */
+  public boolean hasAnsweredSince(int worker, long time) {
+    return link(worker).lastAnsweredPingAt >= time;
   }
 
   public void send(int worker, Message message) {
@@ -132,8 +133,8 @@ public final class Links {
     }
     link.unansweredSince = NEVER;
 
-    link.lastAnsweredPingMillis = Math.max(link.lastAnsweredPingMillis, pong.ping().sentAtMillis());
-    link.roundTripsMillis += environment.realMillis() - pong.ping().sentAtMillis();
+    link.lastAnsweredPingAt = Math.max(link.lastAnsweredPingAt, pong.ping().sentAt());
+    link.roundTripsMillis += environment.now() - pong.ping().sentAt();
     link.roundTrips++;
   }
 
@@ -159,7 +160,9 @@ public final class Links {
   /** If this worker is the slow one, all its links look alike, and it accuses nobody. */
   private void findSlow() {
     List<Link> measured =
-        used.stream().filter(link -> link.watched && link.roundTrips > 0).toList();
+        used.stream()
+            .filter(link -> link.watched && link.roundTrips >= FEWEST_ROUND_TRIPS)
+            .toList();
     long[] means = measured.stream().mapToLong(Link::meanRoundTripMillis).sorted().toArray();
     for (Link link : measured) {
       long typicalMillis = means[(means.length - 1) / 2];
@@ -187,7 +190,7 @@ public final class Links {
             link.isChild,
             link.sent,
             link.confirmed,
-            environment.realMillis()));
+            environment.now()));
   }
 
   private void expect(Link link, long number) {
