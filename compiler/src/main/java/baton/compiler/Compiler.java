@@ -10,8 +10,6 @@ import baton.compiler.entities.*;
 import baton.compiler.explain.Explanation;
 import baton.compiler.lower.*;
 import baton.compiler.meter.Meters;
-import baton.compiler.remote.*;
-import baton.compiler.route.Route;
 import baton.compiler.split.*;
 import baton.compiler.values.ValuePasses;
 import baton.steps.run.ProgramIndex;
@@ -61,19 +59,17 @@ public final class Compiler {
     values.runBeforeSplitting();
 
     DepthMeter depth = new DepthMeter(application);
-    run(new BindApi());
+    run(new BindApi(), new FuseLookups());
     Set<MethodNode> gates = Gates.insert(application, frames);
-    Set<MethodNode> wrappers =
-        Callbacks.wrap(application, new RemoteCalls(application, gates, Set.of()));
-    RemoteCalls remote = new RemoteCalls(application, gates, wrappers);
-    List<SplitMethod> methods = Splitter.split(application, remote);
-    Explanation explanation = new Explanation(application, remote, methods);
+    SplitProgram split = Splitter.split(application, gates);
+    List<SplitMethod> methods = split.methods();
+    Explanation explanation = new Explanation(application, split);
 
     depth.insert(
         methods.stream().flatMap(method -> StepWriter.write(method, frames).stream()).toList());
+    frames.addToApplication();
     values.runAfterSplitting();
-    ProgramIndex index = StepsClass.add(application, frames, blocksAnywhere(methods));
-    values.renameIn(frames.nodes());
+    ProgramIndex index = StepsClass.add(application, frames, split.usesFibers());
     run(new CheapExceptions());
     run(new HoistContext());
 
@@ -86,11 +82,5 @@ public final class Compiler {
     for (Pass pass : passes) {
       pass.run(application);
     }
-  }
-
-  private static boolean blocksAnywhere(List<SplitMethod> methods) {
-    return methods.stream()
-        .flatMap(method -> method.splits().stream())
-        .anyMatch(split -> split.route() instanceof Route.Blocks);
   }
 }

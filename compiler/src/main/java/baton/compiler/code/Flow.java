@@ -20,8 +20,10 @@ public final class Flow {
   private final List<List<Integer>> successors = new ArrayList<>();
   private final List<List<Integer>> handlers = new ArrayList<>();
   private final Frame<Slot>[] frames;
+  private final SlotInterpreter interpreter;
 
   public Flow(Method method, Hierarchy hierarchy) {
+    interpreter = new SlotInterpreter(hierarchy);
     instructions = List.of(method.node().instructions.toArray());
     for (AbstractInsnNode instruction : instructions) {
       indexes.put(instruction, indexes.size());
@@ -29,8 +31,7 @@ public final class Flow {
       handlers.add(new ArrayList<>(0));
     }
     try {
-      frames =
-          new EdgeAnalyzer(hierarchy).analyzeAndComputeMaxs(method.owner().name, method.node());
+      frames = new EdgeAnalyzer().analyzeAndComputeMaxs(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalStateException("the code of " + method + " is not valid", e);
     }
@@ -79,9 +80,20 @@ public final class Flow {
     return pending;
   }
 
+  /** Changes the slots as the instruction would. */
+  public void execute(AbstractInsnNode instruction, Frame<Slot> frame) {
+    try {
+      if (instruction.getOpcode() >= 0) {
+        frame.execute(instruction, interpreter);
+      }
+    } catch (AnalyzerException e) {
+      throw new IllegalStateException("code that was analysed already is not valid", e);
+    }
+  }
+
   private final class EdgeAnalyzer extends Analyzer<Slot> {
-    EdgeAnalyzer(Hierarchy hierarchy) {
-      super(new SlotInterpreter(hierarchy));
+    EdgeAnalyzer() {
+      super(Flow.this.interpreter);
     }
 
     @Override

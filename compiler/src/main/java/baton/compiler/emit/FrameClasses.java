@@ -60,8 +60,9 @@ public final class FrameClasses {
     return frame;
   }
 
-  public List<ClassNode> nodes() {
-    return classes.stream().map(FrameClass::node).toList();
+  /** Call this once every step is written. */
+  public void addToApplication() {
+    classes.forEach(frame -> application.add(frame.node()));
   }
 
   /** In the order of their sites. */

@@ -22,7 +22,7 @@ public final class StepsClass {
 
   private StepsClass() {}
 
-  /** Adds the class, and every frame class, to the application. */
+  /** Adds the class to the application. */
   public static ProgramIndex add(Application application, FrameClasses frames, boolean usesFibers) {
     List<ClassNode> entities = application.hierarchy().entityClasses();
     List<Method> workflows = application.workflows();
@@ -30,6 +30,7 @@ public final class StepsClass {
         new ProgramIndex(
             application.classes().stream()
                 .filter(type -> !type.name.startsWith(Names.PACKAGE))
+                .filter(type -> !type.superName.equals(Type.getInternalName(Frame.class)))
                 .map(StepsClass::binaryName)
                 .toList(),
             entities.stream().map(StepsClass::binaryName).toList(),
@@ -45,7 +46,6 @@ public final class StepsClass {
     steps.defineNewFrame(frames.all());
     steps.defineInvoke(workflows);
     application.add(steps.node);
-    frames.all().forEach(frame -> application.add(frame.node()));
     // Generated classes in other packages name the application's classes.
     application.classes().forEach(type -> type.access |= ACC_PUBLIC);
     return index;

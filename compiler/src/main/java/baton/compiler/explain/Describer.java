@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.*;
 
 import baton.compiler.application.*;
 import baton.compiler.code.*;
+import baton.compiler.remote.CallGraph;
 import baton.compiler.remote.RemoteCalls;
 import baton.compiler.route.Route;
 import baton.compiler.split.*;
@@ -14,17 +15,17 @@ import org.objectweb.asm.tree.*;
 /** Translates the intermediate form back into the developer's terms, hiding generated methods. */
 final class Describer {
   private final Application application;
-  private final RemoteCalls remote;
+  private final CallGraph graph;
   private final Map<Method, List<Split>> splits = new HashMap<>();
   private final Set<Method> callbacks = new HashSet<>();
 
-  Describer(Application application, RemoteCalls remote, List<SplitMethod> methods) {
+  Describer(Application application, SplitProgram program) {
     this.application = application;
-    this.remote = remote;
-    methods.forEach(method -> splits.put(method.method(), method.splits()));
-    methods.stream()
+    this.graph = new CallGraph(application);
+    program.methods().forEach(method -> splits.put(method.method(), method.splits()));
+    program.methods().stream()
         .map(SplitMethod::method)
-        .filter(method -> !method.isConstructor() && !remote.canSplit(method))
+        .filter(method -> program.wrappers().contains(method.node()))
         .forEach(wrapper -> callbacks.addAll(written(wrapper)));
   }
 
@@ -58,7 +59,7 @@ final class Describer {
       if (!isWritten(method)) {
         Instructions.calls(method.node()).stream()
             .filter(call -> !call.name.equals("<init>") && !call.name.contains("$arrive"))
-            .flatMap(call -> remote.graph().targets(call).stream())
+            .flatMap(call -> graph.targets(call).stream())
             .filter(seen::add)
             .forEach(generated::add);
       }
@@ -77,7 +78,7 @@ final class Describer {
         ClassNode lambda = application.find(call.owner);
         lambda.methods.forEach(node -> callees.addAll(written(new Method(lambda, node))));
       } else if (call.name.equals("<init>")) {
-        callees.addAll(remote.graph().targets(call));
+        callees.addAll(graph.targets(call));
       }
     }
     return new MethodSteps(
@@ -112,7 +113,10 @@ final class Describer {
     return switch (split.route()) {
       case Route.Tail() -> new String[] {"tail call", "no frame; the answer goes to the caller"};
       case Route.Parks(String reason) -> new String[] {"parks", reason};
-      case Route.Blocks() -> new String[] {"slow path", "a constructor waits on a parked fiber"};
+      case Route.Blocks() ->
+          new String[] {
+            "slow path", "a constructor, or a method too large to split, waits on a parked fiber"
+          };
       case Route.Travels _ -> {
         List<String> unsure =
             split.saved().stream()

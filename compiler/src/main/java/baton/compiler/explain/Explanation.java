@@ -2,8 +2,7 @@ package baton.compiler.explain;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
-import baton.compiler.remote.RemoteCalls;
-import baton.compiler.split.SplitMethod;
+import baton.compiler.split.SplitProgram;
 import java.util.*;
 import java.util.stream.Collectors;
 
@@ -14,8 +13,8 @@ public final class Explanation {
 
   private final List<MethodSteps> methods;
 
-  public Explanation(Application application, RemoteCalls remote, List<SplitMethod> splits) {
-    methods = new Describer(application, remote, splits).describeAll();
+  public Explanation(Application application, SplitProgram program) {
+    methods = new Describer(application, program).describeAll();
   }
 
   /** Whether a method of this name, such as {@code Cart.add}, exists. */

@@ -59,10 +59,15 @@ public final class Liveness {
 
   /** What is needed once the instruction has returned or thrown. */
   public BitSet after(AbstractInsnNode instruction) {
-    int index = flow.indexOf(instruction);
+    BitSet needed = inHandlersOf(instruction);
+    flow.successors(flow.indexOf(instruction)).forEach(next -> needed.or(neededBefore[next]));
+    return needed;
+  }
+
+  /** What is needed if the instruction throws. */
+  public BitSet inHandlersOf(AbstractInsnNode instruction) {
     BitSet needed = new BitSet();
-    flow.successors(index).forEach(next -> needed.or(neededBefore[next]));
-    flow.handlers(index).forEach(handler -> needed.or(neededBefore[handler]));
+    flow.handlers(flow.indexOf(instruction)).forEach(handler -> needed.or(neededBefore[handler]));
     return needed;
   }
 }

@@ -4,6 +4,8 @@ import baton.compiler.application.*;
 import baton.compiler.code.*;
 import baton.compiler.liveness.Liveness;
 import baton.compiler.normalise.PostponeAllocations;
+import baton.compiler.remote.Callbacks;
+import baton.compiler.remote.InlineLoops;
 import baton.compiler.remote.RemoteCalls;
 import baton.compiler.route.Route;
 import baton.compiler.route.Router;
@@ -22,7 +24,23 @@ public final class Splitter {
     this.router = new Router(application, remote);
   }
 
-  public static List<SplitMethod> split(Application application, RemoteCalls remote) {
+  public static SplitProgram split(Application application, Set<MethodNode> gates) {
+    InlineLoops.run(application, new RemoteCalls(application, gates, Set.of()));
+    Set<MethodNode> wrappers =
+        Callbacks.wrap(application, new RemoteCalls(application, gates, Set.of()));
+    Set<MethodNode> unsplittable = new HashSet<>(wrappers);
+    List<SplitMethod> methods =
+        splitAll(application, new RemoteCalls(application, gates, unsplittable));
+    methods.stream()
+        .filter(MethodSizes::isTooLarge)
+        .forEach(each -> unsplittable.add(each.method().node()));
+    if (unsplittable.size() > wrappers.size()) {
+      methods = splitAll(application, new RemoteCalls(application, gates, unsplittable));
+    }
+    return new SplitProgram(methods, wrappers);
+  }
+
+  private static List<SplitMethod> splitAll(Application application, RemoteCalls remote) {
     Splitter splitter = new Splitter(application, remote);
     return application.methods().stream()
         .filter(method -> !remote.in(method).isEmpty())

@@ -14,11 +14,21 @@ public final class Entities {
   /** May suspend. */
   public static Entity get(Class<?> type, String key) {
     Execution execution = Execution.current();
+    return get(execution, typeToGet(execution, type, key), key);
+  }
+
+  /** Stands for a {@code get} whose result is called at once, which checks that it exists. */
+  public static Entity unchecked(Class<?> type, String key) {
+    Execution execution = Execution.current();
+    return execution.shell(typeToGet(execution, type, key), key);
+  }
+
+  private static EntityType typeToGet(Execution execution, Class<?> type, String key) {
     EntityType known = execution.program.typeOf(type);
     if (known == null || key == null) {
       throw new NotFound(type.getSimpleName() + "/" + key);
     }
-    return get(execution, known, key);
+    return known;
   }
 
   static Entity get(Execution execution, EntityType type, String key) {

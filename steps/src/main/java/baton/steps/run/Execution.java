@@ -54,7 +54,11 @@ public final class Execution extends Context {
   private Frame firstPushed;
 
   Execution(CompiledProgram program, Host host) {
-    super(program.entityTypes(), program.steps());
+    this(program.entityTypes(), program.steps(), program, host);
+  }
+
+  Execution(List<EntityType> types, Shells shells, CompiledProgram program, Host host) {
+    super(types, shells);
     this.program = program;
     this.host = host;
   }
@@ -157,8 +161,7 @@ public final class Execution extends Context {
     try {
       entered = host.enter(type, key);
     } catch (RuntimeException | Error failure) {
-      hostFailure = failure;
-      throw meter.unsupported("the worker failed");
+      throw failed(failure);
     }
     if (entered == null) {
       targetType = type;
@@ -187,7 +190,17 @@ public final class Execution extends Context {
 
   void reenter(Cell earlier) {
     cell = earlier;
-    host.reenter(earlier);
+    try {
+      host.reenter(earlier);
+    } catch (RuntimeException | Error failure) {
+      throw failed(failure);
+    }
+  }
+
+  /** Returns what to throw to get past the application's handlers. */
+  Abort failed(Throwable failure) {
+    hostFailure = failure;
+    return meter.unsupported("the worker failed");
   }
 
   Entity sender() {

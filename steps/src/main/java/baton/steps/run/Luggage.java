@@ -5,8 +5,11 @@ import java.util.Collection;
 
 /** Judges what a frame holds, to decide whether it may travel. */
 public final class Luggage {
-  /** The most that the frames of one message may take up. Those beyond it park. */
-  static final int MAX_BYTES = 512;
+  /**
+   * The most that the frames of one message may take up. Those beyond it park. Zero parks every
+   * frame, for comparing the two.
+   */
+  static final int MAX_BYTES = Integer.getInteger("baton.travellingBytes", 512);
 
   private final Execution execution;
 

@@ -5,8 +5,15 @@ import java.util.random.RandomGenerator;
 
 /** The compiled meaning of {@link baton.Request}. */
 public final class Requests {
-  /** It has no state of its own, so it stays right in a frame that is parked across draws. */
-  private static final RandomGenerator RANDOM = () -> Execution.current().transaction.nextRandom();
+  /** It has no state of its own, so it may be passed around, and stays right across hops. */
+  public enum Generator implements RandomGenerator {
+    INSTANCE;
+
+    @Override
+    public long nextLong() {
+      return Execution.current().transaction.nextRandom();
+    }
+  }
 
   private Requests() {}
 
@@ -19,6 +26,6 @@ public final class Requests {
   }
 
   public static RandomGenerator random() {
-    return RANDOM;
+    return Generator.INSTANCE;
   }
 }

@@ -61,10 +61,11 @@ final class StackFiber implements Fiber {
     try {
       var _ = (boolean) HANDLES.pause.invokeExact();
     } catch (IllegalStateException pinned) {
-      throw execution.meter.unsupported("a remote call was made while the JDK held a lock");
+      throw execution.meter.unsupported("a remote call was made beneath a native frame");
+    } catch (StackOverflowError e) {
+      throw e;
     } catch (Throwable e) {
-      execution.hostFailure = e;
-      throw execution.meter.unsupported("the worker failed");
+      throw execution.failed(e);
     }
   }
 

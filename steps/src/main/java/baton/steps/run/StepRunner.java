@@ -140,6 +140,10 @@ final class StepRunner implements Runner {
       }
       execution.answer = null;
       execution.thrown = thrown;
+      if (execution.suspended
+          && !(thrown instanceof Abort || thrown instanceof VirtualMachineError)) {
+        execution.hostFailure = thrown; // Only Baton's own code runs while frames are being saved.
+      }
     }
     if (execution.thrown != null && execution.program.isTracing()) {
       Traces.extend(execution.thrown, execution.program.index().places().get(frame.place()));

@@ -1,0 +1,92 @@
+package baton.compiler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.compiler.application.ApplicationReader;
+import baton.compiler.explain.Explanation;
+import baton.steps.run.Programs;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class CompilerTest {
+  private static final String SOURCE =
+      """
+      import baton.*;
+      import java.util.*;
+      public class Till extends Entity {
+        long cents;
+        Till(String key) { super(key); }
+        long count() { return cents; }
+        long forward(Till other) { return other.count(); }
+        @Workflow public void absorb(Till other) {
+          cents += other.forward(this);
+        }
+        @Workflow public static long both(Till first, Till second, String unused) {
+          boolean rich = first.count() > 100;
+          long more = second.count();
+          return rich ? more : 0;
+        }
+        @Workflow public static long all(List<Till> tills) {
+          return tills.stream().mapToLong(till -> till.count()).sum();
+        }
+      }
+      """;
+
+  private static final Compiler.Result RESULT = compile();
+
+  private static Compiler.Result compile() {
+    return Compiler.compileAndExplain(ApplicationReader.fromSources(SOURCE));
+  }
+
+  @Test
+  void theSameSourcesGiveTheSameJar() {
+    assertThat(compile().jar()).isEqualTo(RESULT.jar());
+  }
+
+  @Test
+  void onlyLiveValuesAreInAFrame() {
+    assertThat(RESULT.explanation().text("Till.both"))
+        .isEqualTo(
+            """
+            Till.both (workflow): 3 steps
+              split 1 at Till.java:12, calling Till.count
+                  | boolean rich = first.count() > 100;
+                  live:  Till second
+                  route: travels
+              split 2 at Till.java:13, calling Till.count
+                  | long more = second.count();
+                  live:  boolean rich
+                  route: travels
+            """);
+  }
+
+  @Test
+  void explainingFollowsCallsAndSaysWhyAFrameParks() {
+    assertThat(RESULT.explanation().text("Till.absorb"))
+        .containsSubsequence(
+            "live:  Till this, long (operand)",
+            "route: parks (it needs the entity's state again)",
+            "Till.forward: 1 step",
+            "route: tail call");
+  }
+
+  @Test
+  void explainingPointsOutTheSlowPath() {
+    assertThat(RESULT.explanation().text("Till.all"))
+        .containsSubsequence("lambda in Till.all", "slow path");
+  }
+
+  @Test
+  void theDiagramHasAnArrowFromEachSplitToTheNext() {
+    assertThat(RESULT.explanation().mermaid("Till.both"))
+        .startsWith("flowchart TD")
+        .containsSubsequence("m0start --> m0s0", "m0s0 --> m0s1", "m0s1 --> m0end");
+  }
+
+  @Test
+  void theJarCarriesItsExplanation() {
+    byte[] json = Programs.load(RESULT.jar()).resource(Explanation.RESOURCE);
+    assertThat(new String(json, StandardCharsets.UTF_8))
+        .contains("\"name\":\"Till.absorb\"", "\"route\":\"parks\"");
+  }
+}
