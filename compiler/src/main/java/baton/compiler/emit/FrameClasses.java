@@ -6,7 +6,6 @@ import baton.compiler.split.Split;
 import baton.steps.run.Frame;
 import java.util.*;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.ClassNode;
 
 /** Numbers the sites of a program, and makes the frame class of each. */
 public final class FrameClasses {
