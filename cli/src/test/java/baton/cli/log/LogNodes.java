@@ -3,7 +3,7 @@ package baton.cli.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.cli.FreePorts;
-import baton.cli.Main;
+import baton.cli.Commands;
 import baton.server.kafka.KafkaSettings;
 import baton.server.net.Address;
 import java.io.IOException;
@@ -43,22 +43,11 @@ final class LogNodes implements AutoCloseable {
   }
 
   void start(int... nodes) throws IOException {
-    Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     for (int node : nodes) {
-      List<String> command = new ArrayList<>();
-      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-      command.add("@" + options.resolve("common.options"));
-      command.add("@" + options.resolve("log.options"));
-      command.add("-XX:TieredStopAtLevel=1");
-      command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-      command.addAll(List.of("log", "--log", settings().bootstrapServers()));
-      command.addAll(List.of("--address", addresses.get(node).toString(), "--dir", data(node)));
+      List<Object> command = new ArrayList<>(List.of("log", "--log", settings().bootstrapServers()));
+      command.addAll(List.of("--address", addresses.get(node), "--dir", data(node)));
       command.addAll(flags);
-      processes[node] =
-          new ProcessBuilder(command)
-              .redirectErrorStream(true)
-              .redirectOutput(Redirect.appendTo(folder.resolve(node + ".out").toFile()))
-              .start();
+      processes[node] = Commands.start(folder.resolve(node + ".out"), command);
     }
   }
 

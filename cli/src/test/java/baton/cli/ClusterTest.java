@@ -1,0 +1,127 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.port.Streams;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real worker and Kafka processes. One long story, since starting them is what takes the time. */
+@Timeout(600)
+class ClusterTest {
+  private final int port = FreePorts.run(1_000);
+  private final Bank bank = new Bank(port, 4);
+  private volatile boolean loading = true;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void survivesFaultsAndComesBackLargerFromTrimmedLogsAlone() throws Exception {
+    Path application = Bank.writeSource(folder.resolve("app"), "one");
+    up(application, 4, "rocksdb");
+    Thread load = Thread.ofPlatform().daemon().start(this::load);
+    for (String name : List.of("worker-0", "log-1")) {
+      bank.moveSome();
+      kill(name);
+      bank.moveSome();
+      assertThat(cluster("status").status()).isOne();
+      empty(name);
+      assertThat(cluster("start", name).errors()).isEmpty();
+    }
+    awaitTrimmings(3);
+    assertThat(cluster("down").status()).isZero(); // In the middle of the load, like a blackout.
+
+    for (int worker = 0; worker < 4; worker++) {
+      empty("worker-" + worker);
+    }
+    bank.useWorkers(port, 7);
+    up(application, 7, "hash");
+    loading = false;
+    load.join();
+    bank.audit();
+  }
+
+  @AfterEach
+  void down() {
+    cluster("down");
+  }
+
+  private void load() {
+    while (loading) {
+      bank.moveSome();
+      Patience.pause();
+    }
+  }
+
+  private void up(Path application, int workerCount, String store) {
+    Commands.Outcome outcome =
+        cluster(
+            "up", application, "--workers", workerCount, "--port", port, "--worker-memory", 300,
+            "--", "--store", store, "--set", "minBytesBetweenBases=10000", "--set", "trimMillis=200",
+            "--set", "snapshotMillis=200");
+    assertThat(outcome.errors()).isEmpty();
+  }
+
+  /** Waits until the start of each kind of stream has moved that many times. */
+  private void awaitTrimmings(int count) throws Exception {
+    String server = node("log-0").path("address").asText();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+      for (int stream : List.of(Streams.CONTROL, Streams.input(0), Streams.state(0))) {
+        TopicPartition partition = new TopicPartition("baton", stream);
+        Set<Long> starts = new HashSet<>(Set.of(0L));
+        Patience.until(
+            () -> {
+              var listing = admin.listOffsets(Map.of(partition, OffsetSpec.earliest()));
+              starts.add(listing.partitionResult(partition).get().offset());
+              return starts.size() > count;
+            });
+      }
+    }
+  }
+
+  private void kill(String name) throws IOException {
+    ProcessHandle process = ProcessHandle.of(node(name).path("pid").asLong()).orElseThrow();
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  private void empty(String name) throws IOException {
+    Path data = Path.of(node(name).path("data").asText());
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.skip(1).sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private JsonNode node(String name) throws IOException {
+    JsonNode listing = new ObjectMapper().readTree(folder.resolve("cluster/cluster.json").toFile());
+    return listing.path("nodes").valueStream()
+        .filter(node -> node.path("name").asText().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private Commands.Outcome cluster(String command, Object... more) {
+    Stream<Object> first = Stream.of("cluster", command, "--dir", folder.resolve("cluster"));
+    return Commands.run(Stream.concat(first, Stream.of(more)).toArray());
+  }
+}

@@ -1,0 +1,44 @@
+package baton.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs {@code baton} commands on the classes under test. */
+public final class Commands {
+  record Outcome(int status, String errors) {}
+
+  private Commands() {}
+
+  /** In this process. */
+  static Outcome run(Object... arguments) {
+    StringWriter errors = new StringWriter();
+    int status =
+        Main.commandLine()
+            .setErr(new PrintWriter(errors, true))
+            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+    return new Outcome(status, errors.toString());
+  }
+
+  /** As a process that adds its output to a file. */
+  public static Process start(Path output, List<?> arguments) throws IOException {
+    Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + options.resolve("common.options"));
+    command.add("@" + options.resolve(arguments.getFirst() + ".options"));
+    command.add("-XX:TieredStopAtLevel=1");
+    command.add("-Dbaton.home=" + System.getProperty("baton.home"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    arguments.forEach(argument -> command.add(argument.toString()));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(output.toFile()))
+        .start();
+  }
+}

@@ -1,0 +1,70 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class DevTest {
+  private final int port = FreePorts.run(1);
+  private final Bank bank = new Bank(port, 1);
+  private Process dev;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void keepsItsDataThroughEditsAndCrashesAndRefusesADamagedLog() throws Exception {
+    Path application = Bank.writeSource(folder.resolve("app"), "one");
+    start(application);
+    bank.moveSome();
+
+    Files.writeString(application.resolve("Account.java"), "class Account { oops }");
+    Patience.until(() -> output().contains("Still serving the previous code."));
+    assertThat(output()).contains("Account.java:1");
+    assertThat(bank.version()).isEqualTo("one");
+
+    Bank.writeSource(application, "two");
+    Patience.until(() -> bank.version().equals("two"));
+    bank.moveSome();
+    kill();
+
+    start(Bank.writeSource(application, "three"));
+    assertThat(bank.version()).isEqualTo("three");
+    bank.audit();
+    kill();
+
+    Path segment = folder.resolve("data/log/000000000000.log");
+    byte[] damaged = Files.readAllBytes(segment);
+    damaged[100] ^= 1;
+    Files.write(segment, damaged);
+    start(application);
+    assertThat(dev.waitFor()).isOne();
+    assertThat(output().lines().toList().getLast()).startsWith("baton: The log is damaged in");
+    assertThat(segment).hasBinaryContent(damaged);
+  }
+
+  @AfterEach
+  void kill() {
+    dev.destroyForcibly().onExit().join();
+  }
+
+  private void start(Path application) throws IOException {
+    dev =
+        Commands.start(
+            folder.resolve("output"),
+            List.of("dev", application, "--dir", folder.resolve("data"), "--port", port));
+  }
+
+  private String output() throws IOException {
+    return Files.readString(folder.resolve("output"));
+  }
+}

@@ -1,0 +1,64 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class MistakesTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          frobnicate                                             | frobnicate
+          cluster                                                | subcommand
+          dev APP --dir DIR --prot 1                             | --prot
+          dev APP --dir DIR --port 70000                         | not a port
+          dev APP --dir DIR --port BUSY                          | Cannot listen on
+          dev DIR/nothing --dir DIR --port FREE                  | does not exist
+          dev APP --dir FILE --port FREE                         | in the way
+          dev APP --dir DIR --port FREE --set speed=11           | not speed
+          dev APP --dir DIR --port FREE --set maxBatchSize=lots  | cannot be lots
+          dev APP --dir DIR --port FREE --listen 0.0.0.0         | --open
+          cluster up APP --dir DIR --workers 0                   | --workers must be
+          cluster up APP --dir DIR --port 65000                  | too few ports
+          cluster up APP --dir DIR --port BUSY                   | Cannot listen on
+          cluster up APP --dir DIR --host 192.0.2.1              | --open
+          cluster start worker-0 --dir DIR                       | no cluster.json
+          log --address nonsense --log a:1,b:1,c:1 --dir DIR     | HOST:PORT
+          log --address a:1 --log a:1 --dir DIR                  | at least three
+          log --address d:1 --log a:1,b:1,c:1 --dir DIR          | one of the nodes
+          WORKER --address 192.0.2.1:FREE                        | --open
+          WORKER --address 127.0.0.1:BUSY                        | Cannot listen on
+          WORKER --address 127.0.0.1:FREE --kafka-config DIR/no  | does not exist
+          WORKER --address 127.0.0.1:FREE --peer-cert FILE       | --peer-key
+          WORKER --address 127.0.0.1:FREE --peer-cert FILE --peer-key FILE --peer-ca FILE | valid
+          """)
+  void getsOneSentence(String command, String clue) throws IOException {
+    try (ServerSocket busy = new ServerSocket(FreePorts.run(1), 1, InetAddress.getLoopbackAddress())) {
+      String[] arguments =
+          command
+              .replace("WORKER", "worker --name w --log a:1 --dir DIR")
+              .replace("BUSY", "" + busy.getLocalPort())
+              .replace("FREE", "" + FreePorts.run(2))
+              .replace("APP", Bank.writeSource(folder.resolve("app"), "").toString())
+              .replace("FILE", Files.createFile(folder.resolve("file")).toString())
+              .replace("DIR", folder.resolve("data").toString())
+              .split(" ");
+      Commands.Outcome outcome = Commands.run((Object[]) arguments);
+      assertThat(outcome.status()).isNotZero();
+      assertThat(outcome.errors()).hasLineCount(1).startsWith("baton: ").contains(clue);
+    }
+  }
+}
