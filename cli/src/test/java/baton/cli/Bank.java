@@ -61,7 +61,8 @@ final class Bank {
 
   private record Move(String id, int from, int to, long amount) {}
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<Move, JsonNode> replies = new ConcurrentHashMap<>();
 
   /** The ports of the workers. */
@@ -106,7 +107,8 @@ final class Bank {
       List<Move> some = old.subList(from, Math.min(old.size(), from + 1_000));
       assertThat(send(some)).containsExactlyElementsOf(some.stream().map(replies::get).toList());
     }
-    List<Move> reads = IntStream.range(0, ACCOUNTS).mapToObj(i -> new Move(newId(), i, i, 0)).toList();
+    List<Move> reads =
+        IntStream.range(0, ACCOUNTS).mapToObj(i -> new Move(newId(), i, i, 0)).toList();
     JsonNode balances = send(reads);
     IntStream.range(0, ACCOUNTS).forEach(i -> replies.put(reads.get(i), balances.get(i)));
 
@@ -116,7 +118,9 @@ final class Bank {
     for (Move move : serial) {
       JsonNode reply = replies.get(move);
       boolean covered = move.from() == move.to() || model[move.from()] >= move.amount();
-      assertThat(reply.path("status").asText()).as("%s", reply).isEqualTo(covered ? "committed" : "aborted");
+      assertThat(reply.path("status").asText())
+          .as("%s", reply)
+          .isEqualTo(covered ? "committed" : "aborted");
       if (covered) {
         model[move.to()] += move.amount();
         model[move.from()] -= move.amount();
@@ -131,10 +135,14 @@ final class Bank {
             .map(
                 move ->
                     Map.<String, Object>of(
-                        "id", move.id(),
-                        "class", "Account",
-                        "method", "move",
-                        "args", List.of("a" + move.from(), "a" + move.to(), move.amount())))
+                        "id",
+                        move.id(),
+                        "class",
+                        "Account",
+                        "method",
+                        "move",
+                        "args",
+                        List.of("a" + move.from(), "a" + move.to(), move.amount())))
             .toList());
   }
 

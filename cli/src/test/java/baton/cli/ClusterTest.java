@@ -74,9 +74,23 @@ class ClusterTest {
   private void up(Path application, int workerCount, String store) {
     Commands.Outcome outcome =
         cluster(
-            "up", application, "--workers", workerCount, "--port", port, "--worker-memory", 300,
-            "--", "--store", store, "--set", "minBytesBetweenBases=10000", "--set", "trimMillis=200",
-            "--set", "snapshotMillis=200");
+            "up",
+            application,
+            "--workers",
+            workerCount,
+            "--port",
+            port,
+            "--worker-memory",
+            300,
+            "--",
+            "--store",
+            store,
+            "--set",
+            "minBytesBetweenBases=10000",
+            "--set",
+            "trimMillis=200",
+            "--set",
+            "snapshotMillis=200");
     assertThat(outcome.errors()).isEmpty();
   }
 
@@ -114,7 +128,9 @@ class ClusterTest {
 
   private JsonNode node(String name) throws IOException {
     JsonNode listing = new ObjectMapper().readTree(folder.resolve("cluster/cluster.json").toFile());
-    return listing.path("nodes").valueStream()
+    return listing
+        .path("nodes")
+        .valueStream()
         .filter(node -> node.path("name").asText().equals(name))
         .findAny()
         .orElseThrow();

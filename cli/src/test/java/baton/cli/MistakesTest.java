@@ -46,7 +46,8 @@ class MistakesTest {
           WORKER --address 127.0.0.1:FREE --peer-cert FILE --peer-key FILE --peer-ca FILE | valid
           """)
   void getsOneSentence(String command, String clue) throws IOException {
-    try (ServerSocket busy = new ServerSocket(FreePorts.run(1), 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket busy =
+        new ServerSocket(FreePorts.run(1), 1, InetAddress.getLoopbackAddress())) {
       String[] arguments =
           command
               .replace("WORKER", "worker --name w --log a:1 --dir DIR")

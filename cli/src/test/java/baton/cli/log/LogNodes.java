@@ -2,12 +2,11 @@ package baton.cli.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.cli.FreePorts;
 import baton.cli.Commands;
+import baton.cli.FreePorts;
 import baton.server.kafka.KafkaSettings;
 import baton.server.net.Address;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,8 @@ final class LogNodes implements AutoCloseable {
 
   void start(int... nodes) throws IOException {
     for (int node : nodes) {
-      List<Object> command = new ArrayList<>(List.of("log", "--log", settings().bootstrapServers()));
+      List<Object> command =
+          new ArrayList<>(List.of("log", "--log", settings().bootstrapServers()));
       command.addAll(List.of("--address", addresses.get(node), "--dir", data(node)));
       command.addAll(flags);
       processes[node] = Commands.start(folder.resolve(node + ".out"), command);
