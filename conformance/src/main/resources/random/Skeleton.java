@@ -46,6 +46,14 @@ public class Main {
     }
   }
 
+  /**
+   * What ArrayList's removeIf and replaceAll do when their lambda changes the list depends on its
+   * spare capacity, which no state shows. So there they work on a copy.
+   */
+  static List<Integer> steady(List<Integer> list) {
+    return list instanceof ArrayList ? new ArrayList<>(list) : list;
+  }
+
   static String clip(String text) {
     return text.substring(Math.max(0, text.length() - 12));
   }

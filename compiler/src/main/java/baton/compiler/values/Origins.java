@@ -3,6 +3,10 @@ package baton.compiler.values;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.DSTORE;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.IINC;
 import static org.objectweb.asm.Opcodes.NOP;
 
 import baton.compiler.application.Method;
@@ -62,9 +66,17 @@ final class Origins {
   private final class Tracer extends SourceInterpreter {
     private final boolean throughLocals;
 
+    /** A slot that some path leaves unset. No code may read it, so it need not collect origins. */
+    private final SourceValue unset = new SourceValue(1);
+
     Tracer(boolean throughLocals) {
       super(ASM9);
       this.throughLocals = throughLocals;
+    }
+
+    @Override
+    public SourceValue newEmptyValue(int local) {
+      return unset;
     }
 
     @Override
@@ -81,21 +93,29 @@ final class Origins {
 
     @Override
     public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
-      return throughLocals || instruction.getOpcode() == DUP
+      int opcode = instruction.getOpcode();
+      if (opcode >= ISTORE && opcode <= (throughLocals ? DSTORE : ASTORE)) {
+        return new SourceValue(value.size); // Nobody will ask where this came from.
+      }
+      return throughLocals || opcode == DUP
           ? value
           : super.copyOperation(instruction, value);
     }
 
     @Override
     public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
-      return instruction.getOpcode() == CHECKCAST
+      return instruction.getOpcode() == CHECKCAST || instruction.getOpcode() == IINC
           ? value
           : super.unaryOperation(instruction, value);
     }
 
     @Override
     public SourceValue merge(SourceValue first, SourceValue second) {
-      if (first.size <= second.size && first.insns.containsAll(second.insns)) {
+      if (first == second || first == unset) {
+        return first;
+      } else if (second == unset) {
+        return unset;
+      } else if (first.size <= second.size && first.insns.containsAll(second.insns)) {
         return first;
       }
       Set<AbstractInsnNode> both = new LinkedHashSet<>(first.insns);

@@ -3,6 +3,13 @@ package baton.steps.util;
 import java.io.Serializable;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.ListIterator;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.NoSuchElementException;
 
 /** Stands in for {@link java.util.LinkedList}. */
@@ -82,6 +89,48 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
     return copy();
   }
 
+  // The JDK's linked list does these four through its iterator, which their callbacks can observe.
+
+  @Override
+  final boolean deleteIf(Predicate<? super E> unwanted) {
+    boolean deleted = false;
+    for (Cursor<E> cursor = new Cursor<>(this, 0); cursor.hasNext(); ) {
+      if (unwanted.test(cursor.next())) {
+        cursor.remove();
+        deleted = true;
+      }
+    }
+    return deleted;
+  }
+
+  @Override
+  public void forEach(Consumer<? super E> action) {
+    Objects.requireNonNull(action);
+    for (E element : this) {
+      action.accept(element);
+    }
+  }
+
+  @Override
+  public void replaceAll(UnaryOperator<E> operator) {
+    Objects.requireNonNull(operator);
+    for (ListIterator<E> cursor = listIterator(); cursor.hasNext(); ) {
+      cursor.set(operator.apply(cursor.next()));
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public void sort(Comparator<? super E> order) {
+    E[] sorted = (E[]) elements();
+    Arrays.sort(sorted, order);
+    ListIterator<E> cursor = listIterator();
+    for (E element : sorted) {
+      cursor.next();
+      cursor.set(element);
+    }
+  }
+
   private int existing(int index) {
     if (count() == 0) {
       throw new NoSuchElementException();
@@ -148,7 +197,7 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
     }
 
     private static Object[] backwards(Object[] elements) {
-      return java.util.Arrays.asList(elements).reversed().toArray();
+      return Arrays.asList(elements).reversed().toArray();
     }
   }
 }

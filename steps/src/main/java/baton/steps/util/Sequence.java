@@ -7,6 +7,7 @@ import baton.steps.journal.Barriers;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import java.util.Arrays;
+import java.util.Spliterator;
 
 /**
  * A journalled array with room at both ends. Each change records its inverse, along with the count
@@ -200,6 +201,11 @@ public class Sequence<E> extends TrackedList<E> {
       Arrays.fill(slots, head + count - width, head + count, null);
     }
     count -= width;
+  }
+
+  @Override
+  public Spliterator<E> spliterator() {
+    return new Scan<>(this);
   }
 
   @Override

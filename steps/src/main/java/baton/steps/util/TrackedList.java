@@ -106,13 +106,13 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
     return index >= 0;
   }
 
-  final boolean deleteIf(Predicate<? super E> unwanted) {
+  boolean deleteIf(Predicate<? super E> unwanted) {
     requireWritable();
     int expectedChanges = changes();
     Object[] survivors = new Object[count()];
     int survivorCount = 0;
     int firstGone = -1;
-    for (int i = 0; i < survivors.length && changes() == expectedChanges; i++) {
+    for (int i = 0; i < survivors.length && i < count(); i++) {
       if (unwanted.test(at(i))) {
         firstGone = firstGone < 0 ? i : firstGone;
       } else if (firstGone >= 0 && changes() == expectedChanges) {
