@@ -1,12 +1,12 @@
 package baton.compiler.values;
 
 import static org.objectweb.asm.Opcodes.ASM9;
-import static org.objectweb.asm.Opcodes.CHECKCAST;
-import static org.objectweb.asm.Opcodes.DUP;
-import static org.objectweb.asm.Opcodes.ISTORE;
-import static org.objectweb.asm.Opcodes.DSTORE;
 import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DSTORE;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IINC;
+import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.NOP;
 
 import baton.compiler.application.Method;
@@ -97,9 +97,7 @@ final class Origins {
       if (opcode >= ISTORE && opcode <= (throughLocals ? DSTORE : ASTORE)) {
         return new SourceValue(value.size); // Nobody will ask where this came from.
       }
-      return throughLocals || opcode == DUP
-          ? value
-          : super.copyOperation(instruction, value);
+      return throughLocals || opcode == DUP ? value : super.copyOperation(instruction, value);
     }
 
     @Override

@@ -1,16 +1,16 @@
 package baton.steps.util;
 
 import java.io.Serializable;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.ListIterator;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.NoSuchElementException;
 
 /** Stands in for {@link java.util.LinkedList}. */
 public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Cloneable, Serializable {
