@@ -23,6 +23,8 @@ import java.util.SplittableRandom;
 public final class SeededRun {
   private static final int MOST_WORKERS = 64;
 
+  private static final int[] SPRINTS_PER_WORKER = {0, Tuning.DEFAULT.sprintsPerWorker(), 1000};
+
   private record Result(long digest, Map<StateKey, byte[]> stored) {}
 
   private final SplittableRandom random;
@@ -82,6 +84,7 @@ public final class SeededRun {
       tuning =
           tuning.withPolicies(List.of(Policy.values()[random.nextInt(Policy.values().length)]));
     }
+    tuning = tuning.withSprintsPerWorker(SPRINTS_PER_WORKER[random.nextInt(3)]);
     switch (random.nextInt(12)) {
       case 0 -> tuning = tuning.withPrefixCount(1 + random.nextInt(50));
       case 1 -> tuning = tuning.withPrefixBytes(random.nextInt(50_000));

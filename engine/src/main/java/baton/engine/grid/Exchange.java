@@ -5,6 +5,9 @@ import baton.engine.grid.Packet.Parcel;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import baton.steps.bytes.ByteReader;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +24,7 @@ public final class Exchange {
   private static final class Arrivals {
     final List<Packet> alongRow = new ArrayList<>();
     final List<Packet> downColumn = new ArrayList<>();
+    final Queue<Parcel> atOnce = new ArrayDeque<>();
     boolean isRelayed;
   }
 
@@ -81,7 +85,29 @@ public final class Exchange {
       throw new IllegalStateException("a packet of round " + packet.round() + " in round " + round);
     }
     Arrivals arrivals = packet.round() == round ? present : next;
-    (packet.leg() == Leg.ROW ? arrivals.alongRow : arrivals.downColumn).add(packet);
+    switch (packet.leg()) {
+      case ROW -> arrivals.alongRow.add(packet);
+      case COLUMN -> arrivals.downColumn.add(packet);
+      case AT_ONCE -> {
+        Parcel parcel = packet.parcels().getFirst();
+        if (parcel.addressee() == self) {
+          arrivals.atOnce.add(parcel);
+        } else {
+          sender.send(parcel.addressee(), bytes);
+        }
+      }
+    }
+  }
+
+  /** Sends a message now. Some worker must hold the round open until it has been handled. */
+  public void sendAtOnce(int worker, ByteWriter message) {
+    Packet packet = new Packet(round, Leg.AT_ONCE, Tally.ZERO, List.of(Parcel.of(worker, message)));
+    post(grid.relay(self, grid.columnOf(worker)), packet);
+  }
+
+  /** Returns a message that was sent at once in this round, or null. */
+  public ByteReader pollAtOnce() {
+    return present.atOnce.isEmpty() ? null : present.atOnce.remove().open();
   }
 
   /** Returns the round's delivery and begins the next round, or null if packets are missing. */

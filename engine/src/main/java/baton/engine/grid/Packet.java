@@ -9,7 +9,9 @@ import java.util.List;
 record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
   enum Leg {
     ROW,
-    COLUMN
+    COLUMN,
+    /** One parcel that does not wait for the round. */
+    AT_ONCE
   }
 
   /** Whole messages for one worker or for {@link #EVERYONE}, left where they lie in an array. */
@@ -24,6 +26,7 @@ record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
   }
 
   static final int EVERYONE = -1;
+  private static final Leg[] LEGS = Leg.values();
 
   byte[] encode(ByteWriter scratch) {
     scratch.clear().writeUnsigned(round).writeByte(leg.ordinal());
@@ -38,7 +41,7 @@ record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
   static Packet decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     long round = in.readUnsigned();
-    Leg leg = in.readBelow(2) == 0 ? Leg.ROW : Leg.COLUMN;
+    Leg leg = LEGS[in.readBelow(LEGS.length)];
     Tally tally = Tally.readFrom(in);
     List<Parcel> parcels = new ArrayList<>(2);
     while (in.hasMore()) {

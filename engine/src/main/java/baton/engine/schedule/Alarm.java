@@ -9,6 +9,8 @@ enum Alarm {
   /** An object was written although copies of it were lent. */
   SPOILED,
   OVERFULL,
+  /** A sprint left visits to run in the next round. */
+  UNFINISHED,
   /** Some replies cannot be given until the closing round has arrived. */
   WAITING;
 

@@ -15,6 +15,8 @@ public enum Counter {
   CONTINUATION_BYTES_SENT,
   /** Answers that came back to a frame parked here. */
   RETURNS_RECEIVED,
+  /** Visits that ran without waiting for a round. */
+  SPRINT_VISITS,
   PACKETS_SENT,
   PACKET_BYTES_SENT,
   RETRACTIONS,

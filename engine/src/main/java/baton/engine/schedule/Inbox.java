@@ -63,7 +63,7 @@ final class Inbox {
 
   private void readMessage(Kind kind, ByteReader in) {
     switch (kind) {
-      case START, CALL, RETURN -> readVisit(kind, in);
+      case START, CALL, RETURN -> speculation.arrive(Hop.readFrom(kind, in, site.entityTypes()));
       case CLAIM -> ledger.claim(readAsker(in), in.readString(), in.readLong());
       case LOOKUP -> ledger.lookup(readAsker(in), in.readString());
       case INSPECT -> {
@@ -80,19 +80,6 @@ final class Inbox {
       case REPLY -> ledger.reply(readNumber(in), RequestRecord.readReply(in));
       default -> throw new IllegalStateException(kind + " was not broadcast");
     }
-  }
-
-  private void readVisit(Kind kind, ByteReader in) {
-    int transaction = readNumber(in);
-    int hop = readNumber(in);
-    ReplyRoute route = new ReplyRoute(readNumber(in), readNumber(in));
-    Visit.Input input =
-        switch (kind) {
-          case START -> new Visit.Start(in.readString(), in.readBytes());
-          case CALL -> new Visit.Call(readType(in), in.readString(), in.readBytes());
-          default -> new Visit.Return(in.readBytes());
-        };
-    speculation.arrive(transaction, hop, route, input);
   }
 
   private EntityType readType(ByteReader in) {

@@ -22,31 +22,16 @@ final class Outbox {
   }
 
   void finishRound(int alarmBits, long work, long digest) {
-    counters.add(Counter.CONTINUATIONS_SENT, continuationCount);
     counters.setContinuationsInFlight(continuationCount);
     exchange.finishRound(new Tally(messageCount, alarmBits, work + messageCount, digest));
     messageCount = 0;
     continuationCount = 0;
   }
 
-  void start(int worker, int transaction, ReplyRoute route, Submission.Call call) {
-    hop(worker, Kind.START, transaction, 0, route)
-        .writeString(call.requestId())
-        .writeBytes(call.call());
-  }
-
-  void call(int worker, Stay stay, int hop, Outcome.Call call) {
-    counters.add(Counter.CONTINUATION_BYTES_SENT, call.message().length);
-    hop(worker, Kind.CALL, stay.transaction, hop, stay.route)
-        .writeUnsigned(call.type().number())
-        .writeString(call.key())
-        .writeBytes(call.message());
-  }
-
-  void answer(Stay stay, int hop, Outcome.Return answer) {
-    counters.add(Counter.CONTINUATION_BYTES_SENT, answer.message().length);
-    hop(answer.worker(), Kind.RETURN, stay.transaction, hop, stay.route)
-        .writeBytes(answer.message());
+  void hop(int worker, Hop hop) {
+    messageCount++;
+    continuationCount++;
+    hop.writeTo(exchange.to(worker));
   }
 
   /** Withdraws the transaction's visits from that hop on, wherever they have got to. */
@@ -93,12 +78,6 @@ final class Outbox {
 
   void reply(int origin, int transaction, Reply reply) {
     RequestRecord.writeReply(to(origin, Kind.REPLY).writeUnsigned(transaction), reply);
-  }
-
-  private ByteWriter hop(int worker, Kind kind, int transaction, int hop, ReplyRoute route) {
-    continuationCount++;
-    ByteWriter out = to(worker, kind).writeUnsigned(transaction).writeUnsigned(hop);
-    return out.writeUnsigned(route.origin()).writeUnsigned(route.recordKeeper());
   }
 
   private ByteWriter question(int worker, Kind kind, int transaction, String key) {

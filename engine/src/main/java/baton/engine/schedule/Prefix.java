@@ -2,7 +2,9 @@ package baton.engine.schedule;
 
 import baton.engine.batch.Submission;
 import baton.engine.grid.Delivery;
+import baton.engine.grid.Exchange;
 import baton.engine.grid.Tally;
+import baton.steps.bytes.ByteReader;
 import java.util.SortedMap;
 
 /**
@@ -31,9 +33,13 @@ final class Prefix {
     ANSWERING
   }
 
+  /** A round with sprints takes a guess about as far as this many without. */
+  private static final int SPRINT_ROUND_WEIGHT = 64;
+
   private final Worksite site;
   private final Window window;
   private final Outbox outbox;
+  private final Sprints sprints;
   private final Tuning tuning;
   private final Policy policy;
   private final Speculation speculation;
@@ -46,14 +52,16 @@ final class Prefix {
   private int roundsSinceHuddle;
   private int roundsGuessing;
   private long peakMessageCount;
+  private long roundWork;
   private long criticalPathWork;
   private long digest;
 
   Prefix(
-      Worksite site, Window window, Outbox outbox, Tuning tuning, Policy policy, boolean copies) {
+      Worksite site, Window window, Exchange exchange, Tuning tuning, Policy policy, boolean copies) {
     this.site = site;
     this.window = window;
-    this.outbox = outbox;
+    outbox = new Outbox(exchange, site.self(), site.counters());
+    sprints = new Sprints(exchange, site.self());
     this.tuning = tuning;
     this.policy = policy;
     speculation = new Speculation(site, window, outbox, tuning.prefixBytes(), this::turnsHot);
@@ -79,12 +87,31 @@ final class Prefix {
         (submission, transaction) -> {
           ledger.submit(submission, transaction);
           if (submission instanceof Submission.Call call) {
-            Visit.Start start = new Visit.Start(call.requestId(), call.call());
-            speculation.arrive(transaction, 0, routeOf(call), start);
+            speculation.arrive(firstHop(call, transaction));
           }
         });
-    long work = runVisits();
-    outbox.finishRound(speculation.alarmBits(), work, 0);
+    runVisits(isSparse(window.count()));
+    finishRoundUnlessHeld();
+  }
+
+  /** A message that came outside the rounds. */
+  void sprint(ByteReader in) {
+    Sprints.Leg leg = Sprints.Leg.readFrom(in);
+    if (leg.hasStopped()) {
+      sprints.stopped(leg);
+      finishRoundUnlessHeld();
+      return;
+    }
+    Hop hop = Hop.readFrom(Kind.readFrom(in), in, site.entityTypes());
+    Speculation.Carrier onward =
+        (worker, next) -> sprints.passOn(leg, speculation.alarmBits(), worker, next);
+    if (!leg.mayGoOn()) {
+      speculation.arrive(hop);
+      site.timelines().readExpected();
+    } else if (speculation.runAlone(hop, onward)) {
+      return;
+    }
+    sprints.stop(leg, speculation.alarmBits());
   }
 
   Progress advance(Delivery delivery) {
@@ -99,7 +126,7 @@ final class Prefix {
           abandon();
           yield Alarm.OVERFULL.isRaisedIn(tally) ? Progress.OVERFULL : Progress.SPOILED;
         }
-        yield tally.messageCount() == 0 && !Alarm.HOT.isRaisedIn(tally) ? close() : run(delivery);
+        yield tally.messageCount() == 0 && tally.alarmBits() == 0 ? close() : run(delivery);
       }
       case CLOSING, ANSWERING -> finish(delivery);
     };
@@ -115,30 +142,45 @@ final class Prefix {
     if (isHuddling) {
       huddle(new HuddlePlan(reports, window.count(), site.placement().workerCount()));
     }
-    long work = inbox.readMessages(delivery);
+    roundWork = inbox.readMessages(delivery);
     ledger.judge();
-    work += runVisits();
     phase = !isHuddling && endsGuess(delivery.tally()) ? Phase.REPORTING : Phase.RUNNING;
+    // A report must be the last word of its round, and loans must arrive before any visit to them.
+    runVisits(phase == Phase.RUNNING && !isHuddling && isSparse(delivery.tally().messageCount()));
     if (phase == Phase.REPORTING) {
       outbox.report(HuddlePlan.report(site.timelines().inPrefix()));
     }
-    outbox.finishRound(speculation.alarmBits(), work, 0);
+    finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
   }
 
-  /** Returns the work done, in calls. */
-  private long runVisits() {
-    long callsBefore = site.runner().callCount();
-    speculation.runDue();
-    long calls = site.runner().callCount() - callsBefore;
+  private boolean isSparse(long messageCount) {
+    return messageCount < (long) tuning.sprintsPerWorker() * site.placement().workerCount();
+  }
+
+  private void runVisits(boolean maySprint) {
+    speculation.runDue(maySprint ? sprints::launch : outbox::hop);
+    roundWork += countCalls();
+    roundsGuessing += maySprint && roundsGuessing > 0 ? SPRINT_ROUND_WEIGHT : 0;
+  }
+
+  private long countCalls() {
+    long calls = site.runner().callCount() - site.counters().get(Counter.CALLS);
     site.counters().add(Counter.CALLS, calls);
     return calls;
   }
 
+  private void finishRoundUnlessHeld() {
+    if (!sprints.isHoldingRound()) {
+      outbox.finishRound(speculation.alarmBits() | sprints.takeAlarmBits(), roundWork, 0);
+    }
+  }
+
   private boolean endsGuess(Tally tally) {
-    peakMessageCount = Math.min(window.count(), Math.max(peakMessageCount, tally.messageCount()));
+    long messageCount = tally.messageCount() + (Alarm.UNFINISHED.isRaisedIn(tally) ? 1 : 0);
+    peakMessageCount = Math.min(window.count(), Math.max(peakMessageCount, messageCount));
     return Alarm.HOT.isRaisedIn(tally)
-        && policy.endsGuess(tally.messageCount(), peakMessageCount, ++roundsGuessing);
+        && policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing);
   }
 
   private void huddle(HuddlePlan plan) {
@@ -148,7 +190,7 @@ final class Prefix {
         (submission, transaction) -> {
           if (plan.isHuddled(transaction) && !speculation.isCancelled(transaction)) {
             Submission.Call call = (Submission.Call) submission;
-            outbox.start(plan.hostOf(transaction), transaction, routeOf(call), call);
+            outbox.hop(plan.hostOf(transaction), firstHop(call, transaction));
             site.counters().increment(Counter.REEXECUTIONS);
           }
         });
@@ -163,6 +205,7 @@ final class Prefix {
 
   /** Nothing is in flight and nothing is hot, so what has run equals the serial run. */
   private Progress close() {
+    countCalls();
     long ownDigest = speculation.sendOutcomes();
     lending.sendHome();
     outbox.finishRound(Alarm.WAITING.bitIf(ledger.hasWaiting()), 0, ownDigest);
@@ -196,7 +239,8 @@ final class Prefix {
         && policy.turnsHot(timeline, huddleCount, roundsSinceHuddle);
   }
 
-  private ReplyRoute routeOf(Submission.Call call) {
-    return new ReplyRoute(site.self(), site.placement().ownerOf(call.requestId()));
+  private Hop firstHop(Submission.Call call, int transaction) {
+    ReplyRoute route = new ReplyRoute(site.self(), site.placement().ownerOf(call.requestId()));
+    return new Hop(transaction, 0, route, new Visit.Start(call.requestId(), call.call()));
   }
 }

@@ -11,6 +11,7 @@ import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
 import baton.engine.state.Store;
 import baton.steps.Program;
+import baton.steps.bytes.ByteReader;
 import java.util.Arrays;
 import java.util.List;
 
@@ -36,7 +37,6 @@ public final class Scheduler {
   private final Effects effects;
   private final SchedulerCounters counters = new SchedulerCounters();
   private final Exchange exchange;
-  private final Outbox outbox;
   private final PolicyChooser chooser;
   private final Worksite site;
   private int prefixesUntilCopies;
@@ -54,7 +54,6 @@ public final class Scheduler {
     this.tuning = tuning;
     this.effects = effects;
     exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
-    outbox = new Outbox(exchange, self, counters);
     chooser = new PolicyChooser(tuning.policies(), placement.workerCount());
     site = Worksite.of(program, self, placement, new Overlay(store), counters);
   }
@@ -114,12 +113,22 @@ public final class Scheduler {
       return; // The effects called back, and the loop below will carry on.
     }
     isAdvancing = true;
-    for (Delivery delivery; prefix != null && (delivery = exchange.poll()) != null; ) {
+    while (prefix != null && advanceOnce()) {}
+    isAdvancing = false;
+  }
+
+  private boolean advanceOnce() {
+    if (exchange.pollAtOnce() instanceof ByteReader sprint) {
+      prefix.sprint(sprint);
+      return true;
+    }
+    if (exchange.poll() instanceof Delivery delivery) {
       roundCount++;
       counters.increment(Counter.ROUNDS);
       react(prefix.advance(delivery));
+      return true;
     }
-    isAdvancing = false;
+    return false;
   }
 
   private void react(Prefix.Progress progress) {
@@ -147,7 +156,7 @@ public final class Scheduler {
   private void startPrefix(long position, int mostTransactions) {
     window = window.startingAt(position, mostTransactions);
     Policy policy = chooser.choose(window.count());
-    prefix = new Prefix(site, window, outbox, tuning, policy, prefixesUntilCopies == 0);
+    prefix = new Prefix(site, window, exchange, tuning, policy, prefixesUntilCopies == 0);
     prefix.start();
   }
 

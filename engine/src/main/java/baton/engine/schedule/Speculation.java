@@ -19,17 +19,18 @@ import java.util.function.Predicate;
  * transaction never has two visits with one hop number.
  */
 final class Speculation {
+  interface Carrier {
+    void carry(int worker, Hop hop);
+  }
+
   private static final int NEVER = Integer.MAX_VALUE;
   private static final int BYTES_PER_VISIT = 200;
   private static final int BYTES_PER_JOURNAL_ENTRY = 32;
-  private static final Outcome CONDEMNED =
-      new Outcome.Aborted(
-          "{\"type\":\"baton.LimitExceeded\",\"message\":\"aborted by an operator\"}"
-              .getBytes(StandardCharsets.UTF_8));
 
   private final Worksite site;
   private final Window window;
   private final Outbox outbox;
+  private final Carrier byRound;
   private final long mostBytes;
   private final Stay[] stays;
   private final BitSet due = new BitSet();
@@ -46,6 +47,7 @@ final class Speculation {
     this.site = site;
     this.window = window;
     this.outbox = outbox;
+    byRound = outbox::hop;
     this.mostBytes = window.count() == 1 ? Long.MAX_VALUE : mostBytes;
     stays = new Stay[window.count()];
     rewinder = new Rewinder(site.runner().undo(), due, turnsHot);
@@ -53,23 +55,25 @@ final class Speculation {
   }
 
   int alarmBits() {
-    return rewinder.alarmBits() | Alarm.OVERFULL.bitIf(isOverfull());
+    return rewinder.alarmBits()
+ | Alarm.OVERFULL.bitIf(isOverfull()) | Alarm.UNFINISHED.bitIf(!due.isEmpty());
   }
 
   boolean isCancelled(int transaction) {
     return cancelled.get(transaction);
   }
 
-  void arrive(int transaction, int hop, ReplyRoute route, Visit.Input input) {
-    if (isVoid(transaction, hop)) {
+  void arrive(Hop hop) {
+    int transaction = hop.transaction();
+    if (isVoid(transaction, hop.number())) {
       return;
     }
     if (stays[transaction] == null) {
-      stays[transaction] = new Stay(transaction, route, site.runner().newParking());
+      stays[transaction] = new Stay(transaction, hop.route(), site.runner().newParking());
     }
-    stays[transaction].accept(hop, input);
+    stays[transaction].accept(hop.number(), hop.input());
     due.set(transaction);
-    if (input instanceof Visit.Call call) {
+    if (hop.input() instanceof Visit.Call call) {
       site.timelines().expect(call.type(), call.key());
     }
   }
@@ -115,17 +119,44 @@ final class Speculation {
     }
   }
 
-  /** Rewinding only ever makes later transactions due, so one pass is enough. */
-  void runDue() {
+  /**
+   * Rewinding only ever makes later transactions due, so one pass is enough. A hop that replaces
+   * nothing goes to {@code newHops}, and any other waits for the round.
+   */
+  void runDue(Carrier newHops) {
     retractedThisRound.clear();
     droppedThisRound.clear();
     site.timelines().readExpected();
     for (int at = due.nextSetBit(0); at >= 0 && !isOverfull(); at = due.nextSetBit(at + 1)) {
       if (stays[at] != null) {
-        run(stays[at]);
+        run(stays[at], newHops);
       }
     }
     due.clear();
+  }
+
+  /**
+   * Runs one new visit after this round's others, if it needs nothing that only a round can do, and
+   * else leaves it due. Says whether it handed on a next hop.
+   */
+  boolean runAlone(Hop hop, Carrier onward) {
+    boolean wasDue = due.get(hop.transaction());
+    arrive(hop);
+    site.timelines().readExpected();
+    Stay stay = stays[hop.transaction()];
+    if (wasDue || stay.isUndone || stay.nextToRun != stay.lastVisit) {
+      return false;
+    }
+    site.counters().increment(Counter.SPRINT_VISITS);
+    Visit visit = stay.nextToRun;
+    Outcome outcome = execute(stay, visit);
+    if (outcome instanceof Outcome.Aborted) {
+      stay.isStale = true; // It will run again in the next round, which can broadcast the abort.
+      return false;
+    }
+    due.clear(stay.transaction);
+    publish(stay, visit, outcome, onward);
+    return visit.sentTo != Visit.NOBODY;
   }
 
   /** Sends off the outcomes of the transactions that ended here, and returns their digest. */
@@ -155,7 +186,7 @@ final class Speculation {
     };
   }
 
-  private void run(Stay stay) {
+  private void run(Stay stay, Carrier newHops) {
     boolean isRevived = stay.isUndone && !isAborted(stay);
     if (stay.isStale || isRevived || (stay.isUndone && stay.nextToRun != null)) {
       rewinder.rewind(stay);
@@ -165,9 +196,7 @@ final class Speculation {
     }
     while (stay.nextToRun != null) {
       Visit visit = stay.nextToRun;
-      stay.nextToRun = visit.next;
-      stay.hasRun = true;
-      publish(stay, visit, execute(stay, visit));
+      publish(stay, visit, execute(stay, visit), newHops);
     }
     if (!stay.isUndone && isAborted(stay)) {
       rewinder.undoAborted(stay);
@@ -175,12 +204,14 @@ final class Speculation {
   }
 
   private Outcome execute(Stay stay, Visit visit) {
+    stay.nextToRun = visit.next;
+    stay.hasRun = true;
     count(visit);
     Facts facts = window.factsOf(stay.transaction);
     site.tracker().beginVisit(stay, rewinder);
     Outcome outcome =
         switch (visit.input) {
-          case Visit.Start _ when window.isCondemned(stay.transaction) -> CONDEMNED;
+          case Visit.Start _ when window.isCondemned(stay.transaction) -> Outcomes.CONDEMNED;
           case Visit.Start(String requestId, byte[] call) ->
               site.runner().start(stay.parking, facts, requestId, call);
           case Visit.Call call when site.timelines().findHere(call.type(), call.key()) == null ->
@@ -192,9 +223,10 @@ final class Speculation {
     return outcome;
   }
 
-  private void publish(Stay stay, Visit visit, Outcome outcome) {
+  private void publish(Stay stay, Visit visit, Outcome outcome, Carrier newHops) {
     int addressee = addresseeOf(visit, outcome);
-    boolean isNews = addressee != visit.sentTo || !saysTheSame(visit.outcome, outcome);
+    boolean isNews = addressee != visit.sentTo || !Outcomes.saysTheSame(visit.outcome, outcome);
+    Carrier carrier = visit.sentTo == Visit.NOBODY ? newHops : byRound;
     if (visit.outcome instanceof Outcome.Aborted && !(outcome instanceof Outcome.Aborted)) {
       site.counters().increment(Counter.REVIVED_ABORTS);
     }
@@ -207,20 +239,22 @@ final class Speculation {
     visit.outcome = outcome;
     visit.sentTo = addressee;
     if (isNews) {
-      send(stay, visit.hop + 1, addressee, outcome);
+      send(stay, visit, carrier);
     }
   }
 
-  private void send(Stay stay, int hop, int addressee, Outcome outcome) {
-    if (outcome instanceof Outcome.Call call) {
+  private void send(Stay stay, Visit visit, Carrier carrier) {
+    int sizeBytes = Outcomes.sizeBytes(visit.outcome);
+    visitBytes += BYTES_PER_VISIT + 2L * sizeBytes;
+    if (visit.sentTo == Visit.EVERYONE) {
+      outbox.abort(stay.transaction, visit.hop + 1);
+    } else if (visit.sentTo != Visit.NOBODY) {
+      site.counters().increment(Counter.CONTINUATIONS_SENT);
+      site.counters().add(Counter.CONTINUATION_BYTES_SENT, sizeBytes);
       site.counters().add(Counter.MISSES, huddledHere.get(stay.transaction) ? 1 : 0);
-      outbox.call(addressee, stay, hop, call);
-    } else if (outcome instanceof Outcome.Return answer) {
-      outbox.answer(stay, hop, answer);
-    } else if (addressee == Visit.EVERYONE) {
-      outbox.abort(stay.transaction, hop);
+      Visit.Input input = Outcomes.nextInput(visit.outcome);
+      carrier.carry(visit.sentTo, new Hop(stay.transaction, visit.hop + 1, stay.route, input));
     }
-    visitBytes += BYTES_PER_VISIT + 2L * bytesOf(outcome).length;
   }
 
   private int addresseeOf(Visit visit, Outcome outcome) {
@@ -229,28 +263,6 @@ final class Speculation {
       case Outcome.Return answer -> answer.worker();
       case Outcome.Aborted _ -> visit.hop == 0 ? Visit.NOBODY : Visit.EVERYONE;
       case Outcome.Committed _, Outcome.Stranded _ -> Visit.NOBODY;
-    };
-  }
-
-  private static boolean saysTheSame(Outcome before, Outcome now) {
-    if (before == null || before.getClass() != now.getClass()) {
-      return false;
-    }
-    if (before instanceof Outcome.Call old && now instanceof Outcome.Call call) {
-      if (old.type().number() != call.type().number() || !old.key().equals(call.key())) {
-        return false;
-      }
-    }
-    return now instanceof Outcome.Aborted || Arrays.equals(bytesOf(before), bytesOf(now));
-  }
-
-  private static byte[] bytesOf(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Call call -> call.message();
-      case Outcome.Return answer -> answer.message();
-      case Outcome.Committed committed -> committed.resultJson();
-      case Outcome.Aborted aborted -> aborted.errorJson();
-      case Outcome.Stranded _ -> Timeline.ABSENT;
     };
   }
 
