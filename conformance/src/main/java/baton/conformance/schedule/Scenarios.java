@@ -39,22 +39,20 @@ public final class Scenarios {
     return switch (Math.floorMod(seed, 4)) {
       case 0 -> tickets(random);
       case 1 -> tangle(random);
-      case 2 -> construct(seed / 4, random);
+      case 2 -> construct(seed / 4);
       default -> generated(seed / SEEDS_PER_PROGRAM, random);
     };
   }
 
-  /** A case of the compiler's suite: its requests, and then more of them in any order. */
-  private static Scenario construct(long number, SplittableRandom random) {
+  /**
+   * A case of the compiler's suite. Some double their state with each request, so none is added.
+   */
+  private static Scenario construct(long number) {
     Subject subject = Constructs.ORDINARY.get(Math.floorMod(number, Constructs.ORDINARY.size()));
-    List<Call> calls = new ArrayList<>(subject.calls());
-    for (int left = random.nextInt(10); left > 0; left--) {
-      calls.add(calls.get(random.nextInt(calls.size())));
-    }
     BothForms forms =
         Constructs.COMPILED.computeIfAbsent(
             subject.name(), _ -> BothForms.of(subject.application()));
-    return numbered(subject.name(), forms, calls);
+    return numbered(subject.name(), forms, subject.calls());
   }
 
   private static Scenario generated(long program, SplittableRandom random) {

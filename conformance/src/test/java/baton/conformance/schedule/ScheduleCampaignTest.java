@@ -15,6 +15,7 @@ class ScheduleCampaignTest {
           Counter.SECOND_HUDDLES,
           Counter.MISSES,
           Counter.HUDDLE_CAPS,
+          Counter.SPRINT_VISITS,
           Counter.COPIES,
           Counter.SPOILED_PREFIXES,
           Counter.OVERFULL_PREFIXES,

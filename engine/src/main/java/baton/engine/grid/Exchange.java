@@ -2,12 +2,12 @@ package baton.engine.grid;
 
 import baton.engine.grid.Packet.Leg;
 import baton.engine.grid.Packet.Parcel;
+import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.ArrayDeque;
-import baton.steps.bytes.ByteReader;
 import java.util.stream.IntStream;
 
 /**

@@ -1,8 +1,8 @@
 package baton.engine.schedule;
 
+import baton.steps.EntityType;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.EntityType;
 import java.util.List;
 
 /** A transaction on its way to its next visit. */
@@ -29,7 +29,8 @@ record Hop(int transaction, int number, ReplyRoute route, Visit.Input input) {
         switch (kind) {
           case START -> new Visit.Start(in.readString(), in.readBytes());
           case CALL ->
-              new Visit.Call(types.get(in.readBelow(types.size())), in.readString(), in.readBytes());
+              new Visit.Call(
+                  types.get(in.readBelow(types.size())), in.readString(), in.readBytes());
           default -> new Visit.Return(in.readBytes());
         };
     return new Hop(transaction, number, route, input);

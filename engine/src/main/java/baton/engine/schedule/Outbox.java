@@ -4,7 +4,6 @@ import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.grid.Exchange;
 import baton.engine.grid.Tally;
-import baton.steps.Outcome;
 import baton.steps.bytes.ByteWriter;
 
 /** Writes one round's messages, which {@link Inbox} reads. */

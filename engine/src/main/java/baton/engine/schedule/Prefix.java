@@ -57,7 +57,12 @@ final class Prefix {
   private long digest;
 
   Prefix(
-      Worksite site, Window window, Exchange exchange, Tuning tuning, Policy policy, boolean copies) {
+      Worksite site,
+      Window window,
+      Exchange exchange,
+      Tuning tuning,
+      Policy policy,
+      boolean copies) {
     this.site = site;
     this.window = window;
     outbox = new Outbox(exchange, site.self(), site.counters());

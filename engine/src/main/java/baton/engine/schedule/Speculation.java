@@ -5,8 +5,6 @@ import baton.steps.Facts;
 import baton.steps.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Predicate;
 
@@ -56,7 +54,8 @@ final class Speculation {
 
   int alarmBits() {
     return rewinder.alarmBits()
- | Alarm.OVERFULL.bitIf(isOverfull()) | Alarm.UNFINISHED.bitIf(!due.isEmpty());
+        | Alarm.OVERFULL.bitIf(isOverfull())
+        | Alarm.UNFINISHED.bitIf(!due.isEmpty());
   }
 
   boolean isCancelled(int transaction) {

@@ -9,7 +9,8 @@ import baton.steps.bytes.ByteWriter;
  *
  * <p>The worker that launches a sprint holds the round open until word comes back that it has
  * stopped, so to everyone else a sprint is just a slow part of that round. It carries only first
- * runs of visits. Anything more, such as a repair or an abort, stops it and waits for the next round.
+ * runs of visits. Anything more, such as a repair or an abort, stops it and waits for the next
+ * round.
  */
 final class Sprints {
   /** A sprint may be running on a state that never was, and only a round can retract it. */
@@ -71,7 +72,11 @@ final class Sprints {
   }
 
   private void send(int worker, Leg leg, Hop hop) {
-    scratch.clear().writeUnsigned(leg.launcher).writeUnsigned(leg.hopsLeft).writeByte(leg.alarmBits);
+    scratch
+        .clear()
+        .writeUnsigned(leg.launcher)
+        .writeUnsigned(leg.hopsLeft)
+        .writeByte(leg.alarmBits);
     if (hop != null) {
       hop.writeTo(scratch);
     }

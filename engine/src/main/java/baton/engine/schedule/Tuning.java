@@ -14,7 +14,12 @@ import java.util.List;
  * @param cacheBytes the encoded size of the entities that stay decoded between batches
  */
 public record Tuning(
-    List<Policy> policies, int mostHuddles, int sprintsPerWorker, int prefixCount, long prefixBytes, long cacheBytes) {
+    List<Policy> policies,
+    int mostHuddles,
+    int sprintsPerWorker,
+    int prefixCount,
+    long prefixBytes,
+    long cacheBytes) {
   public static final Tuning DEFAULT =
       new Tuning(
           List.of(Policy.HUDDLE_EARLY, Policy.HUDDLE_FIRST, Policy.REPAIR_FIRST),
@@ -25,26 +30,32 @@ public record Tuning(
           32 << 20);
 
   public Tuning withPolicies(List<Policy> policies) {
-    return new Tuning(policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
+    return new Tuning(
+        policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
   }
 
   public Tuning withMostHuddles(int mostHuddles) {
-    return new Tuning(policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
+    return new Tuning(
+        policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
   }
 
   public Tuning withSprintsPerWorker(int sprintsPerWorker) {
-    return new Tuning(policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
+    return new Tuning(
+        policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
   }
 
   public Tuning withPrefixCount(int prefixCount) {
-    return new Tuning(policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
+    return new Tuning(
+        policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
   }
 
   public Tuning withPrefixBytes(long prefixBytes) {
-    return new Tuning(policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
+    return new Tuning(
+        policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
   }
 
   public Tuning withCacheBytes(long cacheBytes) {
-    return new Tuning(policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
+    return new Tuning(
+        policies, mostHuddles, sprintsPerWorker, prefixCount, prefixBytes, cacheBytes);
   }
 }
