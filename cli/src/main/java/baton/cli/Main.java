@@ -50,6 +50,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Applications may format with the default locale and zone, so every worker has the same ones.
+    java.util.Locale.setDefault(java.util.Locale.US);
+    java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("UTC"));
     System.exit(commandLine().execute(arguments));
   }
 

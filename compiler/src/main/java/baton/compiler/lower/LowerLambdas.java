@@ -21,11 +21,16 @@ public final class LowerLambdas implements Pass {
     for (ClassNode host : application.classes()) {
       host.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
       int count = 0;
+      java.util.Map<String, Integer> countsByPlace = new java.util.HashMap<>();
       for (MethodNode method : List.copyOf(host.methods)) {
         for (InvokeDynamicInsnNode site : Instructions.of(method, InvokeDynamicInsnNode.class)) {
           if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
             MethodNode target = staticTarget(new Method(host, method), site, count);
-            LambdaClass lambda = new LambdaClass(host, count++, site, target);
+            count++;
+            // Stored lambdas are known by name, so a change to one method must not rename another's.
+            String place = enclosingName(method);
+            String name = place + "$" + countsByPlace.merge(place, 1, Integer::sum);
+            LambdaClass lambda = new LambdaClass(host, name, site, target);
             application.add(lambda.node());
             Instructions.replace(method, site, lambda.callToMake());
           }

@@ -11,6 +11,7 @@ import baton.compiler.code.Types;
 import baton.steps.jdk.Collecting;
 import baton.steps.jdk.Composing;
 import baton.steps.jdk.Defaults;
+import baton.steps.jdk.Exceptions;
 import baton.steps.jdk.Factories;
 import baton.steps.jdk.Hashes;
 import baton.steps.jdk.Replaces;
@@ -118,7 +119,7 @@ final class RedirectCalls {
 
   private static Map<String, List<Replacement>> findReplacements() {
     Map<String, List<Replacement>> found = new HashMap<>();
-    Stream.of(Hashes.class, Factories.class, Collecting.class, Composing.class, Defaults.class)
+    Stream.of(Hashes.class, Factories.class, Collecting.class, Composing.class, Defaults.class, Exceptions.class)
         .flatMap(type -> Arrays.stream(type.getMethods()))
         .filter(method -> method.isAnnotationPresent(Replaces.class))
         .sorted(Comparator.comparing(Object::toString))

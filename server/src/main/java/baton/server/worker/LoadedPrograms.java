@@ -15,6 +15,7 @@ final class LoadedPrograms implements Programs {
 
   @Override
   public Optional<String> refusal(byte[] presentCode, byte[] nextCode) {
-    return Optional.empty();
+    var reasons = Compatibility.check(presentCode, nextCode);
+    return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", reasons));
   }
 }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -30,6 +31,8 @@ public final class Catalog {
   private final Map<Description, Kind> byName = new HashMap<>();
   private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
   private final Map<Slice, Kind> byDescription = new ConcurrentHashMap<>();
+  private final Map<String, Object> constantNames = new TreeMap<>();
+  private final List<Class<?>> classes;
   private final Kind[] stateKinds;
   private final Kind[] referenceKinds;
   private int build;
@@ -38,7 +41,7 @@ public final class Catalog {
   public Catalog(List<Class<?>> applicationClasses, List<EntityType> entityTypes) {
     stateKinds = new Kind[entityTypes.size()];
     referenceKinds = new Kind[entityTypes.size()];
-    List<Class<?>> classes = new ArrayList<>(applicationClasses);
+    classes = new ArrayList<>(applicationClasses);
     classes.sort(Comparator.comparing(Class::getName));
     Map<String, Class<?>> entityClasses = new HashMap<>();
     for (Class<?> type : classes) {
@@ -89,7 +92,9 @@ public final class Catalog {
   void addConstant(Object value, List<String> names) {
     Kind kind = Simple.constant(value);
     add(kind, Sort.CONSTANT, names);
-    constants.putIfAbsent(value, kind);
+    if (constants.putIfAbsent(value, kind) == null) {
+ constantNames.put(names.getFirst(), value);
+}
   }
 
   private void add(Kind kind, Sort sort, List<String> names) {
@@ -99,6 +104,19 @@ public final class Catalog {
     if (kind.description == null) {
       kind.description = new Description(sort, names.getFirst()).toBytes();
     }
+  }
+
+  List<Class<?>> classes() {
+    return classes;
+  }
+
+  /** The constants by the names that they are stored under. */
+  Map<String, Object> constantNames() {
+    return constantNames;
+  }
+
+  boolean has(Sort sort, String name) {
+    return byName.containsKey(new Description(sort, name));
   }
 
   int build() {

@@ -39,16 +39,9 @@ final class Containers {
   }
 
   private static void addLists(BuiltIns kinds) {
-    kinds.<Object>add(44, List.of(0).getClass(), Containers::writeList, Containers::readStrict);
-    kinds.<Object>add(
-        45,
-        List.of().getClass(),
-        (out, list) -> {
-          out.bytes.writeBoolean(allowsNull((List<?>) list));
-          writeList(out, list);
-        },
-        in -> in.readBoolean() ? Stream.of(readElements(in)).toList() : readStrict(in));
-    kinds.alias(45, List.of(0, 1).subList(0, 1).getClass());
+kinds.<Object>add(44, Sizes.SHORT_LIST, Containers::writeList, Containers::readList);
+kinds.alias(44, Sizes.LONG_LIST);
+kinds.alias(44, Sizes.SUBLIST);
     kinds.<Object>add(
         46,
         Collections.singletonList(0).getClass(),
@@ -88,39 +81,42 @@ final class Containers {
         in -> in.readValue() instanceof Double n ? OptionalDouble.of(n) : OptionalDouble.empty());
   }
 
-  /** {@code Stream.toList} and {@code List.of} make one class, but only the first allows null. */
-  private static boolean allowsNull(List<?> list) {
-    for (int i = 0; i < list.size(); i++) {
-      if (list.get(i) == null) {
-        return true;
-      }
-    }
-    if (!list.isEmpty() && List.copyOf(list) == list) {
-      return false;
-    }
-    // Only a strict empty list is this one. A strict sublist passes for lenient, and so
-    // answers a search for null rather than throwing.
-    return !list.isEmpty() || list != List.of();
-  }
+/** {@code Stream.toList} and {@code List.of} make one class, but only the first allows null. */
+private static boolean allowsNull(List<?> list) {
+if (list.getClass() == Sizes.SHORT_LIST) { return false; }
+try {
+// Copying gives back a strict list as it is, which spares the common case an exception.
+boolean isStrict = list.getClass() == Sizes.LONG_LIST && !list.isEmpty() && holdsNoNull(list) && List.copyOf(list) == list;
+return !isStrict && list != List.of() && list.indexOf(null) < list.size();
+} catch (NullPointerException refusedNull) {
+return false;
+}
+}
 
-  private static void writeList(ValueWriter out, Object value) {
-    List<?> list = (List<?>) value;
-    out.bytes.writeUnsigned(list.size());
-    for (int i = 0; i < list.size(); i++) {
-      out.writeValue(list.get(i));
-    }
-    out.requireWithinLimit();
-  }
+private static boolean holdsNoNull(List<?> list) {
+for (int i = 0; i < list.size(); i++) {
+if (list.get(i) == null) { return false; }
+}
+return true;
+}
 
-  private static Object[] readElements(ValueReader in) {
-    Object[] elements = new Object[in.bytes.readCount()];
-    Arrays.setAll(elements, _ -> in.readValue());
-    return elements;
-  }
+private static void writeList(ValueWriter out, Object value) {
+List<?> list = (List<?>) value;
+out.bytes.writeUnsigned(2L * list.size() + (allowsNull(list) ? 1 : 0));
+for (int i = 0; i < list.size(); i++) {
+out.writeValue(list.get(i));
+}
+out.requireWithinLimit();
+}
 
-  private static Object readStrict(ValueReader in) {
-    return List.of(readElements(in));
-  }
+private static Object readList(ValueReader in) {
+int header = in.bytes.readBelow(2 * in.bytes.remaining());
+Object[] elements = new Object[header / 2];
+for (int i = 0; i < elements.length; i++) {
+elements[i] = in.readValue();
+}
+return header % 2 == 0 ? List.of(elements) : Arrays.stream(elements).toList();
+}
 
   private static void writeEntry(ValueWriter out, Map.Entry<?, ?> entry) {
     out.writeValue(entry.getKey());

@@ -18,7 +18,7 @@ final class Migration extends Layout {
   record Gone(String name) implements Coded {}
 
   private final Description stored;
-  private final Map<String, Field> fields = new HashMap<>();
+  private final Map<String, Field> fields;
 
   /** {@code current} is null if the class is gone. */
   Migration(Description stored, Layout current) {
@@ -27,11 +27,17 @@ final class Migration extends Layout {
         stored.sort(),
         current == null ? null : current.prototype());
     this.stored = stored;
+    fields = fieldsByAnyName(type);
+  }
+
+  static Map<String, Field> fieldsByAnyName(Class<?> type) {
+    Map<String, Field> fields = new HashMap<>();
     Map<String, Field> named = fieldsOf(type);
     for (Field field : named.values()) {
       oldNames(field.getAnnotation(Renamed.class)).forEach(name -> fields.put(name, field));
     }
     fields.putAll(named);
+    return fields;
   }
 
   static List<String> oldNames(Renamed annotation) {

@@ -2,6 +2,7 @@ package baton.steps.jdk;
 
 import baton.Entity;
 import baton.steps.codec.Coded;
+import baton.steps.journal.Tracked;
 import baton.steps.values.Identity;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Hashes {
       case null -> 0;
       case Enum<?> constant -> constant.name().hashCode();
       case Coded own -> own.hashCode();
+case Tracked own -> own.hashCode();
       case List<?> list -> ofList(list);
       case Set<?> set -> ofSet(set);
       case Map<?, ?> map -> ofSet(map.entrySet());

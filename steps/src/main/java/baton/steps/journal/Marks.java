@@ -23,8 +23,8 @@ public final class Marks {
 
   static final long FLAGS = KEPT | SAVED;
 
-  /** Arrays and the JDK's exceptions have no room for a mark, so frozen ones are listed here. */
-  private static final Map<Key, Long> FROZEN = new ConcurrentHashMap<>();
+  /** Arrays and the JDK's exceptions have no room for a mark, so theirs are listed here. */
+  private static final Map<Key, Long> SIDE_TABLE = new ConcurrentHashMap<>();
 
   private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
 
@@ -53,35 +53,34 @@ public final class Marks {
     if (value.getClass().isArray() && !mayBeFrozen(Array.getLength(value))) {
       return 0;
     }
-    return FROZEN.isEmpty() ? 0 : FROZEN.getOrDefault(new Key(value, null), 0L);
+    return SIDE_TABLE.isEmpty() ? 0 : SIDE_TABLE.getOrDefault(new Key(value, null), 0L);
   }
 
-  /** Journals nothing. An object that is not {@link Tracked} remembers only a frozen mark. */
+  /** Journals nothing. An array remembers only a frozen mark, and a JDK exception that or {@link #KEPT}. */
   public static void set(Object value, long mark) {
     if (value instanceof Tracked tracked) {
       tracked.batonMark(mark);
-    } else if (isFrozen(mark)) {
+    } else if (isFrozen(mark) || (mark == KEPT && value instanceof Throwable)) {
       for (Reference<?> gone = COLLECTED.poll(); gone != null; gone = COLLECTED.poll()) {
-        FROZEN.remove(gone);
+        SIDE_TABLE.remove(gone);
       }
       if (value.getClass().isArray()) {
         FROZEN_LENGTHS[Array.getLength(value) % FROZEN_LENGTHS.length] = true;
       }
-      FROZEN.put(new Key(value, COLLECTED), mark);
+      SIDE_TABLE.put(new Key(value, COLLECTED), mark);
     }
   }
 
   /** Notes that an object which is not frozen has become part of an entity's state. */
-  public static void keep(Tracked object) {
-    object.batonMark(object.batonMark() | KEPT);
+  public static void keep(Object value) {
+set(value, of(value) | KEPT);
   }
 
   static void thaw(Object value, long oldMark) {
-    if (value instanceof Tracked tracked) {
-      tracked.batonMark(oldMark & KEPT);
-    } else {
-      FROZEN.remove(new Key(value, null));
-    }
+    if (!(value instanceof Tracked)) {
+SIDE_TABLE.remove(new Key(value, null));
+}
+set(value, oldMark & KEPT);
   }
 
   static boolean mayBeFrozen(int arrayLength) {

@@ -81,8 +81,9 @@ final class Cursor<E> implements ListIterator<E> {
     list.requireWritable();
     list.requireUnchanged(expectedChanges);
     list.insert(next, element);
-    next++;
-    last = -1;
+    // The JDK lets a reversed list's iterator remove or set what it has just added.
+last = list.isReversedView() ? next : -1;
+next++;
     expectedChanges = list.changes();
   }
 

@@ -152,7 +152,12 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
     }
 
     @Override
-    int changes() {
+boolean isReversedView() {
+return true;
+}
+
+@Override
+int changes() {
       return forwards.changes();
     }
 

@@ -73,7 +73,12 @@ public final class ListView<E> extends TrackedList<E> {
   }
 
   @Override
-  void requireWritable() {
+boolean isReversedView() {
+return backwards;
+}
+
+@Override
+void requireWritable() {
     if (readOnly) {
       throw new UnsupportedOperationException();
     } else if (backing instanceof TrackedList<E> list) {

@@ -41,7 +41,11 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
   /** The number of structural changes so far, by which iterators fail fast. */
   abstract int changes();
 
-  /** Throws if this kind of list never changes, even where the call would change nothing. */
+  boolean isReversedView() {
+return false;
+}
+
+/** Throws if this kind of list never changes, even where the call would change nothing. */
   void requireWritable() {}
 
   /** Replaces a range by these elements, as one structural change where that matters. */

@@ -2,6 +2,7 @@ package baton.steps.values;
 
 import baton.Entity;
 import baton.steps.Context;
+import baton.steps.codec.Sizes;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
 import java.math.BigDecimal;
@@ -13,8 +14,6 @@ import java.util.UUID;
 
 /** {@code ==} and the default {@code equals}, as they would be if nothing were ever copied. */
 public final class Identity {
-  private static final Class<?> SHORT_LIST = List.of(0).getClass();
-  private static final Class<?> LONG_LIST = List.of().getClass();
 
   private Identity() {}
 
@@ -47,11 +46,11 @@ public final class Identity {
   public static boolean equal(Object first, Object second) {
     if (first instanceof String text) {
       return text.equals(second);
-    } else if (first == null || second == null) {
-      return first == second;
-    }
-    boolean comparesByIdentity = !(first instanceof Tracked) && hasIdentity(first);
-    return comparesByIdentity ? first == second || isCopy(first, second) : first.equals(second);
+    } else if (first == null) {
+return second == null;
+}
+boolean comparesByIdentity = !(first instanceof Tracked) && hasIdentity(first);
+return comparesByIdentity ? same(first, second) : first.equals(second);
   }
 
   private static boolean hasIdentity(Object value) {
@@ -67,7 +66,7 @@ public final class Identity {
   }
 
   private static boolean sameValue(Object first, Object second) {
-    if (isImmutableList(first) && isImmutableList(second)) {
+    if (Sizes.isImmutableList(first) && Sizes.isImmutableList(second)) {
       List<?> left = (List<?>) first;
       List<?> right = (List<?>) second;
       boolean alike = left.size() == right.size();
@@ -89,10 +88,6 @@ public final class Identity {
     return first instanceof Number || first instanceof UUID || first instanceof Record
         ? first.equals(second)
         : same(first, second);
-  }
-
-  private static boolean isImmutableList(Object value) {
-    return value.getClass() == SHORT_LIST || value.getClass() == LONG_LIST;
   }
 
   /** These do have an identity in Java, but no room for a mark. */

@@ -82,7 +82,7 @@ final class Keeper implements Walk {
     additions.values().clear();
   }
 
-  /** Whether the entity's state reaches this array, which has no mark that could say. */
+  /** The arrays that the entity's state reaches. They have no mark that could say so. */
   Set<Object> arraysIn(CompiledEntity entity) {
     Set<Object> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     Walk collect =
@@ -129,11 +129,11 @@ final class Keeper implements Walk {
   }
 
   private boolean markKept(Object value, Object holder) {
-    if (!(value instanceof Tracked tracked)) {
-      journal.arrays().forgetNewborn(value);
-    } else if (!Marks.isFrozen(tracked.batonMark())) {
-      Marks.keep(tracked);
-    }
+    if (value.getClass().isArray()) {
+journal.arrays().forgetNewborn(value);
+} else if (!Marks.isFrozen(Marks.of(value))) {
+Marks.keep(value);
+}
     return true;
   }
 

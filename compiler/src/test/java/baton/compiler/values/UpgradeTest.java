@@ -1,0 +1,93 @@
+package baton.compiler.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.steps.Program;
+import baton.steps.run.Compatibility;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class UpgradeTest {
+  private static final String FIRST =
+      """
+      public class Main {
+        @Workflow public static void open() { new Cart("c"); }
+      }
+      enum Size { SMALL, LARGE }
+      record Line(String sku, int count, Size size) {}
+      class Note { List<Note> replies = new ArrayList<>(List.of(this)); }
+      class Cart extends Entity {
+        int total = 7;
+        String owner = "ann";
+        Note[] notes = {new Note()};
+        Map<Line, Integer> prices = new HashMap<>(Map.of(new Line("a", 2, Size.LARGE), 30));
+        Map<Size, String> labels = new EnumMap<>(Map.of(Size.SMALL, "s", Size.LARGE, "l"));
+        Set<String> tags = new TreeSet<>((a, b) -> b.compareTo(a));
+        Cart(String key) { super(key); tags.addAll(List.of("x", "y")); }
+      }
+      """;
+
+  private static final String SECOND =
+      """
+      public class Main {
+        @Workflow public static String show() { return Entity.get(Cart.class, "c").show(); }
+      }
+      enum Size { @Renamed("LARGE") BIG, MEDIUM, SMALL }
+      @Renamed("shop.Line")
+      record Item(@Renamed("sku") String code, long count, Size size, String colour) {}
+      class Cart extends Entity {
+        long total;
+        @Renamed("owner") String customer;
+        boolean paid;
+        Map<Item, Integer> prices;
+        Map<Size, String> labels;
+        Set<String> tags = new TreeSet<>((a, b) -> b.compareTo(a));
+        Cart(String key) { super(key); }
+        String show() {
+          tags.stream().map(tag -> tag + "!").toList().forEach(tags::add);
+          return total + customer + paid + prices.get(new Item("a", 2, Size.BIG, null)) + labels + tags;
+        }
+      }
+      """;
+
+  private static final Program OLD = OneWorker.compile(FIRST);
+
+  @Test
+  void addedRemovedRenamedAndWidenedFieldsAreRead() {
+    Program next = OneWorker.compile(SECOND);
+    assertThat(Compatibility.check(OLD, next)).isEmpty();
+    OneWorker before = new OneWorker(OLD, Map.of());
+    before.run("open", "[]");
+
+    OneWorker after = new OneWorker(next, before.store());
+    assertThat(after.run("show", "[]")).isEqualTo("\"7annfalse30{BIG=l, SMALL=s}[y!, y, x!, x]\"");
+    after.store();
+    assertThat(after.run("show", "[]")).startsWith("\"7annfalse30{BIG=l, SMALL=s}[y!!, ");
+  }
+
+  @Test
+  void everyChangeThatWouldStrandDataIsNamed() {
+    String changed =
+        FIRST
+            .replace("int total = 7", "String total")
+            .replace("{ SMALL, LARGE }", "{ SMALL, BIG }")
+            .replace("Size.LARGE", "Size.BIG")
+            .replace("Note", "Remark")
+            .replace("tags.addAll(", "tags.removeIf(String::isEmpty); tags.addAll(");
+    List<String> reasons = Compatibility.check(OLD, OneWorker.compile(changed));
+    assertThat(reasons)
+        .anyMatch(reason -> reason.contains("Cart.total was a int and is now a String"))
+        .anyMatch(reason -> reason.contains("shop.Size.LARGE is gone"))
+        .anyMatch(reason -> reason.contains("@Renamed(\"shop.Note\")"))
+        .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart.tags"));
+  }
+
+  @Test
+  void anEntityClassCannotGo() {
+    assertThat(Compatibility.check(OLD, OneWorker.compile(FIRST.replace("Cart", "Basket"))))
+        .singleElement()
+        .asString()
+        .startsWith("The class Cart is gone");
+  }
+}

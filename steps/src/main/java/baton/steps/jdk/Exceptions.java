@@ -1,0 +1,27 @@
+package baton.steps.jdk;
+
+import baton.steps.Context;
+import baton.steps.journal.Marks;
+
+/** The JDK's ways to change an exception. They cannot be undone, so a stored one refuses them. */
+public final class Exceptions {
+  private Exceptions() {}
+
+  @Replaces(Throwable.class)
+  public static void addSuppressed(Throwable exception, Throwable suppressed) {
+    requireOwn(exception).addSuppressed(suppressed);
+  }
+
+  @Replaces(Throwable.class)
+  public static Throwable initCause(Throwable exception, Throwable cause) {
+    return requireOwn(exception).initCause(cause);
+  }
+
+  private static Throwable requireOwn(Throwable exception) {
+    long mark = Marks.of(exception);
+    if (Marks.isFrozen(mark) || Marks.isKept(mark)) {
+      throw Context.current().meter.unsupported("a change to an exception that is stored or shared. Make a new one with it as the cause");
+    }
+    return exception;
+  }
+}

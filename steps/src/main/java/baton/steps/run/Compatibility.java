@@ -1,0 +1,19 @@
+package baton.steps.run;
+
+import baton.steps.Program;
+import baton.steps.codec.Upgrade;
+import java.util.List;
+
+/** Decides whether a new version of an application can read all that the old one may have stored. */
+public final class Compatibility {
+  private Compatibility() {}
+
+  /** The reasons why the deploy would strand stored data, each a sentence. Empty if it is safe. */
+  public static List<String> check(byte[] oldJar, byte[] newJar) {
+    return check(Programs.load(oldJar), Programs.load(newJar));
+  }
+
+  public static List<String> check(Program old, Program next) {
+    return Upgrade.obstacles(((CompiledProgram) old).catalog(), ((CompiledProgram) next).catalog());
+  }
+}
