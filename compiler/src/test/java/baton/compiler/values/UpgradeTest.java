@@ -77,7 +77,7 @@ class UpgradeTest {
             .replace("tags.addAll(", "tags.removeIf(String::isEmpty); tags.addAll(");
     List<String> reasons = Compatibility.check(OLD, OneWorker.compile(changed));
     assertThat(reasons)
-        .anyMatch(reason -> reason.contains("Cart.total was a int and is now a String"))
+        .anyMatch(reason -> reason.contains("Cart.total was int and is now String"))
         .anyMatch(reason -> reason.contains("shop.Size.LARGE is gone"))
         .anyMatch(reason -> reason.contains("@Renamed(\"shop.Note\")"))
         .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart.tags"));

@@ -18,6 +18,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Comparator;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
+import baton.steps.util.TreeMap;
+import baton.steps.util.TreeSet;
+import baton.steps.util.PriorityQueue;
+
 
 /**
  * Compares two versions of an application, following the types of the fields that survive from
@@ -31,7 +40,8 @@ public final class Upgrade {
           List.of(char.class, int.class, double.class),
           List.of(byte.class, short.class, float.class, double.class));
 
-  private static final Set<String> SORTED = Set.of("Tree", "Sorted", "Navigable", "Queue");
+  private static final List<Class<?>> SORTED = List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
+private static final List<Class<?>> ORDERING = List.of(Comparator.class, Function.class, ToIntFunction.class, ToLongFunction.class, ToDoubleFunction.class);
 
   private final Catalog old;
   private final Catalog next;
@@ -105,7 +115,7 @@ public final class Upgrade {
               String holder = nameOf(type) + "." + name;
               if (newField != null && !fits(field.getGenericType(), newField.getGenericType())) {
                 obstacles.add(
-                    "%s was a %s and is now a %s. Give the new field another name, and fill it from the old one."
+                    "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
                         .formatted(holder, nameOf(field.getGenericType()), nameOf(newField.getGenericType())));
               } else if (newField != null) {
                 checkContents(field.getGenericType(), newField.getGenericType(), field, holder);
@@ -154,7 +164,8 @@ public final class Upgrade {
       return declared.isAssignableFrom(type)
           && (declared != Object.class || (Coded.class.isAssignableFrom(type) || type.isEnum()) && !isNumbered(type));
     }
-    boolean isSorted = SORTED.stream().anyMatch(declared.getSimpleName()::contains);
+    boolean isSorted = SORTED.stream().anyMatch(sorted -> declared != Object.class && declared.isAssignableFrom(sorted))
+&& ORDERING.stream().anyMatch(each -> each.isAssignableFrom(type));
     return (declared != Object.class && declared.isAssignableFrom(type))
         || (isSorted
             && field != null

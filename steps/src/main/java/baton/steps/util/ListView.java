@@ -45,7 +45,9 @@ public final class ListView<E> extends TrackedList<E> {
   }
 
   static <E> List<E> range(TrackedList<E> list, int from, int to) {
-    if (from < 0 || to > list.size()) {
+if (list.isReversedView()) {
+Objects.checkFromToIndex(from, to, list.size());
+} else if (from < 0 || to > list.size()) {
       throw new IndexOutOfBoundsException(from < 0 ? "fromIndex = " + from : "toIndex = " + to);
     } else if (from > to) {
       throw new IllegalArgumentException("fromIndex(" + from + ") > toIndex(" + to + ")");
@@ -74,7 +76,7 @@ public final class ListView<E> extends TrackedList<E> {
 
   @Override
 boolean isReversedView() {
-return backwards;
+return backwards || (backing instanceof TrackedList<E> list && list.isReversedView());
 }
 
 @Override

@@ -81,7 +81,9 @@ transcript.append(" throws ").append(familyOf(thrown)).append('\n');
       throw new IllegalStateException(e);
     }
     transcript.append(" = ").append(result instanceof Iterator ? "" : show(result)).append('\n');
-    Class<?> type = result instanceof Map.Entry ? Map.Entry.class : method.getReturnType();
+    // Java leaves open whether the entry at an end of an entry set is the live one.
+boolean isEntry = result instanceof Map.Entry && !method.getName().matches(".*(First|Last)");
+Class<?> type = isEntry ? Map.Entry.class : method.getReturnType();
     if (result != null && type.isInterface() && depth < 3) {
       for (int i = result instanceof Iterator ? 8 : 2; i > 0; i--) {
         call(result, type, depth + 1);
