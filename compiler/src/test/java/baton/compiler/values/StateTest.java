@@ -23,8 +23,8 @@ class StateTest {
             @Workflow public static int change(int how, int size) { return shelf().change(how, size); }
             @Workflow public static void hoard() { shelf().hoard(); }
             @Workflow public static int pass(int size) { return shelf().length(new long[size]); }
-            @Workflow public static int give(List<List<String>> rows) { return shelf().keep(rows); }
-            @Workflow public static int lend(List<List<String>> rows) { return shelf().keep(rows) + rows.size(); }
+            @Workflow public static int give(List<List<String>> rows) { shelf().keep(rows); return shelf().extend(); }
+            @Workflow public static int lend(List<List<String>> rows) { shelf().keep(rows); return shelf().extend() + rows.size(); }
           }
           class Link { Link next; String text; }
           class Shelf extends Entity {
@@ -66,7 +66,8 @@ class StateTest {
 
             void hoard() { Object[] box = {names.iterator()}; anything = box[0]; }
             int length(long[] values) { return values.length; }
-            int keep(List<List<String>> rows) { anything = rows; rows.getFirst().add("more"); return rows.getFirst().size(); }
+            void keep(Object rows) { anything = rows; }
+            int extend() { List<String> row = ((List<List<String>>) anything).getFirst(); row.add("more"); return row.size(); }
           }
           """);
 

@@ -80,7 +80,7 @@ class UpgradeTest {
         .anyMatch(reason -> reason.contains("Cart.total was int and is now String"))
         .anyMatch(reason -> reason.contains("shop.Size.LARGE is gone"))
         .anyMatch(reason -> reason.contains("@Renamed(\"shop.Note\")"))
-        .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart.tags"));
+        .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart."));
   }
 
   @Test

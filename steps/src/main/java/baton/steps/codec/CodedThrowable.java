@@ -5,7 +5,11 @@ public interface CodedThrowable extends Coded {
   /** The message that was given to the constructor, whatever {@code getMessage} says now. */
   String batonMessage();
 
-  Throwable batonCause();
+  default boolean batonIgnoresSuppressed() {
+return false;
+}
+
+Throwable batonCause();
 
   void batonCause(Throwable cause);
 }

@@ -1,6 +1,7 @@
 package baton.steps.jdk;
 
 import baton.steps.Context;
+import baton.steps.codec.CodedThrowable;
 import baton.steps.journal.Marks;
 
 /** The JDK's ways to change an exception. They cannot be undone, so a stored one refuses them. */
@@ -9,7 +10,10 @@ public final class Exceptions {
 
   @Replaces(Throwable.class)
   public static void addSuppressed(Throwable exception, Throwable suppressed) {
-    requireOwn(exception).addSuppressed(suppressed);
+    boolean isMistake = suppressed == null || suppressed == exception;
+if (isMistake || !(exception instanceof CodedThrowable own && own.batonIgnoresSuppressed())) {
+requireOwn(exception).addSuppressed(suppressed);
+}
   }
 
   @Replaces(Throwable.class)
