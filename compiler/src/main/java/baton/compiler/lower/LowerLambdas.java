@@ -27,7 +27,8 @@ public final class LowerLambdas implements Pass {
           if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
             MethodNode target = staticTarget(new Method(host, method), site, count);
             count++;
-            // Stored lambdas are known by name, so a change to one method must not rename another's.
+            // Stored lambdas are known by name, so a change to one method must not rename
+            // another's.
             String place = enclosingName(method);
             String name = place + "$" + countsByPlace.merge(place, 1, Integer::sum);
             LambdaClass lambda = new LambdaClass(host, name, site, target);

@@ -137,11 +137,12 @@ final class ArrayBarriers {
     before.call(Barriers.class, "beforeWriting").loadAll(parameters, firstSlot);
     code.instructions.insertBefore(call, before.instructions());
     if (call.desc.contains("Comparator") || call.desc.contains("/function/")) {
- // A function may call other entities, and the visit in which the call ends has written too.
- Code again = range(new Code(), arraySlot, writer.extent).call(Barriers.class, "beforeWriting");
- code.instructions.insert(call, again.instructions());
-}
-if (writer.storesNewValues) {
+      // A function may call other entities, and the visit in which the call ends has written too.
+      Code again =
+          range(new Code(), arraySlot, writer.extent).call(Barriers.class, "beforeWriting");
+      code.instructions.insert(call, again.instructions());
+    }
+    if (writer.storesNewValues) {
       Code after = range(new Code(), arraySlot, writer.extent).call(Barriers.class, "afterWriting");
       code.instructions.insert(call, after.instructions());
     }

@@ -31,7 +31,9 @@ final class QuietExceptions {
       if (noted) {
         type.fields.add(new FieldNode(ACC_PRIVATE | ACC_SYNTHETIC, FIELD, "Z", null, null));
         Code getter = new Code().self().field(GETFIELD, type.name, FIELD, Type.BOOLEAN_TYPE);
-        getter.op(IRETURN).define(type, ACC_PUBLIC | ACC_SYNTHETIC, "batonIgnoresSuppressed", "()Z");
+        getter
+            .op(IRETURN)
+            .define(type, ACC_PUBLIC | ACC_SYNTHETIC, "batonIgnoresSuppressed", "()Z");
       }
     }
   }

@@ -119,7 +119,13 @@ final class RedirectCalls {
 
   private static Map<String, List<Replacement>> findReplacements() {
     Map<String, List<Replacement>> found = new HashMap<>();
-    Stream.of(Hashes.class, Factories.class, Collecting.class, Composing.class, Defaults.class, Exceptions.class)
+    Stream.of(
+            Hashes.class,
+            Factories.class,
+            Collecting.class,
+            Composing.class,
+            Defaults.class,
+            Exceptions.class)
         .flatMap(type -> Arrays.stream(type.getMethods()))
         .filter(method -> method.isAnnotationPresent(Replaces.class))
         .sorted(Comparator.comparing(Object::toString))

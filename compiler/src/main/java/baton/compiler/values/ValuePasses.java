@@ -31,7 +31,7 @@ public final class ValuePasses {
 
   public void runAfterSplitting() {
     RecordMethods.expand(application);
-QuietExceptions.note(application);
+    QuietExceptions.note(application);
     renameIn(application.classes());
     RedirectCalls.redirect(application);
     StateClasses classes = new StateClasses(application, freeRecords);

@@ -41,7 +41,8 @@ final class OneWorker implements Host {
   /** The source declares a public class {@code Main}, and whatever else it needs. */
   static Program compile(String source) {
     return Programs.load(
-        Compiler.compile(ApplicationReader.fromSources(Map.of("shop/Main.java", IMPORTS + source))));
+        Compiler.compile(
+            ApplicationReader.fromSources(Map.of("shop/Main.java", IMPORTS + source))));
   }
 
   /** Runs a workflow of {@code Main}, and returns the JSON of its result or its error. */
@@ -81,7 +82,8 @@ final class OneWorker implements Host {
         type.name() + "/" + key,
         name -> {
           Cell cell = new Cell(type, key);
-          cell.entity = stored.containsKey(name) ? runner.decode(type, key, stored.get(name)) : null;
+          cell.entity =
+              stored.containsKey(name) ? runner.decode(type, key, stored.get(name)) : null;
           return cell;
         });
   }

@@ -109,7 +109,9 @@ class StateTest {
       assertThat(decoding.run("change", arguments)).isEqualTo(replies.getLast());
       assertThat(decoding.store().get("Shelf/s").length).isLessThan(20_500);
     }
-    assertThat(replies).filteredOn(reply -> reply.contains("LimitExceeded")).hasSizeBetween(50, 1_000);
+    assertThat(replies)
+        .filteredOn(reply -> reply.contains("LimitExceeded"))
+        .hasSizeBetween(50, 1_000);
     assertThat(worker.store().get("Shelf/s")).isEqualTo(decoding.store().get("Shelf/s"));
   }
 

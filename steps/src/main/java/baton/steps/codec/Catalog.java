@@ -93,8 +93,8 @@ public final class Catalog {
     Kind kind = Simple.constant(value);
     add(kind, Sort.CONSTANT, names);
     if (constants.putIfAbsent(value, kind) == null) {
- constantNames.put(names.getFirst(), value);
-}
+      constantNames.put(names.getFirst(), value);
+    }
   }
 
   private void add(Kind kind, Sort sort, List<String> names) {

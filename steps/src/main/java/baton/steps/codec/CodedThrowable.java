@@ -6,10 +6,10 @@ public interface CodedThrowable extends Coded {
   String batonMessage();
 
   default boolean batonIgnoresSuppressed() {
-return false;
-}
+    return false;
+  }
 
-Throwable batonCause();
+  Throwable batonCause();
 
   void batonCause(Throwable cause);
 }

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /** The JDK's immutable holders of other values, which compiled code uses as they are. */
 final class Containers {
@@ -39,9 +38,9 @@ final class Containers {
   }
 
   private static void addLists(BuiltIns kinds) {
-kinds.<Object>add(44, Sizes.SHORT_LIST, Containers::writeList, Containers::readList);
-kinds.alias(44, Sizes.LONG_LIST);
-kinds.alias(44, Sizes.SUBLIST);
+    kinds.<Object>add(44, Sizes.SHORT_LIST, Containers::writeList, Containers::readList);
+    kinds.alias(44, Sizes.LONG_LIST);
+    kinds.alias(44, Sizes.SUBLIST);
     kinds.<Object>add(
         46,
         Collections.singletonList(0).getClass(),
@@ -81,42 +80,50 @@ kinds.alias(44, Sizes.SUBLIST);
         in -> in.readValue() instanceof Double n ? OptionalDouble.of(n) : OptionalDouble.empty());
   }
 
-/** {@code Stream.toList} and {@code List.of} make one class, but only the first allows null. */
-private static boolean allowsNull(List<?> list) {
-if (list.getClass() == Sizes.SHORT_LIST) { return false; }
-try {
-// Copying gives back a strict list as it is, which spares the common case an exception.
-boolean isStrict = list.getClass() == Sizes.LONG_LIST && !list.isEmpty() && holdsNoNull(list) && List.copyOf(list) == list;
-return !isStrict && list != List.of() && list.indexOf(null) < list.size();
-} catch (NullPointerException refusedNull) {
-return false;
-}
-}
+  /** {@code Stream.toList} and {@code List.of} make one class, but only the first allows null. */
+  private static boolean allowsNull(List<?> list) {
+    if (list.getClass() == Sizes.SHORT_LIST) {
+      return false;
+    }
+    try {
+      // Copying gives back a strict list as it is, which spares the common case an exception.
+      boolean isStrict =
+          list.getClass() == Sizes.LONG_LIST
+              && !list.isEmpty()
+              && holdsNoNull(list)
+              && List.copyOf(list) == list;
+      return !isStrict && list != List.of() && list.indexOf(null) < list.size();
+    } catch (NullPointerException refusedNull) {
+      return false;
+    }
+  }
 
-private static boolean holdsNoNull(List<?> list) {
-for (int i = 0; i < list.size(); i++) {
-if (list.get(i) == null) { return false; }
-}
-return true;
-}
+  private static boolean holdsNoNull(List<?> list) {
+    for (int i = 0; i < list.size(); i++) {
+      if (list.get(i) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-private static void writeList(ValueWriter out, Object value) {
-List<?> list = (List<?>) value;
-out.bytes.writeUnsigned(2L * list.size() + (allowsNull(list) ? 1 : 0));
-for (int i = 0; i < list.size(); i++) {
-out.writeValue(list.get(i));
-}
-out.requireWithinLimit();
-}
+  private static void writeList(ValueWriter out, Object value) {
+    List<?> list = (List<?>) value;
+    out.bytes.writeUnsigned(2L * list.size() + (allowsNull(list) ? 1 : 0));
+    for (int i = 0; i < list.size(); i++) {
+      out.writeValue(list.get(i));
+    }
+    out.requireWithinLimit();
+  }
 
-private static Object readList(ValueReader in) {
-int header = in.bytes.readBelow(2 * in.bytes.remaining());
-Object[] elements = new Object[header / 2];
-for (int i = 0; i < elements.length; i++) {
-elements[i] = in.readValue();
-}
-return header % 2 == 0 ? List.of(elements) : Arrays.stream(elements).toList();
-}
+  private static Object readList(ValueReader in) {
+    int header = in.bytes.readBelow(2 * in.bytes.remaining());
+    Object[] elements = new Object[header / 2];
+    for (int i = 0; i < elements.length; i++) {
+      elements[i] = in.readValue();
+    }
+    return header % 2 == 0 ? List.of(elements) : Arrays.stream(elements).toList();
+  }
 
   private static void writeEntry(ValueWriter out, Map.Entry<?, ?> entry) {
     out.writeValue(entry.getKey());

@@ -19,16 +19,16 @@ public final class Sizes {
   private static final int SCALAR_BYTES = 32;
   private static final int DEEPEST = 16;
   static final Class<?> SUBLIST = List.of(0, 1).subList(0, 1).getClass();
-static final Class<?> SHORT_LIST = List.of(0).getClass();
+  static final Class<?> SHORT_LIST = List.of(0).getClass();
   static final Class<?> LONG_LIST = List.of().getClass();
 
   private Sizes() {}
 
-/** Whether it came from {@code List.of}, {@code List.copyOf} or {@code Stream.toList}. */
-public static boolean isImmutableList(Object value) {
-Class<?> type = value.getClass();
-return type == SHORT_LIST || type == LONG_LIST || type == SUBLIST;
-}
+  /** Whether it came from {@code List.of}, {@code List.copyOf} or {@code Stream.toList}. */
+  public static boolean isImmutableList(Object value) {
+    Class<?> type = value.getClass();
+    return type == SHORT_LIST || type == LONG_LIST || type == SUBLIST;
+  }
 
   /**
    * A quick upper bound for a value that is deeply immutable and has no identity. For any other,

@@ -3,6 +3,9 @@ package baton.steps.codec;
 import baton.Entity;
 import baton.steps.Lambda;
 import baton.steps.codec.Description.Sort;
+import baton.steps.util.PriorityQueue;
+import baton.steps.util.TreeMap;
+import baton.steps.util.TreeSet;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
@@ -13,20 +16,16 @@ import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.Comparator;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
-import java.util.function.ToDoubleFunction;
-import baton.steps.util.TreeMap;
-import baton.steps.util.TreeSet;
-import baton.steps.util.PriorityQueue;
-
 
 /**
  * Compares two versions of an application, following the types of the fields that survive from
@@ -40,8 +39,15 @@ public final class Upgrade {
           List.of(char.class, int.class, double.class),
           List.of(byte.class, short.class, float.class, double.class));
 
-  private static final List<Class<?>> SORTED = List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
-private static final List<Class<?>> ORDERING = List.of(Comparator.class, Function.class, ToIntFunction.class, ToLongFunction.class, ToDoubleFunction.class);
+  private static final List<Class<?>> SORTED =
+      List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
+  private static final List<Class<?>> ORDERING =
+      List.of(
+          Comparator.class,
+          Function.class,
+          ToIntFunction.class,
+          ToLongFunction.class,
+          ToDoubleFunction.class);
 
   private final Catalog old;
   private final Catalog next;
@@ -116,7 +122,10 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
               if (newField != null && !fits(field.getGenericType(), newField.getGenericType())) {
                 obstacles.add(
                     "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
-                        .formatted(holder, nameOf(field.getGenericType()), nameOf(newField.getGenericType())));
+                        .formatted(
+                            holder,
+                            nameOf(field.getGenericType()),
+                            nameOf(newField.getGenericType())));
               } else if (newField != null) {
                 checkContents(field.getGenericType(), newField.getGenericType(), field, holder);
               }
@@ -133,7 +142,11 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
     List<Type> arguments = argumentsOf(was);
     for (int i = 0; i < arguments.size(); i++) {
       List<Type> newArguments = argumentsOf(now);
-      checkContents(arguments.get(i), i < newArguments.size() ? newArguments.get(i) : Object.class, field, holder);
+      checkContents(
+          arguments.get(i),
+          i < newArguments.size() ? newArguments.get(i) : Object.class,
+          field,
+          holder);
     }
     Class<?> raw = erase(was);
     if (was instanceof TypeVariable<?> || raw.isArray() || raw.isPrimitive()) {
@@ -152,7 +165,8 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
   }
 
   private boolean isSupertype(Type now, Class<?> was, Class<?> successor) {
-    return erase(now).isAssignableFrom(successor) || (was != Object.class && erase(now).isPrimitive());
+    return erase(now).isAssignableFrom(successor)
+        || (was != Object.class && erase(now).isPrimitive());
   }
 
   /**
@@ -162,10 +176,13 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
   private static boolean mayBeHeld(Class<?> type, Class<?> declared, Field field) {
     if (!Lambda.class.isAssignableFrom(type)) {
       return declared.isAssignableFrom(type)
-          && (declared != Object.class || (Coded.class.isAssignableFrom(type) || type.isEnum()) && !isNumbered(type));
+          && (declared != Object.class
+              || (Coded.class.isAssignableFrom(type) || type.isEnum()) && !isNumbered(type));
     }
-    boolean isSorted = SORTED.stream().anyMatch(sorted -> declared != Object.class && declared.isAssignableFrom(sorted))
-&& ORDERING.stream().anyMatch(each -> each.isAssignableFrom(type));
+    boolean isSorted =
+        SORTED.stream()
+                .anyMatch(sorted -> declared != Object.class && declared.isAssignableFrom(sorted))
+            && ORDERING.stream().anyMatch(each -> each.isAssignableFrom(type));
     return (declared != Object.class && declared.isAssignableFrom(type))
         || (isSorted
             && field != null
@@ -176,8 +193,11 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
     old.constantNames()
         .forEach(
             (name, value) -> {
-              boolean mayBeHeld = declared.isInstance(value) && (declared != Object.class || value instanceof Enum);
-              if (mayBeHeld && !next.has(Sort.CONSTANT, name) && successor(classOf(value)) != null) {
+              boolean mayBeHeld =
+                  declared.isInstance(value) && (declared != Object.class || value instanceof Enum);
+              if (mayBeHeld
+                  && !next.has(Sort.CONSTANT, name)
+                  && successor(classOf(value)) != null) {
                 obstacles.add(
                     "The constant %s is gone, but %s may hold it. Keep it, or put @Renamed on its successor."
                         .formatted(name, holder));
@@ -195,7 +215,8 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
     if (from.isPrimitive()) {
       return from == to
           || to.isAssignableFrom(MethodType.methodType(from).wrap().returnType())
-          || WIDENINGS.stream().anyMatch(row -> row.contains(from) && row.indexOf(from) < row.indexOf(to));
+          || WIDENINGS.stream()
+              .anyMatch(row -> row.contains(from) && row.indexOf(from) < row.indexOf(to));
     }
     Class<?> successor = successor(from);
     if (successor == null || !to.isAssignableFrom(successor)) {
@@ -255,7 +276,8 @@ private static final List<Class<?>> ORDERING = List.of(Comparator.class, Functio
     String prefix = type.getName().replaceFirst("[0-9]+$", "");
     List<String> shapes = new ArrayList<>();
     for (Class<?> each : catalog.classes()) {
-      if (each.getName().replaceFirst("[0-9]+$", "").equals(prefix) && !each.getName().equals(prefix)) {
+      if (each.getName().replaceFirst("[0-9]+$", "").equals(prefix)
+          && !each.getName().equals(prefix)) {
         List<String> interfaces = Arrays.stream(each.getInterfaces()).map(Class::getName).toList();
         shapes.add(each.getSuperclass().getName() + interfaces + Layout.fieldsOf(each).keySet());
       }

@@ -11,9 +11,9 @@ public final class Exceptions {
   @Replaces(Throwable.class)
   public static void addSuppressed(Throwable exception, Throwable suppressed) {
     boolean isMistake = suppressed == null || suppressed == exception;
-if (isMistake || !(exception instanceof CodedThrowable own && own.batonIgnoresSuppressed())) {
-requireOwn(exception).addSuppressed(suppressed);
-}
+    if (isMistake || !(exception instanceof CodedThrowable own && own.batonIgnoresSuppressed())) {
+      requireOwn(exception).addSuppressed(suppressed);
+    }
   }
 
   @Replaces(Throwable.class)
@@ -24,7 +24,10 @@ requireOwn(exception).addSuppressed(suppressed);
   private static Throwable requireOwn(Throwable exception) {
     long mark = Marks.of(exception);
     if (Marks.isFrozen(mark) || Marks.isKept(mark)) {
-      throw Context.current().meter.unsupported("a change to an exception that is stored or shared. Make a new one with it as the cause");
+      throw Context.current()
+          .meter
+          .unsupported(
+              "a change to an exception that is stored or shared. Make a new one with it as the cause");
     }
     return exception;
   }

@@ -40,7 +40,7 @@ public final class Hashes {
       case null -> 0;
       case Enum<?> constant -> constant.name().hashCode();
       case Coded own -> own.hashCode();
-case Tracked own -> own.hashCode();
+      case Tracked own -> own.hashCode();
       case List<?> list -> ofList(list);
       case Set<?> set -> ofSet(set);
       case Map<?, ?> map -> ofSet(map.entrySet());

@@ -56,7 +56,10 @@ public final class Marks {
     return SIDE_TABLE.isEmpty() ? 0 : SIDE_TABLE.getOrDefault(new Key(value, null), 0L);
   }
 
-  /** Journals nothing. An array remembers only a frozen mark, and a JDK exception that or {@link #KEPT}. */
+  /**
+   * Journals nothing. An array remembers only a frozen mark, and a JDK exception that or {@link
+   * #KEPT}.
+   */
   public static void set(Object value, long mark) {
     if (value instanceof Tracked tracked) {
       tracked.batonMark(mark);
@@ -73,14 +76,14 @@ public final class Marks {
 
   /** Notes that an object which is not frozen has become part of an entity's state. */
   public static void keep(Object value) {
-set(value, of(value) | KEPT);
+    set(value, of(value) | KEPT);
   }
 
   static void thaw(Object value, long oldMark) {
     if (!(value instanceof Tracked)) {
-SIDE_TABLE.remove(new Key(value, null));
-}
-set(value, oldMark & KEPT);
+      SIDE_TABLE.remove(new Key(value, null));
+    }
+    set(value, oldMark & KEPT);
   }
 
   static boolean mayBeFrozen(int arrayLength) {

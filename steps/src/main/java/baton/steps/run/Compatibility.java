@@ -4,7 +4,9 @@ import baton.steps.Program;
 import baton.steps.codec.Upgrade;
 import java.util.List;
 
-/** Decides whether a new version of an application can read all that the old one may have stored. */
+/**
+ * Decides whether a new version of an application can read all that the old one may have stored.
+ */
 public final class Compatibility {
   private Compatibility() {}
 

@@ -82,8 +82,8 @@ final class Cursor<E> implements ListIterator<E> {
     list.requireUnchanged(expectedChanges);
     list.insert(next, element);
     // The JDK lets a reversed list's iterator remove or set what it has just added.
-last = list.isReversedView() ? next : -1;
-next++;
+    last = list.isReversedView() ? next : -1;
+    next++;
     expectedChanges = list.changes();
   }
 

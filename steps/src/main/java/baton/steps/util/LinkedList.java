@@ -152,12 +152,12 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
     }
 
     @Override
-boolean isReversedView() {
-return true;
-}
+    boolean isReversedView() {
+      return true;
+    }
 
-@Override
-int changes() {
+    @Override
+    int changes() {
       return forwards.changes();
     }
 

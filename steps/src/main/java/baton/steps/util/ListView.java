@@ -45,9 +45,9 @@ public final class ListView<E> extends TrackedList<E> {
   }
 
   static <E> List<E> range(TrackedList<E> list, int from, int to) {
-if (list.isReversedView()) {
-Objects.checkFromToIndex(from, to, list.size());
-} else if (from < 0 || to > list.size()) {
+    if (list.isReversedView()) {
+      Objects.checkFromToIndex(from, to, list.size());
+    } else if (from < 0 || to > list.size()) {
       throw new IndexOutOfBoundsException(from < 0 ? "fromIndex = " + from : "toIndex = " + to);
     } else if (from > to) {
       throw new IllegalArgumentException("fromIndex(" + from + ") > toIndex(" + to + ")");
@@ -75,12 +75,12 @@ Objects.checkFromToIndex(from, to, list.size());
   }
 
   @Override
-boolean isReversedView() {
-return backwards || (backing instanceof TrackedList<E> list && list.isReversedView());
-}
+  boolean isReversedView() {
+    return backwards || (backing instanceof TrackedList<E> list && list.isReversedView());
+  }
 
-@Override
-void requireWritable() {
+  @Override
+  void requireWritable() {
     if (readOnly) {
       throw new UnsupportedOperationException();
     } else if (backing instanceof TrackedList<E> list) {

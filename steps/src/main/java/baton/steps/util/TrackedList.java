@@ -42,10 +42,10 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
   abstract int changes();
 
   boolean isReversedView() {
-return false;
-}
+    return false;
+  }
 
-/** Throws if this kind of list never changes, even where the call would change nothing. */
+  /** Throws if this kind of list never changes, even where the call would change nothing. */
   void requireWritable() {}
 
   /** Replaces a range by these elements, as one structural change where that matters. */

@@ -40,7 +40,7 @@ final class Crossing implements Walk {
   private Set<Object> movedMaps = newIdentitySet();
   private long position;
   private CompiledEntity sender;
-  
+
   private boolean framesLetGo;
   private Set<Object> sendersArrays;
 
@@ -61,7 +61,7 @@ final class Crossing implements Walk {
   void replaceByCopies(Object[] values, CompiledEntity sender, boolean isResult) {
     keeper.keepAdditions();
     this.sender = sender;
-    
+
     try {
       writer.begin(scratch.clear(), this, context.meter.limits().valueBytes());
       for (Object value : values) {
@@ -122,9 +122,9 @@ final class Crossing implements Walk {
     if (!framesLetGo && !moves.isOffered(value)) {
       return false;
     } else if (value instanceof Tracked || value instanceof Throwable) {
-return !Marks.isKept(mark);
-} else if (!value.getClass().isArray()) {
-return false;
+      return !Marks.isKept(mark);
+    } else if (!value.getClass().isArray()) {
+      return false;
     } else if (sender == null || journal.arrays().isNewborn(value)) {
       return true;
     }

@@ -47,10 +47,10 @@ public final class Identity {
     if (first instanceof String text) {
       return text.equals(second);
     } else if (first == null) {
-return second == null;
-}
-boolean comparesByIdentity = !(first instanceof Tracked) && hasIdentity(first);
-return comparesByIdentity ? same(first, second) : first.equals(second);
+      return second == null;
+    }
+    boolean comparesByIdentity = !(first instanceof Tracked) && hasIdentity(first);
+    return comparesByIdentity ? same(first, second) : first.equals(second);
   }
 
   private static boolean hasIdentity(Object value) {

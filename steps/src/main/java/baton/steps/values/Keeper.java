@@ -11,7 +11,6 @@ import baton.steps.codec.Walk;
 import baton.steps.journal.Additions;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
-import baton.steps.journal.Tracked;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -130,10 +129,10 @@ final class Keeper implements Walk {
 
   private boolean markKept(Object value, Object holder) {
     if (value.getClass().isArray()) {
-journal.arrays().forgetNewborn(value);
-} else if (!Marks.isFrozen(Marks.of(value))) {
-Marks.keep(value);
-}
+      journal.arrays().forgetNewborn(value);
+    } else if (!Marks.isFrozen(Marks.of(value))) {
+      Marks.keep(value);
+    }
     return true;
   }
 

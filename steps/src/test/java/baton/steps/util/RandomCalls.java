@@ -26,8 +26,16 @@ import java.util.function.UnaryOperator;
 final class RandomCalls {
   private static final Set<String> LEFT_OUT =
       Set.of(
-          "spliterator", "stream", "parallelStream", "getClass", "wait", "notify", "notifyAll",
-          "hashCode", "clone", "comparator");
+          "spliterator",
+          "stream",
+          "parallelStream",
+          "getClass",
+          "wait",
+          "notify",
+          "notifyAll",
+          "hashCode",
+          "clone",
+          "comparator");
 
   private final Random random;
   private final boolean usesEnums;
@@ -54,7 +62,8 @@ final class RandomCalls {
           return Arrays.stream(api.getMethods())
               .filter(method -> !Modifier.isStatic(method.getModifiers()) && !method.isBridge())
               .filter(method -> !LEFT_OUT.contains(method.getName()))
-              .filter(method -> !method.getName().equals("toArray") || method.getParameterCount() == 0)
+              .filter(
+                  method -> !method.getName().equals("toArray") || method.getParameterCount() == 0)
               .filter(method -> api != java.util.BitSet.class || !method.getName().equals("size"))
               .sorted(Comparator.comparing(Method::toString))
               .toList();
@@ -73,17 +82,18 @@ final class RandomCalls {
       result = method.invoke(target, arguments);
     } catch (InvocationTargetException e) {
       // An entry set refuses every addition, but the JDK's first finds that a number is no entry.
-boolean isMistyped = e.getCause() instanceof ClassCastException && method.getName().startsWith("add");
-Throwable thrown = isMistyped ? new UnsupportedOperationException() : e.getCause();
-transcript.append(" throws ").append(familyOf(thrown)).append('\n');
+      boolean isMistyped =
+          e.getCause() instanceof ClassCastException && method.getName().startsWith("add");
+      Throwable thrown = isMistyped ? new UnsupportedOperationException() : e.getCause();
+      transcript.append(" throws ").append(familyOf(thrown)).append('\n');
       return;
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
     }
     transcript.append(" = ").append(result instanceof Iterator ? "" : show(result)).append('\n');
     // Java leaves open whether the entry at an end of an entry set is the live one.
-boolean isEntry = result instanceof Map.Entry && !method.getName().matches(".*(First|Last)");
-Class<?> type = isEntry ? Map.Entry.class : method.getReturnType();
+    boolean isEntry = result instanceof Map.Entry && !method.getName().matches(".*(First|Last)");
+    Class<?> type = isEntry ? Map.Entry.class : method.getReturnType();
     if (result != null && type.isInterface() && depth < 3) {
       for (int i = result instanceof Iterator ? 8 : 2; i > 0; i--) {
         call(result, type, depth + 1);
@@ -99,7 +109,9 @@ Class<?> type = isEntry ? Map.Entry.class : method.getReturnType();
   }
 
   private static String familyOf(Throwable thrown) {
-    return thrown instanceof IndexOutOfBoundsException ? "a bad index" : thrown.getClass().getName();
+    return thrown instanceof IndexOutOfBoundsException
+        ? "a bad index"
+        : thrown.getClass().getName();
   }
 
   private static String show(Object value) {

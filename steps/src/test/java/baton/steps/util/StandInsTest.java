@@ -100,7 +100,8 @@ class StandInsTest {
       String was = expected.toString();
       assertThat(RandomCalls.transcript(actual, pair.api, seed, 6, pair.usesEnums()) + actual)
           .as("round %d, from %s", round, was)
-          .isEqualTo(RandomCalls.transcript(expected, pair.api, seed, 6, pair.usesEnums()) + expected);
+          .isEqualTo(
+              RandomCalls.transcript(expected, pair.api, seed, 6, pair.usesEnums()) + expected);
     }
   }
 

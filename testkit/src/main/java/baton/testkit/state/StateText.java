@@ -11,7 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -105,7 +105,8 @@ public final class StateText {
       case Optional<?> optional ->
           listed("Optional", optional.stream().toList(), true, this::value);
       case Set<?> set -> listed("set", set, set instanceof SortedSet, this::value);
-      case PriorityQueue<?> queue -> listed("queue", queue, false, this::value);
+      case Queue<?> queue when isHeap(queue.getClass()) ->
+          listed("queue", queue, false, this::value);
       case Collection<?> sequence -> listed("", sequence, true, this::value);
       case Map<?, ?> map -> listed("map", map.entrySet(), map instanceof SortedMap, this::entry);
       case Map.Entry<?, ?> entry -> entry(entry);
@@ -149,5 +150,11 @@ public final class StateText {
       pending.push(cutOut);
       pending.push(() -> write.accept(element));
     }
+  }
+
+  /** The JDK's class and its stand-in share a simple name. */
+  private static boolean isHeap(Class<?> type) {
+    return type != null
+        && (type.getSimpleName().equals("PriorityQueue") || isHeap(type.getSuperclass()));
   }
 }
