@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.engine.cluster.port.Programs;
 import baton.steps.Program;
+import baton.steps.run.Compatibility;
 import java.util.Optional;
 
 /** Loads compiled applications into this process. */

@@ -24,7 +24,10 @@ final class SerialisedThrowables {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ObjectOutputStream out = new Bare(bytes, thrown)) {
       out.writeObject(thrown);
-    } catch (IOException e) {
+      out.flush();
+      // One that refers to a class of the application's cannot be read back.
+      read(bytes.toByteArray());
+    } catch (IOException | MalformedBytes e) {
       throw new Unencodable(thrown.getClass().getName(), false);
     }
     return bytes.toByteArray();
@@ -52,7 +55,7 @@ final class SerialisedThrowables {
     protected Object replaceObject(Object value) {
       return switch (value) {
         case StackTraceElement[] _ -> new StackTraceElement[0];
-        case List<?> _ -> List.of();
+        case List<?> _ -> java.util.Collections.emptyList();
         // A cause that is the exception itself means that none has been set.
         case Throwable _ -> root;
         default -> value;
