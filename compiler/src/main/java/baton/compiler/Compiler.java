@@ -70,7 +70,7 @@ public final class Compiler {
     frames.addToApplication();
     values.runAfterSplitting();
     ProgramIndex index = StepsClass.add(application, frames, split.usesFibers());
-    run(new CheapExceptions());
+    run(new CheapExceptions(), new SteadyExceptions());
     run(new HoistContext());
 
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());

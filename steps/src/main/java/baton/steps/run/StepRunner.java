@@ -139,7 +139,7 @@ final class StepRunner implements Runner {
         execution.hostFailure = thrown; // Frames are lost, so nothing that follows could be right.
       }
       execution.answer = null;
-      execution.thrown = thrown;
+      execution.thrown = JvmExceptions.steady(thrown);
       if (execution.suspended
           && !(thrown instanceof Abort || thrown instanceof VirtualMachineError)) {
         execution.hostFailure = thrown; // Only Baton's own code runs while frames are being saved.

@@ -1,0 +1,34 @@
+package baton.compiler.emit;
+
+import baton.compiler.Pass;
+import baton.compiler.application.*;
+import baton.compiler.code.Code;
+import baton.steps.run.JvmExceptions;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/** Passes whatever a handler catches through {@link JvmExceptions}, if it may be one of those. */
+public final class SteadyExceptions implements Pass {
+  private static final List<String> UNSTEADY =
+      List.of("java/lang/NullPointerException", "java/lang/ClassCastException");
+
+  @Override
+  public void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    for (Method method : application.methods()) {
+      Map<LabelNode, String> caughtTypes = new LinkedHashMap<>();
+      for (TryCatchBlockNode block : method.node().tryCatchBlocks) {
+        String type = Objects.requireNonNullElse(block.type, "java/lang/Throwable");
+        caughtTypes.merge(block.handler, type, hierarchy::commonSuperclass);
+      }
+      caughtTypes.forEach(
+          (handler, type) -> {
+            if (UNSTEADY.stream().anyMatch(unsteady -> hierarchy.isSubtype(unsteady, type))) {
+              Code code = new Code().call(JvmExceptions.class, "steady").cast(Type.getObjectType(type));
+              method.node().instructions.insert(handler, code.instructions());
+            }
+          });
+    }
+  }
+}
