@@ -2,6 +2,7 @@ package baton.compiler.check;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.code.LeanAnalyzer;
 import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -27,7 +28,7 @@ final class Operands {
   Operands(Method method, Hierarchy hierarchy) {
     this.method = method;
     try {
-      frames = new Analyzer<>(new Tracker(hierarchy)).analyze(method.owner().name, method.node());
+      frames = new LeanAnalyzer<>(new Tracker(hierarchy)).analyze(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalArgumentException(method + " is not valid bytecode", e);
     }

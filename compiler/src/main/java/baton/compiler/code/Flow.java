@@ -91,7 +91,7 @@ public final class Flow {
     }
   }
 
-  private final class EdgeAnalyzer extends Analyzer<Slot> {
+  private final class EdgeAnalyzer extends LeanAnalyzer<Slot> {
     EdgeAnalyzer() {
       super(Flow.this.interpreter);
     }

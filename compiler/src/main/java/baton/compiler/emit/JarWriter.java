@@ -42,6 +42,7 @@ public final class JarWriter {
             return hierarchy.commonSuperclass(first, second);
           }
         };
+    writer.setComputeLimits(Integer.MAX_VALUE, Long.MAX_VALUE);
     type.accept(writer);
     return writer.toByteArray();
   }

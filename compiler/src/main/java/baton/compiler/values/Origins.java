@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.NOP;
 
 import baton.compiler.application.Method;
+import baton.compiler.code.LeanAnalyzer;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -37,7 +38,7 @@ final class Origins {
   Origins(Method method, boolean throughLocals) {
     try {
       Frame<SourceValue>[] found =
-          new Analyzer<>(new Tracer(throughLocals))
+          new LeanAnalyzer<>(new Tracer(throughLocals))
               .analyzeAndComputeMaxs(method.owner().name, method.node());
       int index = 0;
       for (AbstractInsnNode instruction : method.node().instructions) {

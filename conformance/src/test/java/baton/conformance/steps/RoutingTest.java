@@ -27,18 +27,16 @@ class RoutingTest {
               int relayAndAdd(Node next, int extra) { return next.tick() + extra; }
               int relayAndKeep(Node next) { return count += next.tick(); }
               int dive(Node other, int levels) { return levels == 0 ? 0 : 1 + other.dive(this, levels - 1); }
-              void grow(List<Integer> list) { list.add(1); }
-              int growLater(Node next, Node last) {
+              int measure(int[] numbers) { return numbers.length; }
+              int measureLater(Node next, Node last) {
                 next.tick();
-                List<Integer> list = new ArrayList<>();
-                last.grow(list);
-                return list.size();
+                return last.measure(new int[1]);
               }
               @Workflow public static void open() { new Node("a"); new Node("b"); }
               @Workflow public static int tail(Node a, Node b) { return a.relay(b); }
               @Workflow public static int travel(Node a, Node b) { return a.relayAndAdd(b, 2); }
               @Workflow public static int park(Node a, Node b) { return a.relayAndKeep(b); }
-              @Workflow public static int self(Node a, Node b) { return a.growLater(b, a); }
+              @Workflow public static int self(Node a, Node b) { return a.measureLater(b, a); }
               @Workflow public static int deep(Node a, Node b, int levels) { return a.dive(b, levels); }
               @Workflow public static int text(int length) {
                 String text = "x".repeat(length);
@@ -83,8 +81,9 @@ class RoutingTest {
   }
 
   @Test
-  void aFrameThatMayCallItsOwnEntityStaysHomeToShareItsObjects() {
+  void aFrameThatMayCallItsOwnEntityParks() {
     assertThat(network.run("Node.self [\"a\", \"b\"]").json()).isEqualTo("1");
+    assertThat(network.route()).endsWith("Node/b", "back");
   }
 
   @Test

@@ -184,6 +184,9 @@ public final class Execution extends Context {
       return exception;
     }
     Throwable crossed = (Throwable) crossResult(exception);
+    if (program.isTracing() && crossed != exception) {
+      crossed.setStackTrace(exception.getStackTrace());
+    }
     leave(caller);
     return crossed;
   }

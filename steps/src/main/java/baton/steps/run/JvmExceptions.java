@@ -8,8 +8,20 @@ package baton.steps.run;
 public final class JvmExceptions {
   private JvmExceptions() {}
 
+  /** Returns what a handler is to see. A fault in generated code gets past every handler. */
+  public static Throwable caught(Throwable thrown) {
+    if (isBadCode(thrown)) {
+      throw Execution.current().meter.unsupported("Baton failed to run this code: " + thrown);
+    }
+    return steady(thrown);
+  }
+
+  static boolean isBadCode(Throwable thrown) {
+    return thrown instanceof LinkageError;
+  }
+
   /** The same exception, or one like it with a shorter message. Applying it twice is harmless. */
-  public static Throwable steady(Throwable thrown) {
+  static Throwable steady(Throwable thrown) {
     if (thrown.getClass() == NullPointerException.class) {
       String action = before(thrown.getMessage(), "Cannot ", " because ");
       return action == null ? thrown : inPlaceOf(thrown, new NullPointerException(action));

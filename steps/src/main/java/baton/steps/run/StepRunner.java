@@ -135,18 +135,20 @@ final class StepRunner implements Runner {
     } catch (Fiber.Discarded discarded) {
       return; // The execution is busy with another transaction by now.
     } catch (Throwable thrown) {
-      if (execution.suspended) {
-        execution.hostFailure = thrown; // Frames are lost, so nothing that follows could be right.
-      }
       execution.answer = null;
       execution.thrown = JvmExceptions.steady(thrown);
-      if (execution.suspended
-          && !(thrown instanceof Abort || thrown instanceof VirtualMachineError)) {
-        execution.hostFailure = thrown; // Only Baton's own code runs while frames are being saved.
-      }
+      doomOnInternalError(thrown);
     }
     if (execution.thrown != null && execution.program.isTracing()) {
       Traces.extend(execution.thrown, execution.program.index().places().get(frame.place()));
+    }
+  }
+
+  /** A bug of Baton's must neither pass for the application's doing, nor stop every replay. */
+  private void doomOnInternalError(Throwable thrown) {
+    boolean isForeseen = thrown instanceof Abort || thrown instanceof VirtualMachineError;
+    if (!isForeseen && (execution.suspended || JvmExceptions.isBadCode(thrown))) {
+      execution.meter.unsupported("Baton failed to run this code: " + thrown);
     }
   }
 
