@@ -6,7 +6,6 @@ import baton.compiler.code.LeanAnalyzer;
 import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.BasicValue;
@@ -28,7 +27,8 @@ final class Operands {
   Operands(Method method, Hierarchy hierarchy) {
     this.method = method;
     try {
-      frames = new LeanAnalyzer<>(new Tracker(hierarchy)).analyze(method.owner().name, method.node());
+      frames =
+          new LeanAnalyzer<>(new Tracker(hierarchy)).analyze(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalArgumentException(method + " is not valid bytecode", e);
     }

@@ -11,7 +11,10 @@ import org.objectweb.asm.tree.*;
 /** Passes whatever a handler catches through {@link JvmExceptions}, if it may be one of those. */
 public final class SteadyExceptions implements Pass {
   private static final List<String> UNSTEADY =
-      List.of("java/lang/NullPointerException", "java/lang/ClassCastException", "java/lang/LinkageError");
+      List.of(
+          "java/lang/NullPointerException",
+          "java/lang/ClassCastException",
+          "java/lang/LinkageError");
 
   @Override
   public void run(Application application) {
@@ -25,7 +28,8 @@ public final class SteadyExceptions implements Pass {
       caughtTypes.forEach(
           (handler, type) -> {
             if (UNSTEADY.stream().anyMatch(unsteady -> hierarchy.isSubtype(unsteady, type))) {
-              Code code = new Code().call(JvmExceptions.class, "caught").cast(Type.getObjectType(type));
+              Code code =
+                  new Code().call(JvmExceptions.class, "caught").cast(Type.getObjectType(type));
               method.node().instructions.insert(handler, code.instructions());
             }
           });

@@ -1,9 +1,7 @@
 package baton.compiler.values;
 
 import baton.compiler.application.Application;
-import java.util.List;
 import java.util.Set;
-import org.objectweb.asm.tree.ClassNode;
 
 /** Runs this package's passes, some before methods are split and the rest after. */
 public final class ValuePasses {

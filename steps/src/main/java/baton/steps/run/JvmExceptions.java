@@ -27,7 +27,8 @@ public final class JvmExceptions {
       return action == null ? thrown : inPlaceOf(thrown, new NullPointerException(action));
     } else if (thrown.getClass() == ClassCastException.class) {
       String message = thrown.getMessage();
-      String cast = message != null && message.contains("' @") ? before(message, "class ", " (") : null;
+      String cast =
+          message != null && message.contains("' @") ? before(message, "class ", " (") : null;
       return cast == null ? thrown : inPlaceOf(thrown, new ClassCastException(cast));
     }
     return thrown;
