@@ -21,16 +21,11 @@ public final class ValuePasses {
     ArrayBarriers.insert(application);
   }
 
-  /** Frames join the application late, and name the JDK's collections as its own code did. */
-  public void renameIn(List<ClassNode> classes) {
-    RenameLibrary.rename(classes, holdsBuilders);
-    application.hierarchy().forgetAnswers();
-  }
-
   public void runAfterSplitting() {
     RecordMethods.expand(application);
     QuietExceptions.note(application);
-    renameIn(application.classes());
+    RenameLibrary.rename(application.classes(), holdsBuilders);
+    application.hierarchy().forgetAnswers();
     RedirectCalls.redirect(application);
     StateClasses classes = new StateClasses(application, freeRecords);
     FieldBarriers.insert(classes);
