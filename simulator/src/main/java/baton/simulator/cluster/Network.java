@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.Timeline.MILLI;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -20,9 +21,9 @@ final class Network {
   private final Map<String, Machine> machines = new HashMap<>();
   private final Map<Long, Path> paths = new HashMap<>();
   private final long mostDelayMicros;
-  private long frameCount;
+  
 
-  /** The chance that a frame is lost, and that it is repeated, and that it is overtaken. */
+  /** The chance that a frame is lost, and that it is repeated (maybe cut short), and that it is overtaken. */
   double flakiness;
 
   Network(Timeline timeline) {
@@ -34,8 +35,15 @@ final class Network {
     machines.put(machine.address(), machine);
   }
 
-  long frameCount() {
-    return frameCount;
+  /** How many others that machine has sent to, or heard from. */
+  long peerCount(Machine machine) {
+    return machines.values().stream()
+        .filter(other -> paths.containsKey(keyOf(machine, other)) || paths.containsKey(keyOf(other, machine)))
+        .count();
+  }
+
+  void forgetPaths() {
+    paths.values().removeIf(path -> path.lastArrival < timeline.now());
   }
 
   void cut(Machine from, Machine to, long micros, boolean holds) {
@@ -47,7 +55,7 @@ final class Network {
   void send(Machine from, String address, byte[] frame) {
     Machine to = machines.get(address);
     Path path = path(from, to);
-    frameCount++;
+    
     if (timeline.now() < path.cutUntil && !path.holds) {
       return;
     }
@@ -55,8 +63,9 @@ final class Network {
     path.lastArrival = Math.max(path.lastArrival, Math.max(timeline.now(), path.cutUntil) + delay);
     if (timeline.chance(flakiness)) {
       timeline.count("frames_repeated", 1);
+      byte[] again = timeline.chance(0.2) ? Arrays.copyOf(frame, timeline.random.nextInt(frame.length)) : frame;
       timeline.at(
-          path.lastArrival + timeline.span(10, 3_000 * MILLI), () -> to.deliver(from, frame, true));
+          path.lastArrival + timeline.span(10, 3_000 * MILLI), () -> to.deliver(from, again, true));
     }
     if (timeline.chance(flakiness)) {
       timeline.count("frames_lost", 1);
@@ -70,6 +79,10 @@ final class Network {
   }
 
   private Path path(Machine from, Machine to) {
-    return paths.computeIfAbsent((long) from.number * 65_537 + to.number, _ -> new Path());
-  }
+    return paths.computeIfAbsent(keyOf(from, to), _ -> new Path());
+ }
+
+ private static long keyOf(Machine from, Machine to) {
+ return from.number * 65_537L + to.number;
+ }
 }

@@ -75,8 +75,9 @@ final class Process implements Effects {
   }
 
   void deliver(String from, byte[] frame, boolean reachesWorker) {
-    if (Pulse.isPing(frame)) {
-      whenThawed(() -> send(from, Pulse.answer(member, frame)));
+    byte[] pong = Pulse.answer(member, frame);
+    if (pong != null) {
+      whenThawed(() -> send(from, pong));
     }
     if (reachesWorker) {
       post(target -> target.receive(from, frame));

@@ -1,0 +1,32 @@
+package baton.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.conformance.faults.FaultCampaign;
+import baton.simulator.cluster.Fault;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+class FaultCampaignTest {
+  private static final String RARE_PATHS =
+      """
+      base_counted claim_lost cut_off_from_log deploys_confirmed deploys_refused deposed
+      faults_around_manifests faults_during_a_change faults_during_huddles faults_during_replay
+      faults_during_snapshots harmless_seeds knocked leaves_finished link_broken
+      links_of_deposed_leaders links_repeated log_damaged_reads log_late_appends log_reads_of_trimmed
+      log_trims_of_deltas log_trims_of_input positions_condemned positions_replayed restored_from_base
+      restored_from_deltas stopped_by_full_disk submissions_handed_back submissions_refused
+      submissions_requeued suspected_gone suspected_silent suspected_slow wiped_disk bad_frame
+      """;
+
+  @Test
+  void thePromisesHoldUnderEveryFault() {
+    FaultCampaign.Report report = FaultCampaign.run(0, 2_000);
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals()).containsKeys(RARE_PATHS.strip().split("\\s+"));
+    for (Fault fault : Fault.values()) {
+      assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
+    }
+  }
+}

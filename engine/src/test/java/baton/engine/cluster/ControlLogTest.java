@@ -1,0 +1,122 @@
+package baton.engine.cluster;
+
+import static baton.engine.cluster.Samples.manifest;
+import static baton.engine.cluster.Samples.member;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.control.ControlRecord.Claim;
+import baton.engine.cluster.control.ControlRecord.Knock;
+import baton.engine.cluster.control.ControlRecord.Link;
+import baton.engine.cluster.control.Entry;
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ControlLogTest {
+  private final MemoryLog log = new MemoryLog();
+  private final long generation = new Claim(History.NO_GENERATION, member(0)).appendTo(log);
+  private final long founded = link(generation, Samples.roster(generation, 2), Snapshot.first(9, generation));
+
+  @Test
+  void theFirstOfTwoClaimsWins() {
+    long first = new Claim(generation, member(1)).appendTo(log);
+    new Claim(generation, member(2)).appendTo(log);
+
+    assertThat(History.read(log).generation()).isEqualTo(first);
+    assertThat(History.read(log).leader()).contains(member(1));
+  }
+
+  @Test
+  void aManifestAfterTheNextClaimDoesNotCount() {
+    long before = link(founded, manifest(0, 5));
+    new Claim(generation, member(1)).appendTo(log);
+    link(before, manifest(5, 9));
+
+    assertThat(History.read(log).manifests()).containsExactly(manifest(0, 5));
+  }
+
+  @Test
+  void aLinkThatLandsTwiceCountsOnce() {
+    long first = link(founded, manifest(0, 5));
+    link(founded, manifest(0, 5));
+    link(first, manifest(5, 9));
+
+    assertThat(History.read(log).manifests()).containsExactly(manifest(0, 5), manifest(5, 9));
+  }
+
+  @Test
+  void aTrimmedLogIsReadFromARecordThatALaterOneVouchesFor() {
+    long mark = link(founded, manifest(0, 5));
+    long stray = link(founded, manifest(0, 5));
+    Snapshot first = Snapshot.first(9, generation);
+    Snapshot next = new Snapshot(9, 1, generation, 5, 0, 0, List.of(), first.marks(), first.base(), first.spare(), 0);
+    long counted = link(mark, Samples.roster(generation, 2), next);
+    link(counted, manifest(5, 9));
+
+    log.trim(Streams.CONTROL, stray);
+
+    assertThat(History.read(log).snapshot()).contains(next);
+    assertThat(History.read(log).manifests()).containsExactly(manifest(5, 9));
+  }
+
+  @Test
+  void anyLinkAnswersAKnock() {
+    new Knock().appendTo(log);
+    assertThat(History.read(log).hasUnansweredKnock()).isTrue();
+    link(founded);
+    assertThat(History.read(log).hasUnansweredKnock()).isFalse();
+  }
+
+  @Test
+  void onlyAnUnsettledPositionCanBeCondemned() {
+    long last = link(link(founded, manifest(0, 5)), manifest(5, 9));
+
+    assertThat(Operator.condemn(log, 4)).isPresent();
+    assertThat(Operator.condemn(log, 9)).isPresent();
+    assertThat(Operator.condemn(log, 6)).isEmpty();
+    link(last, manifest(9, 12));
+
+    assertThat(History.read(log).condemned()).containsExactly(6L);
+    assertThat(History.read(log).manifests()).hasSize(2);
+  }
+
+  @Test
+  void aDamagedRecordIsNeverSkipped() {
+    log.streams.get(Streams.CONTROL).get((int) link(founded, manifest(0, 5)))[9] ^= 1;
+
+    assertThatThrownBy(() -> History.read(log)).isInstanceOf(LogUnavailable.class).hasMessageContaining("damaged at offset 2");
+  }
+
+  @Test
+  void aBlobLargerThanARecordIsCheckedWhole() {
+    byte[] blob = new byte[2 * Log.MAX_RECORD_BYTES + 1];
+    new Random(1).nextBytes(blob);
+    Receipt receipt = Blobs.write(log, Streams.CODE, blob);
+    assertThat(Blobs.read(log, receipt)).isEqualTo(blob);
+
+    log.streams.get(Streams.CODE).get(1)[77] ^= 1;
+    assertThatThrownBy(() -> Blobs.read(log, receipt)).hasMessageContaining("damaged");
+  }
+
+  /** If this fails, old logs cannot be read. Keep the old form, or raise the format's version. */
+  @Test
+  void theLoggedFormHasNotChanged() {
+    link(founded, manifest(0, 5));
+
+    assertThat(log.streams.get(Streams.CONTROL).stream().map(record -> HexFormat.of().formatHex(record, 0, 4)))
+        .containsExactly("c4c5d7f9", "ac09c4c0", "5fe1d8ad");
+  }
+
+  private long link(long previous, Entry... entries) {
+    return new Link(generation, previous, List.of(entries)).appendTo(log);
+  }
+}

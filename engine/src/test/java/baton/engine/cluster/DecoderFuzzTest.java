@@ -1,0 +1,132 @@
+package baton.engine.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Piece;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.batching.Pieces;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Part;
+import baton.engine.cluster.storage.Stamps;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Message;
+import baton.engine.cluster.wire.Pulse;
+import baton.engine.state.Change;
+import baton.steps.Limits;
+import baton.steps.bytes.MalformedBytes;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Damaged input, past its checksum, either decodes or is called malformed. Nothing else may happen. */
+class DecoderFuzzTest {
+  private static final int INPUT_COUNT = 1_000_000;
+  private static final BitSet PARTITIONS = BitSet.valueOf(new long[] {0xF0F0, 0, 3});
+  private static final List<Part> PARTS = List.of(new Part(PARTITIONS, Samples.RECEIPT));
+
+  @Test
+  void frames() throws Exception {
+    Frame.Ping ping = new Frame.Ping(3, 1, 2, true, 40, 39, 500);
+    Stream<Frame> numbered =
+        Stream.of(
+                new Message.Packet(new byte[20]),
+                new Message.Open(Samples.manifest(5, 9).span(), 9, Limits.DEFAULT, 6, 2, 3),
+                new Message.Logged(5, 3, Samples.RECEIPT),
+                new Message.Report(Message.Task.DELTA, 4, PARTS))
+            .map(message -> new Frame.Numbered(3, 1, 17, message));
+    Stream<Frame> others =
+        Stream.of(
+            ping,
+            new Frame.Pong(ping, 8),
+            new Frame.Join(3, Samples.member(1), true),
+            new Frame.Suspect(3, 1, List.of(0, 2)),
+            new Frame.Copy(3, 4, PARTITIONS, List.of(new byte[9])),
+            new Frame.Enter(Samples.roster(3, 2), Snapshot.first(9, 3)));
+    fuzz(
+        Stream.concat(numbered, others).map(Frame.CODEC::encode).toList(),
+        bytes -> {
+          Pulse.answer(Samples.member(0), bytes);
+          Frame.CODEC.decode(bytes);
+        });
+  }
+
+  @Test
+  void controlRecords() throws Exception {
+    Stream<ControlRecord> records =
+        Stream.of(
+            new ControlRecord.Claim(3, Samples.member(1)),
+            new ControlRecord.Condemn(77),
+            new ControlRecord.Link(3, 4, List.of(Samples.manifest(5, 9))),
+            new ControlRecord.Link(3, 4, List.of(Samples.roster(3, 2), Snapshot.first(9, 3))));
+    fuzz(records.map(ControlRecord.CODEC::encode).toList(), ControlRecord.CODEC::decode);
+  }
+
+  @Test
+  void pieces() throws Exception {
+    List<Submission> submissions =
+        List.of(new Submission.Call("r1", new byte[12]), new Submission.Lookup("r2"), new Submission.Inspect("Wallet", "\u20ac1"));
+    fuzz(List.of(Pieces.encode(new Piece(300, submissions))), Pieces::decode);
+  }
+
+  @Test
+  void chunks() throws Exception {
+    Chunk.Packer packer = new Chunk.Packer();
+    packer.add(new Change(new byte[] {0, 5, 1, 2}, new byte[14]));
+    packer.add(new Change(new byte[] {1, 0, 3}, new byte[3]));
+    fuzz(List.of(packer.take().getFirst().bytes()), bytes -> Chunk.decode(bytes).forEach(Change::partition));
+  }
+
+  @Test
+  void indexes() throws Exception {
+    fuzz(List.of(Index.CODEC.encode(new Index(4, List.of(Samples.RECEIPT), PARTS))), Index.CODEC::decode);
+  }
+
+  @Test
+  void stamps() throws Exception {
+    Codec<Stamps.Label> codec = Codec.of(Stamps.Label.class);
+    fuzz(List.of(codec.encode(new Stamps.Label(9, List.of(new Stamps.Group(4, PARTITIONS))))), codec::decode);
+  }
+
+  /** On a thread of its own, where the stack is short and exceptions are cheap. */
+  private static void fuzz(List<byte[]> samples, Consumer<byte[]> decoder) throws Exception {
+    samples.forEach(decoder);
+    FutureTask<Integer> rejected = new FutureTask<>(() -> countRejected(samples, decoder));
+    Thread.ofPlatform().start(rejected);
+    assertThat(rejected.get()).isBetween(INPUT_COUNT / 10, INPUT_COUNT - INPUT_COUNT / 100);
+  }
+
+  private static int countRejected(List<byte[]> samples, Consumer<byte[]> decoder) {
+    SplittableRandom random = new SplittableRandom(1);
+    int rejected = 0;
+    for (int i = 0; i < INPUT_COUNT; i++) {
+      try {
+        decoder.accept(damage(samples.get(random.nextInt(samples.size())), random));
+      } catch (MalformedBytes _) {
+        rejected++;
+      }
+    }
+    return rejected;
+  }
+
+  private static byte[] damage(byte[] sample, SplittableRandom random) {
+    byte[] bytes = Arrays.copyOf(sample, random.nextInt(8) == 0 ? 1 + random.nextInt(2 * sample.length) : sample.length);
+    for (int left = 1 + random.nextInt(3); left > 0; left--) {
+      int at = random.nextInt(bytes.length);
+      switch (random.nextInt(3)) {
+        case 0 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
+        case 1 -> bytes[at] = (byte) random.nextInt();
+        default -> Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(12)), (byte) 0xFF);
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,220 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.Status;
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.port.Streams;
+import baton.steps.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a cluster does beyond being right: whom it keeps, and what it leaves alone. Time is simulated. */
+class BehaviourTest {
+  private static final long LONG_FAULT = 60 * SECOND;
+
+  private final Timeline timeline = new Timeline(1, null);
+  private final Settings settings = new Settings();
+  private final Workload workload = new Relays(1, 0);
+  private final List<Program> programs = new ArrayList<>(workload.releases());
+  private final Cluster cluster = new Cluster(timeline, settings, new Releases(programs));
+  private final Truth truth = new Truth(timeline, cluster.log, workload);
+  private final Clients clients = new Clients(cluster, truth, workload.calls());
+  private final List<Notice> notices = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerThatIsCutOffIsTheOnlyOneToGo(int worker) {
+    form(5);
+    Machine victim = machineOf(worker);
+    for (Machine other : cluster.machines) {
+      cluster.network.cut(victim, other, LONG_FAULT, false);
+      cluster.network.cut(other, victim, LONG_FAULT, false);
+    }
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aOneWayCutBetweenTwoWorkersCostsOneOfThemAndDoesNotFlap(int worker) {
+    form(5);
+    cluster.network.cut(machineOf(worker), machineOf(3), LONG_FAULT, false);
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
+    assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerThatStaysSlowIsReplacedAndReturnsWhenItIsWell(int worker) {
+    form(5);
+    Machine victim = machineOf(worker);
+    victim.lagMicros = 100 * MILLI;
+    serveFor(50 * SECOND);
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+
+    victim.lagMicros = 0;
+    assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerCutOffFromTheLogStepsAside(int worker) {
+    form(5);
+    Machine victim = machineOf(worker);
+    victim.cutFromLogUntil = timeline.now() + LONG_FAULT;
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+  }
+
+  @Test
+  void failoverReadsNoSnapshotFromTheLog() {
+    form(5);
+    serveFor(10 * SECOND);
+    timeline.runFor(3 * SECOND);
+    Machine victim = machineOf(2);
+    victim.stop();
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (Streams.isRestored(stream)) {
+        cluster.log.takeDown(stream, LONG_FAULT);
+      }
+    }
+
+    assertThat(timeline.runUntil(cluster::isWhole, 2 * SECOND)).isTrue();
+  }
+
+  @Test
+  void joinsLeavesAndDeploysRefuseNothingAtTheOtherWorkers() {
+    form(3);
+    Process entrance = machineOf(1).process().orElseThrow();
+    Process leader = machineOf(0).process().orElseThrow();
+    List<Reply> replies = new ArrayList<>();
+    List<Optional<String>> verdicts = new ArrayList<>();
+    cluster.addMachine().start();
+    timeline.after(SECOND, () -> entrance.post(worker -> worker.deploy(Releases.codeOf(1), verdicts::add)));
+    timeline.after(2 * SECOND, () -> leader.post(worker -> worker.leave(() -> {})));
+    for (Submission call : workload.calls()) {
+      entrance.post(worker -> worker.submit(List.of(call), answers -> replies.add(answers[0])));
+      timeline.runFor(4 * SECOND / workload.calls().size());
+    }
+    timeline.runFor(SECOND);
+
+    assertThat(replies).hasSameSizeAs(workload.calls()).doesNotContainNull();
+    assertThat(verdicts).containsExactly(Optional.empty());
+    assertThat(leader.worker.phase()).isEqualTo(Status.Phase.LEFT);
+    assertThat(memberNames()).hasSize(3);
+    assertThat(notices).doesNotContain(Notice.REPLAYING);
+  }
+
+  @Test
+  void aPowerCutDoesNotTakeBackADeploy() {
+    form(2);
+    machineOf(1).process().orElseThrow().post(worker -> worker.deploy(Releases.codeOf(1), _ -> {}));
+    timeline.runFor(3 * SECOND);
+    String deployed = truth.roster().orElseThrow().code().hash();
+
+    restartAll();
+
+    assertThat(truth.hasRun(1)).isTrue();
+    assertThat(truth.roster().orElseThrow().code().hash()).isEqualTo(deployed);
+  }
+
+  @Test
+  void startingWithOtherCodeReplaysWithTheOldFirst() {
+    settings.snapshotMillis = Integer.MAX_VALUE;
+    form(3);
+    serveFor(5 * SECOND);
+
+    cluster.startRelease = 1;
+    restartAll();
+    clients.repeatAll();
+    timeline.runFor(5 * SECOND);
+
+    assertThat(clients.openCount()).isZero();
+    assertThat(notices).containsSubsequence(Notice.REPLAYING, Notice.DEPLOYED);
+    assertThat(truth.hasRun(1)).isTrue();
+  }
+
+  @Test
+  void aReplayThatDiffersStopsTheWorker() {
+    settings.snapshotMillis = Integer.MAX_VALUE;
+    form(3);
+    serveFor(5 * SECOND);
+
+    programs.set(0, programs.get(1));
+
+    assertThatThrownBy(this::restartAll).isInstanceOf(Halt.class).hasMessageContaining("other results than the first run");
+  }
+
+  @Test
+  void anOverloadedWorkerRefusesAtOnceAndHoldsABoundedNumber() {
+    settings.maxHeldSubmissions = 10;
+    form(2);
+    Process entrance = machineOf(1).process().orElseThrow();
+    List<Reply> replies = new ArrayList<>();
+    workload.calls().forEach(call -> entrance.post(worker -> worker.submit(List.of(call), answers -> replies.add(answers[0]))));
+
+    assertThat(replies).hasSize(workload.calls().size() - 10).containsOnlyNulls();
+  }
+
+  @Test
+  void aLargeClusterKeepsItsConnectionsNearTheSquareRoot() {
+    form(144);
+    cluster.network.forgetPaths();
+    serveFor(2 * SECOND);
+
+    // Its row and column, and the standbys on either side.
+    assertThat(cluster.machines).allMatch(machine -> cluster.network.peerCount(machine) <= 2 * 12 + 2 * 12);
+  }
+
+  private void form(int workerCount) {
+    settings.expectedWorkers = workerCount;
+    for (int i = 0; i < workerCount; i++) {
+      cluster.addMachine().start();
+    }
+    assertThat(timeline.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+    cluster.noticeObserver = notices::add;
+  }
+
+  private void serveFor(long micros) {
+    clients.sendOver(micros / 2);
+    timeline.runFor(micros);
+    assertThat(clients.openCount()).isZero();
+  }
+
+  private void restartAll() {
+    cluster.machines.forEach(Machine::stop);
+    cluster.machines.forEach(Machine::start);
+    assertThat(timeline.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
+  }
+
+  private Machine machineOf(int worker) {
+    String name = memberNames().get(worker);
+    return cluster.machines.stream().filter(machine -> machine.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  private List<String> memberNames() {
+    return truth.roster().orElseThrow().members().stream().map(Member::name).toList();
+  }
+
+  private long count(Notice notice) {
+    return notices.stream().filter(notice::equals).count();
+  }
+}

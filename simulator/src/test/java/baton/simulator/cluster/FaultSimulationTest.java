@@ -1,0 +1,43 @@
+package baton.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.steps.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The simulator itself. Its campaign on compiled applications is in the conformance module. */
+class FaultSimulationTest {
+  @Test
+  void aSeedAlwaysRunsTheSameWay() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(traceOf(seed)).isNotEmpty().isEqualTo(traceOf(seed));
+    }
+  }
+
+  @Test
+  void aWrongAnswerIsCaught() {
+    Workload miscompiled =
+        new Relays(1, 0) {
+          @Override
+          public List<Program> releases() {
+            return super.releases().reversed();
+          }
+        };
+    assertThatThrownBy(() -> new FaultSimulation(1, miscompiled, 3, null).run()).hasMessageContaining("another result than the serial run");
+  }
+
+  @Test
+  void entitiesLargerThanALogRecordSurviveFaults() {
+    LongStream.range(0, 4).forEach(seed -> new FaultSimulation(seed, new Relays(seed, 1_000_000), 3, null).run());
+  }
+
+  private static List<String> traceOf(long seed) {
+    List<String> trace = new ArrayList<>();
+    new FaultSimulation(seed, new Relays(seed, 0), 0, trace::add).run();
+    return trace;
+  }
+}
