@@ -101,8 +101,8 @@ final class Duties {
     switch (message) {
       case Message.Packet(byte[] bytes) -> scheduler.receive(from, bytes);
       case Message.Want(long round) -> sealer.want(round);
-      case Message.Seal(long round) -> sealer.seal(round);
-      case Message.Offer(int count) -> sealer.offered(from, count);
+      case Message.Seal(long round) -> sealer.seal(round, needsCut());
+      case Message.Offer offer -> sealer.offered(from, offer);
       case Message.Open open -> sealer.open(open);
       case Message.Contribution contribution -> scribe.collect(contribution);
       case Message.Logged logged -> channel.sendUp(logged);
@@ -141,6 +141,10 @@ final class Duties {
           channel.self(),
           new Message.Report(Message.Task.RESTORE, firstSnapshot.number(), List.of()));
     }
+  }
+
+  private boolean needsCut() {
+    return !agenda.hasInterlude() && scheduler.uncutBytes() > environment.settings.maxUncutBytes;
   }
 
   private void go() {

@@ -203,7 +203,7 @@ final class Generation implements Channel, Scheduler.Effects {
     }
     duties.receive(from, message);
     if (message instanceof Message.Counted) {
-      asLeader(Leadership::drainForPlan);
+      asLeader(Leadership::snapshotCounted);
     }
   }
 

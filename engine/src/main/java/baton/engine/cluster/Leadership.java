@@ -65,7 +65,10 @@ final class Leadership {
   void receive(Message.Upward message) {
     switch (message) {
       case Message.Want(long round) -> sequencer.wanted(round);
-      case Message.Offer(int count) -> sequencer.offered(count);
+      case Message.Offer offer -> {
+        sequencer.offered(offer);
+        archivist.cutIfDue();
+      }
       case Message.Logged logged -> sequencer.logged(logged, archivist::advance);
       case Message.Report report -> {
         switch (report.task()) {
@@ -100,8 +103,12 @@ final class Leadership {
     }
   }
 
-  /** Call it when a snapshot has counted, too. */
-  void drainForPlan() {
+  void snapshotCounted() {
+    archivist.cutIfDue();
+    drainForPlan();
+  }
+
+  private void drainForPlan() {
     if (steward.readyPlan().isEmpty()) {
       return;
     }

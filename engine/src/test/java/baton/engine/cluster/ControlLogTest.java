@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 class ControlLogTest {
   private final MemoryLog log = new MemoryLog();
   private final long generation = new Claim(History.NO_GENERATION, member(0)).appendTo(log);
-  private final long founded = link(generation, Samples.roster(generation, 2), Snapshot.first(9, generation));
+  private final long founded =
+      link(generation, Samples.roster(generation, 2), Snapshot.first(9, generation));
 
   @Test
   void theFirstOfTwoClaimsWins() {
@@ -58,7 +59,9 @@ class ControlLogTest {
     long mark = link(founded, manifest(0, 5));
     long stray = link(founded, manifest(0, 5));
     Snapshot first = Snapshot.first(9, generation);
-    Snapshot next = new Snapshot(9, 1, generation, 5, 0, 0, List.of(), first.marks(), first.base(), first.spare(), 0);
+    Snapshot next =
+        new Snapshot(
+            9, 1, generation, 5, 0, 0, List.of(), first.marks(), first.base(), first.spare(), 0);
     long counted = link(mark, Samples.roster(generation, 2), next);
     link(counted, manifest(5, 9));
 
@@ -93,7 +96,9 @@ class ControlLogTest {
   void aDamagedRecordIsNeverSkipped() {
     log.streams.get(Streams.CONTROL).get((int) link(founded, manifest(0, 5)))[9] ^= 1;
 
-    assertThatThrownBy(() -> History.read(log)).isInstanceOf(LogUnavailable.class).hasMessageContaining("damaged at offset 2");
+    assertThatThrownBy(() -> History.read(log))
+        .isInstanceOf(LogUnavailable.class)
+        .hasMessageContaining("damaged at offset 2");
   }
 
   @Test
@@ -112,7 +117,9 @@ class ControlLogTest {
   void theLoggedFormHasNotChanged() {
     link(founded, manifest(0, 5));
 
-    assertThat(log.streams.get(Streams.CONTROL).stream().map(record -> HexFormat.of().formatHex(record, 0, 4)))
+    assertThat(
+            log.streams.get(Streams.CONTROL).stream()
+                .map(record -> HexFormat.of().formatHex(record, 0, 4)))
         .containsExactly("c4c5d7f9", "ac09c4c0", "5fe1d8ad");
   }
 

@@ -27,7 +27,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Damaged input, past its checksum, either decodes or is called malformed. Nothing else may happen. */
+/**
+ * Damaged input, past its checksum, either decodes or is called malformed. Nothing else may happen.
+ */
 class DecoderFuzzTest {
   private static final int INPUT_COUNT = 1_000_000;
   private static final BitSet PARTITIONS = BitSet.valueOf(new long[] {0xF0F0, 0, 3});
@@ -73,7 +75,10 @@ class DecoderFuzzTest {
   @Test
   void pieces() throws Exception {
     List<Submission> submissions =
-        List.of(new Submission.Call("r1", new byte[12]), new Submission.Lookup("r2"), new Submission.Inspect("Wallet", "\u20ac1"));
+        List.of(
+            new Submission.Call("r1", new byte[12]),
+            new Submission.Lookup("r2"),
+            new Submission.Inspect("Wallet", "\u20ac1"));
     fuzz(List.of(Pieces.encode(new Piece(300, submissions))), Pieces::decode);
   }
 
@@ -82,18 +87,24 @@ class DecoderFuzzTest {
     Chunk.Packer packer = new Chunk.Packer();
     packer.add(new Change(new byte[] {0, 5, 1, 2}, new byte[14]));
     packer.add(new Change(new byte[] {1, 0, 3}, new byte[3]));
-    fuzz(List.of(packer.take().getFirst().bytes()), bytes -> Chunk.decode(bytes).forEach(Change::partition));
+    fuzz(
+        List.of(packer.take().getFirst().bytes()),
+        bytes -> Chunk.decode(bytes).forEach(Change::partition));
   }
 
   @Test
   void indexes() throws Exception {
-    fuzz(List.of(Index.CODEC.encode(new Index(4, List.of(Samples.RECEIPT), PARTS))), Index.CODEC::decode);
+    fuzz(
+        List.of(Index.CODEC.encode(new Index(4, List.of(Samples.RECEIPT), PARTS))),
+        Index.CODEC::decode);
   }
 
   @Test
   void stamps() throws Exception {
     Codec<Stamps.Label> codec = Codec.of(Stamps.Label.class);
-    fuzz(List.of(codec.encode(new Stamps.Label(9, List.of(new Stamps.Group(4, PARTITIONS))))), codec::decode);
+    fuzz(
+        List.of(codec.encode(new Stamps.Label(9, List.of(new Stamps.Group(4, PARTITIONS))))),
+        codec::decode);
   }
 
   /** On a thread of its own, where the stack is short and exceptions are cheap. */
@@ -118,13 +129,16 @@ class DecoderFuzzTest {
   }
 
   private static byte[] damage(byte[] sample, SplittableRandom random) {
-    byte[] bytes = Arrays.copyOf(sample, random.nextInt(8) == 0 ? 1 + random.nextInt(2 * sample.length) : sample.length);
+    byte[] bytes =
+        Arrays.copyOf(
+            sample, random.nextInt(8) == 0 ? 1 + random.nextInt(2 * sample.length) : sample.length);
     for (int left = 1 + random.nextInt(3); left > 0; left--) {
       int at = random.nextInt(bytes.length);
       switch (random.nextInt(3)) {
         case 0 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
         case 1 -> bytes[at] = (byte) random.nextInt();
-        default -> Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(12)), (byte) 0xFF);
+        default ->
+            Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(12)), (byte) 0xFF);
       }
     }
     return bytes;

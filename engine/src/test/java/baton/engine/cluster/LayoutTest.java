@@ -32,7 +32,10 @@ class LayoutTest {
     List<Member> owners = holders(before, Share::owned);
     List<Member> standbys = holders(before, Share::standby);
     assertThat(holders(after, Share::owned))
-        .isEqualTo(IntStream.range(0, Partitions.COUNT).mapToObj(p -> owners.get(p).equals(dead) ? standbys.get(p) : owners.get(p)).toList());
+        .isEqualTo(
+            IntStream.range(0, Partitions.COUNT)
+                .mapToObj(p -> owners.get(p).equals(dead) ? standbys.get(p) : owners.get(p))
+                .toList());
     int even = Math.ceilDiv(Partitions.COUNT, workerCount);
     int mostGained = Math.ceilDiv(even, Math.min(12, workerCount - 1));
     assertThat(after.shares()).allMatch(share -> share.owned().cardinality() <= even + mostGained);
@@ -48,7 +51,9 @@ class LayoutTest {
 
     List<Member> owners = holders(before, Share::owned);
     List<Member> nextOwners = holders(after, Share::owned);
-    assertThat(IntStream.range(0, Partitions.COUNT).filter(p -> !owners.get(p).equals(nextOwners.get(p))))
+    assertThat(
+            IntStream.range(0, Partitions.COUNT)
+                .filter(p -> !owners.get(p).equals(nextOwners.get(p))))
         .hasSize(Partitions.COUNT / (workerCount + 1));
     assertEveryPartitionHasAStandby(after);
   }
@@ -56,7 +61,8 @@ class LayoutTest {
   @ParameterizedTest
   @ValueSource(ints = {7, 128, 1000})
   void theFirstWorkersDoNotStayEveryonesStandby(int workerCount) {
-    Roster grown = new Roster(1, Planner.balanced(Samples.roster(0, 2), members(workerCount)), CODE);
+    Roster grown =
+        new Roster(1, Planner.balanced(Samples.roster(0, 2), members(workerCount)), CODE);
 
     int even = Math.ceilDiv(Partitions.COUNT, workerCount);
     assertThat(grown.shares()).allMatch(share -> share.standby().cardinality() <= 4 * even);
@@ -72,13 +78,15 @@ class LayoutTest {
       assertThat(tree.neighboursOf(worker)).contains(tree.parentOf(worker));
       assertThat(tree.scribeOf(worker)).isIn(worker, tree.parentOf(worker));
     }
-    assertThat(tree.childrenOf(Tree.LEADER).size()).isLessThan(2 * (int) Math.ceil(Math.sqrt(workerCount)));
+    assertThat(tree.childrenOf(Tree.LEADER).size())
+        .isLessThan(2 * (int) Math.ceil(Math.sqrt(workerCount)));
   }
 
   private static void assertEveryPartitionHasAStandby(Roster roster) {
     assertThat(roster.shares()).noneMatch(share -> share.owned().intersects(share.standby()));
     int expected = roster.size() == 1 ? 0 : Partitions.COUNT;
-    assertThat(roster.shares().stream().mapToInt(share -> share.standby().cardinality()).sum()).isEqualTo(expected);
+    assertThat(roster.shares().stream().mapToInt(share -> share.standby().cardinality()).sum())
+        .isEqualTo(expected);
   }
 
   private static List<Member> holders(Roster roster, Function<Share, BitSet> role) {

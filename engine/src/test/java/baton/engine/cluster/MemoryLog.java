@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /** A log that never fails. */
 final class MemoryLog implements Log {
-  final List<List<byte[]>> streams = Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
+  final List<List<byte[]>> streams =
+      Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
   private final long[] starts = new long[Streams.COUNT];
 
   @Override
@@ -22,7 +23,9 @@ final class MemoryLog implements Log {
 
   @Override
   public List<byte[]> read(int stream, long[] offsets) {
-    return Arrays.stream(offsets).mapToObj(offset -> streams.get(stream).get((int) offset)).toList();
+    return Arrays.stream(offsets)
+        .mapToObj(offset -> streams.get(stream).get((int) offset))
+        .toList();
   }
 
   @Override

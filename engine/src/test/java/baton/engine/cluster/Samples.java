@@ -28,10 +28,12 @@ final class Samples {
   }
 
   static Roster roster(long generation, int workerCount) {
-    return new Roster(generation, Planner.afterFailure(Optional.empty(), members(workerCount)), CODE);
+    return new Roster(
+        generation, Planner.afterFailure(Optional.empty(), members(workerCount)), CODE);
   }
 
   static Manifest manifest(long from, long to) {
-    return new Manifest(new Batch.Span(from, 1_000, 1, 2), to, Limits.DEFAULT, List.of(RECEIPT), from, 0);
+    return new Manifest(
+        new Batch.Span(from, 1_000, 1, 2), to, Limits.DEFAULT, List.of(RECEIPT), from, 0);
   }
 }

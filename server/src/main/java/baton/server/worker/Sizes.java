@@ -11,6 +11,7 @@ public final class Sizes {
   public static Settings settings() {
     Settings settings = new Settings();
     settings.maxHeldBytes = Math.min(settings.maxHeldBytes, HEAP_BYTES / 16);
+    settings.maxUncutBytes = HEAP_BYTES / 24;
     settings.maxHeldSubmissions = Math.clamp(HEAP_BYTES >> 13, 10_000, settings.maxHeldSubmissions);
     settings.tuning =
         settings.tuning.withPrefixBytes(HEAP_BYTES / 4).withCacheBytes(HEAP_BYTES / 32);

@@ -135,6 +135,7 @@ public final class FaultSimulation {
     settings.maxUndurableBatches = 1 + random.nextInt(4);
     settings.maxHeldSubmissions = 8 << random.nextInt(8);
     settings.maxUnsnapshotted = 32 << random.nextInt(8);
+    settings.maxUncutBytes = 256L << random.nextInt(16);
     settings.snapshotMillis = 25 << random.nextInt(7);
     settings.minBytesBetweenBases = 4096L << random.nextInt(8);
     settings.trimMillis = 25 << random.nextInt(6);

@@ -21,9 +21,11 @@ final class Network {
   private final Map<String, Machine> machines = new HashMap<>();
   private final Map<Long, Path> paths = new HashMap<>();
   private final long mostDelayMicros;
-  
 
-  /** The chance that a frame is lost, and that it is repeated (maybe cut short), and that it is overtaken. */
+  /**
+   * The chance that a frame is lost, and that it is repeated (maybe cut short), and that it is
+   * overtaken.
+   */
   double flakiness;
 
   Network(Timeline timeline) {
@@ -38,7 +40,10 @@ final class Network {
   /** How many others that machine has sent to, or heard from. */
   long peerCount(Machine machine) {
     return machines.values().stream()
-        .filter(other -> paths.containsKey(keyOf(machine, other)) || paths.containsKey(keyOf(other, machine)))
+        .filter(
+            other ->
+                paths.containsKey(keyOf(machine, other))
+                    || paths.containsKey(keyOf(other, machine)))
         .count();
   }
 
@@ -55,7 +60,7 @@ final class Network {
   void send(Machine from, String address, byte[] frame) {
     Machine to = machines.get(address);
     Path path = path(from, to);
-    
+
     if (timeline.now() < path.cutUntil && !path.holds) {
       return;
     }
@@ -63,7 +68,10 @@ final class Network {
     path.lastArrival = Math.max(path.lastArrival, Math.max(timeline.now(), path.cutUntil) + delay);
     if (timeline.chance(flakiness)) {
       timeline.count("frames_repeated", 1);
-      byte[] again = timeline.chance(0.2) ? Arrays.copyOf(frame, timeline.random.nextInt(frame.length)) : frame;
+      byte[] again =
+          timeline.chance(0.2)
+              ? Arrays.copyOf(frame, timeline.random.nextInt(frame.length))
+              : frame;
       timeline.at(
           path.lastArrival + timeline.span(10, 3_000 * MILLI), () -> to.deliver(from, again, true));
     }
@@ -80,9 +88,9 @@ final class Network {
 
   private Path path(Machine from, Machine to) {
     return paths.computeIfAbsent(keyOf(from, to), _ -> new Path());
- }
+  }
 
- private static long keyOf(Machine from, Machine to) {
- return from.number * 65_537L + to.number;
- }
+  private static long keyOf(Machine from, Machine to) {
+    return from.number * 65_537L + to.number;
+  }
 }

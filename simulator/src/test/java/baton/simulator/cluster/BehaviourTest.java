@@ -21,7 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a cluster does beyond being right: whom it keeps, and what it leaves alone. Time is simulated. */
+/**
+ * What a cluster does beyond being right: whom it keeps, and what it leaves alone. Time is
+ * simulated.
+ */
 class BehaviourTest {
   private static final long LONG_FAULT = 60 * SECOND;
 
@@ -108,7 +111,8 @@ class BehaviourTest {
     List<Reply> replies = new ArrayList<>();
     List<Optional<String>> verdicts = new ArrayList<>();
     cluster.addMachine().start();
-    timeline.after(SECOND, () -> entrance.post(worker -> worker.deploy(Releases.codeOf(1), verdicts::add)));
+    timeline.after(
+        SECOND, () -> entrance.post(worker -> worker.deploy(Releases.codeOf(1), verdicts::add)));
     timeline.after(2 * SECOND, () -> leader.post(worker -> worker.leave(() -> {})));
     for (Submission call : workload.calls()) {
       entrance.post(worker -> worker.submit(List.of(call), answers -> replies.add(answers[0])));
@@ -160,7 +164,9 @@ class BehaviourTest {
 
     programs.set(0, programs.get(1));
 
-    assertThatThrownBy(this::restartAll).isInstanceOf(Halt.class).hasMessageContaining("other results than the first run");
+    assertThatThrownBy(this::restartAll)
+        .isInstanceOf(Halt.class)
+        .hasMessageContaining("other results than the first run");
   }
 
   @Test
@@ -169,7 +175,12 @@ class BehaviourTest {
     form(2);
     Process entrance = machineOf(1).process().orElseThrow();
     List<Reply> replies = new ArrayList<>();
-    workload.calls().forEach(call -> entrance.post(worker -> worker.submit(List.of(call), answers -> replies.add(answers[0]))));
+    workload
+        .calls()
+        .forEach(
+            call ->
+                entrance.post(
+                    worker -> worker.submit(List.of(call), answers -> replies.add(answers[0]))));
 
     assertThat(replies).hasSize(workload.calls().size() - 10).containsOnlyNulls();
   }
@@ -181,7 +192,8 @@ class BehaviourTest {
     serveFor(2 * SECOND);
 
     // Its row and column, and the standbys on either side.
-    assertThat(cluster.machines).allMatch(machine -> cluster.network.peerCount(machine) <= 2 * 12 + 2 * 12);
+    assertThat(cluster.machines)
+        .allMatch(machine -> cluster.network.peerCount(machine) <= 2 * 12 + 2 * 12);
   }
 
   private void form(int workerCount) {
@@ -207,7 +219,10 @@ class BehaviourTest {
 
   private Machine machineOf(int worker) {
     String name = memberNames().get(worker);
-    return cluster.machines.stream().filter(machine -> machine.name().equals(name)).findFirst().orElseThrow();
+    return cluster.machines.stream()
+        .filter(machine -> machine.name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<String> memberNames() {

@@ -27,12 +27,14 @@ class FaultSimulationTest {
             return super.releases().reversed();
           }
         };
-    assertThatThrownBy(() -> new FaultSimulation(1, miscompiled, 3, null).run()).hasMessageContaining("another result than the serial run");
+    assertThatThrownBy(() -> new FaultSimulation(1, miscompiled, 3, null).run())
+        .hasMessageContaining("another result than the serial run");
   }
 
   @Test
   void entitiesLargerThanALogRecordSurviveFaults() {
-    LongStream.range(0, 4).forEach(seed -> new FaultSimulation(seed, new Relays(seed, 1_000_000), 3, null).run());
+    LongStream.range(0, 4)
+        .forEach(seed -> new FaultSimulation(seed, new Relays(seed, 1_000_000), 3, null).run());
   }
 
   private static List<String> traceOf(long seed) {

@@ -96,6 +96,10 @@ public final class Agenda {
     advance();
   }
 
+  public boolean hasInterlude() {
+    return items.stream().anyMatch(Interlude.class::isInstance);
+  }
+
   /** Zero until a batch has settled in this generation. */
   public long settledPosition() {
     return settledPosition;

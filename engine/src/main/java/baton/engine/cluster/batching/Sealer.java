@@ -25,6 +25,7 @@ public final class Sealer {
 
   private final int[] offers;
   private int missingOffers;
+  private boolean needsCut;
   private long round;
   private long wantedRound = -1;
 
@@ -53,16 +54,18 @@ public final class Sealer {
     }
   }
 
-  public void seal(long nextRound) {
+  public void seal(long nextRound, boolean ownNeedsCut) {
+    needsCut = false;
     round = nextRound;
     missingOffers = branches.size();
-    offered(channel.self(), admission.offer());
+    offered(channel.self(), new Offer(admission.offer(), ownNeedsCut));
   }
 
-  public void offered(int worker, int count) {
-    offers[branches.indexOf(worker)] = count;
+  public void offered(int worker, Offer offer) {
+    offers[branches.indexOf(worker)] = offer.count();
+    needsCut |= offer.needsCut();
     if (--missingOffers == 0) {
-      channel.sendUp(new Offer(Arrays.stream(offers).sum()));
+      channel.sendUp(new Offer(Arrays.stream(offers).sum(), needsCut));
     }
   }
 

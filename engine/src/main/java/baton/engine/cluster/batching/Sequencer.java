@@ -13,6 +13,7 @@ import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Message.Durable;
 import baton.engine.cluster.wire.Message.Logged;
+import baton.engine.cluster.wire.Message.Offer;
 import baton.engine.cluster.wire.Message.Open;
 import baton.engine.cluster.wire.Message.Seal;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ public final class Sequencer {
   private long sealedNanos;
   private boolean sealing;
   private boolean allowed;
+  private boolean needsCut;
 
   public Sequencer(
       Environment environment,
@@ -147,7 +149,19 @@ public final class Sequencer {
     sealIfDue();
   }
 
-  public void offered(int count) {
+  /** Whether batches have stopped, or soon will, until a cut is ordered. */
+  public boolean needsCut() {
+    return needsCut || 2 * (opened - snapshotted) >= environment.settings.maxUnsnapshotted;
+  }
+
+  public void cutOrdered() {
+    needsCut = false;
+    sealIfDue();
+  }
+
+  public void offered(Offer offer) {
+    int count = offer.count();
+    needsCut = offer.needsCut() && count > 0;
     sealing = false;
     if (count > 0) {
       open(Math.min(count, environment.settings.maxBatchSize));
@@ -190,6 +204,7 @@ public final class Sequencer {
   private void sealIfDue() {
     if (allowed
         && !sealing
+        && !needsCut
         && wantedRound >= round
         && closing == opened
         && settled >= replay.checkedPosition()

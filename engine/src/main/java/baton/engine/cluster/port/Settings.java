@@ -53,6 +53,9 @@ public final class Settings {
   /** No batch opens while this many submissions are in no counted snapshot. */
   public int maxUnsnapshotted = 2_000_000;
 
+  /** Nor while a worker has this much changed state that no snapshot has been started on. */
+  public long maxUncutBytes = 128 << 20;
+
   /** Bases are rewritten when the deltas since the last have this size, and twice its size. */
   public long minBytesBetweenBases = 256 << 20;
 

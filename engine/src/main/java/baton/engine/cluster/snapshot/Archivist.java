@@ -78,12 +78,14 @@ public final class Archivist {
   }
 
   public void tick() {
-    long uncut = sequencer.openedPosition() - latest.position();
-    if (environment.realMillis() - lastCutMillis >= periodMillis
-        || 2 * uncut >= environment.settings.maxUnsnapshotted) {
+    cutIfDue();
+    trimmer.tick();
+  }
+
+  public void cutIfDue() {
+    if (environment.realMillis() - lastCutMillis >= periodMillis || sequencer.needsCut()) {
       cutNow();
     }
-    trimmer.tick();
   }
 
   /** Unless a snapshot is under way, or there is nothing new for it. */
@@ -98,6 +100,7 @@ public final class Archivist {
     draft.marks = marks.take(chain);
     lastCutMillis = environment.realMillis();
     channel.send(Tree.LEADER, new Cut(latest.number() + 1));
+    sequencer.cutOrdered();
     advance();
   }
 

@@ -24,7 +24,8 @@ public sealed interface Message {
   /** Asks how many submissions each worker has for the next batch. */
   record Seal(long round) implements Broadcast {}
 
-  record Offer(int count) implements Upward {}
+  /** {@code needsCut}: some worker holds so many changes that it needs a snapshot first. */
+  record Offer(int count, boolean needsCut) implements Upward {}
 
   /**
    * Opens a batch, and grants a subtree some of its positions.
