@@ -67,7 +67,7 @@ final class TicketLedger implements Ledger {
       }
       pay(intent, hold.get("cents").longValue());
     } else {
-      Tickets.Row row = Tickets.chosenRow(intent);
+      Tickets.Row row = tickets.chosenRow(index, intent);
       row.seats().forEach(seat -> seatPrints.add(print(call, intent.event(), row.section(), seat)));
       pay(intent, Events.SEATS_PER_ORDER * Events.centsPerSeat(row.section()));
     }

@@ -18,7 +18,7 @@ public final class Tickets implements Workload {
   public enum Style {
     CHECKOUT,
     EXPRESS,
-    /** Four seats in a row, anywhere. More and more are found taken as an event fills. */
+    /** A row of four among the best that are left, which others may have just taken. */
     PICK,
     /** Hot events are small and sell out. A tenth of the requests read, and a twentieth cancel. */
     STADIUM,
@@ -41,6 +41,7 @@ public final class Tickets implements Workload {
     }
   }
 
+  private static final int ROWS_IN_VIEW = 250;
   private static final int LONG_CALLS = 1_000;
   private static final int CANCEL_WITHIN_REQUESTS = 100_000;
 
@@ -55,7 +56,7 @@ public final class Tickets implements Workload {
     this.style = style;
     hotPercent = plan.hotPercentOr(usualHotPercent);
     buyers = new Buyers(plan);
-    events = new Events(plan, hotPercent, style == Style.STADIUM);
+    events = new Events(plan, hotPercent, style);
   }
 
   @Override
@@ -90,7 +91,7 @@ public final class Tickets implements Workload {
     Intent intent = intent(index);
     String id = plan.requestId(index);
     return switch (intent.kind()) {
-      case BUY -> buy(id, intent);
+      case BUY -> buy(index, id, intent);
       case READ -> new Call(id, "Event", intent.event().key(), "seatsLeft", "[]", intent.hot());
       case CANCEL ->
           new Call(
@@ -98,7 +99,7 @@ public final class Tickets implements Workload {
     };
   }
 
-  private Call buy(String id, Intent intent) {
+  private Call buy(long index, String id, Intent intent) {
     String method =
         switch (style) {
           case EXPRESS -> "express";
@@ -110,19 +111,22 @@ public final class Tickets implements Workload {
             buyers.key(intent.wallet() / Buyers.MOST_WALLETS),
             intent.wallet() % Buyers.MOST_WALLETS,
             intent.event().key(),
-            style == Style.PICK ? chosenSeats(intent) : (Object) Events.SEATS_PER_ORDER);
+            style == Style.PICK
+                ? seats(chosenRow(index, intent))
+                : (Object) Events.SEATS_PER_ORDER);
     return new Call(id, "Checkout", null, method, args, intent.hot());
   }
 
   /** Rolls the intent's dice, so ask once. */
-  static Row chosenRow(Intent intent) {
-    int section = intent.dice().below(intent.event().sections());
-    int rows = Events.SEATS_PER_SECTION / Events.SEATS_PER_ORDER;
-    return new Row(section, intent.dice().below(rows) * Events.SEATS_PER_ORDER);
+  Row chosenRow(long index, Intent intent) {
+    int rows = intent.event().sections() * Events.ORDERS_PER_SECTION;
+    int best = (int) (rows * events.progress(index, intent.hot()));
+    int row = (best + intent.dice().below(ROWS_IN_VIEW)) % rows;
+    return new Row(
+        row / Events.ORDERS_PER_SECTION, row % Events.ORDERS_PER_SECTION * Events.SEATS_PER_ORDER);
   }
 
-  private static List<Json.Raw> chosenSeats(Intent intent) {
-    Row row = chosenRow(intent);
+  private static List<Json.Raw> seats(Row row) {
     return row.seats()
         .mapToObj(
             seat -> new Json.Raw("{\"section\":" + row.section() + ",\"number\":" + seat + "}"))
