@@ -1,5 +1,7 @@
 package baton.steps.util;
 
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.util.HashTable.Link;
@@ -93,5 +95,17 @@ public class LinkedHashMap<K, V> extends HashMap<K, V> implements OrderedMap<K, 
   public void readContents(ValueReader in) {
     inAccessOrder = in.readBoolean();
     super.readContents(in);
+  }
+
+  /** As the JDK's does, it goes on to entries that the action adds, and complains only at the end. */
+  @Override
+  public void forEach(BiConsumer<? super K, ? super V> action) {
+    Objects.requireNonNull(action);
+    int expectedChanges = changes();
+    HashTable.Link<K, V> link = table.ends.after;
+    for (int turn = 0; link != table.ends && turn < size(); turn++, link = link.after) {
+      action.accept(link.key, link.value);
+    }
+    requireUnchanged(expectedChanges);
   }
 }

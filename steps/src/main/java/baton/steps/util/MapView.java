@@ -71,7 +71,9 @@ public abstract class MapView<K, V, E> extends AbstractCollection<E> implements 
 
   @Override
   public Spliterator<E> spliterator() {
-    return Spliterators.spliterator(this, Spliterator.ORDERED);
+    Spliterator<E> elements = Spliterators.spliterator(this, Spliterator.ORDERED);
+    boolean isLinked = map instanceof OrderedMap || this instanceof LinkedHashSet;
+    return isLinked ? elements : new MapScan<>(map, elements);
   }
 
   @Override

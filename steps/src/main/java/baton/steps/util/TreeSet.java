@@ -150,7 +150,7 @@ public class TreeSet<E> extends KeySet<E> implements NavigableSet<E>, Cloneable,
 
   @Override
   public Spliterator<E> spliterator() {
-    return NavigableSet.super.spliterator();
+    return new MapScan<>(map, NavigableSet.super.spliterator());
   }
 
   @Override

@@ -22,7 +22,7 @@ public final class Turns<E> implements Iterator<E> {
     Class<?> type = elements.getClass();
     if (elements instanceof TrackedList<E> list
         && type.getClassLoader() == Turns.class.getClassLoader()) {
-      return new Turns<>(list);
+      return list instanceof LinkedList ? list.iterator() : new Turns<>(list);
     }
     return type == SHORT_LIST || type == LONG_LIST ? elements.iterator() : null;
   }
