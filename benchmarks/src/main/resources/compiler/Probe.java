@@ -21,11 +21,12 @@ public final class Probe {
     Entity.get(Event.class, eventId).holdBest(1, Request.id());
   }
 
+  /** Two wallets, because a frame would move in with a single one and call it locally. */
   @Workflow
-  public static int collect(Wallet wallet, int calls) {
+  public static int collect(Wallet even, Wallet odd, int calls) {
     List<Long> balances = new ArrayList<>();
     for (int i = 0; i < calls; i++) {
-      balances.add(wallet.balance());
+      balances.add((i % 2 == 0 ? even : odd).balance());
     }
     return balances.size();
   }

@@ -34,7 +34,7 @@ final class MessageSizes {
   }
 
   IntSummaryStatistics loopThatBuildsAList(int calls) {
-    return of(Call.of("Probe", "collect", BUYER + ".0", calls));
+    return of(Call.of("Probe", "collect", BUYER + ".0", BUYER + ".1", calls));
   }
 
   private IntSummaryStatistics of(Call call) {

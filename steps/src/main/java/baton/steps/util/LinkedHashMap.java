@@ -1,12 +1,12 @@
 package baton.steps.util;
 
-import java.util.Objects;
-import java.util.function.BiConsumer;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.util.HashTable.Link;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 
 /** Stands in for {@link java.util.LinkedHashMap}. */
 public class LinkedHashMap<K, V> extends HashMap<K, V> implements OrderedMap<K, V> {
@@ -97,7 +97,9 @@ public class LinkedHashMap<K, V> extends HashMap<K, V> implements OrderedMap<K, 
     super.readContents(in);
   }
 
-  /** As the JDK's does, it goes on to entries that the action adds, and complains only at the end. */
+  /**
+   * As the JDK's does, it goes on to entries that the action adds, and complains only at the end.
+   */
   @Override
   public void forEach(BiConsumer<? super K, ? super V> action) {
     Objects.requireNonNull(action);

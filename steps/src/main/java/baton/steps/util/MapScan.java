@@ -4,7 +4,9 @@ import java.util.Comparator;
 import java.util.Spliterator;
 import java.util.function.Consumer;
 
-/** A stream's way through a hash table or a tree, which like the JDK's sees a change at the last. */
+/**
+ * A stream's way through a hash table or a tree, which like the JDK's sees a change at the last.
+ */
 record MapScan<E>(TrackedMap<?, ?> map, Spliterator<E> elements) implements Spliterator<E> {
   @Override
   public boolean tryAdvance(Consumer<? super E> action) {
