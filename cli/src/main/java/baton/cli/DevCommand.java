@@ -1,5 +1,6 @@
 package baton.cli;
 
+import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
 import baton.server.filelog.FileLog;
@@ -107,7 +108,7 @@ final class DevCommand implements Callable<Integer> {
                   refusal.ifPresentOrElse(
                       DevCommand::keepOldCode,
                       () -> System.out.println("Reloaded " + application)));
-    } catch (IOException | Mistake failure) {
+    } catch (IOException | CompileFailed | Mistake failure) {
       keepOldCode(failure.getMessage());
     }
   }

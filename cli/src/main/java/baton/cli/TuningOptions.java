@@ -26,8 +26,8 @@ final class TuningOptions {
   @Option(
       names = "--store",
       paramLabel = "KIND",
-      description = "How the state is kept on disk: rocksdb (the default) or hash.")
-  Disks store = Disks.ROCKSDB;
+      description = "How the state is kept on disk: hash (the default) or rocksdb.")
+  Disks store = Disks.HASH;
 
   private final List<String> knownNames = new ArrayList<>();
 
