@@ -61,6 +61,12 @@ public class HarmlessSharing {
       items.add("fresh");
     }
 
+    List<String> drain() {
+      List<String> drained = items;
+      items = new ArrayList<>();
+      return drained;
+    }
+
     void poke(Cart caller) {
       caller.add("re-entered");
     }
@@ -111,6 +117,10 @@ public class HarmlessSharing {
         list = new ArrayList<>();
       }
     }
+
+    List<String> drained = cart.drain();
+    cart.add("after the drain");
+    tally.add(drained.size());
 
     List<String> either = new ArrayList<>();
     if (flag) {

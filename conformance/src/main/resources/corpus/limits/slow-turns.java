@@ -18,6 +18,13 @@ public class Main extends Boxes {
 
   // > exceeds
   @Workflow
+  public static boolean retainingFromALongList() {
+    List<Integer> list = new ArrayList<>(IntStream.range(0, a().pass(100_000)).boxed().toList());
+    return list.retainAll(List.copyOf(list));
+  }
+
+  // > exceeds
+  @Workflow
   public static void throwingAndCatching() {
     int[] none = new int[a().pass(0)];
     while (true) {

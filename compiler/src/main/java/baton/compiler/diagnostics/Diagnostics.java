@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Collects errors, so that one run reports them all: one for each line and rule. */
+/** Collects errors, so that one run reports them all: one for each place and rule. */
 public final class Diagnostics {
   private final SortedSet<Diagnostic> errors =
       new TreeSet<>(
           Comparator.comparing((Diagnostic error) -> error.location().sourcePath())
               .thenComparing(error -> error.location().line())
-              .thenComparing(Diagnostic::rule));
+              .thenComparing(Diagnostic::rule)
+              .thenComparing(error -> error.location().within()));
 
   public void add(Diagnostic error) {
     errors.add(error);

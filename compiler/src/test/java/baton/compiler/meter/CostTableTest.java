@@ -41,7 +41,7 @@ class CostTableTest {
           .forEach(line -> types.addAll(List.of(line.replaceAll("[\\[\\]]", "").split(" "))));
       // Its lines are for methods that only its subtypes have, and those of Enum say "free".
       types.removeAll(List.of("java/util/stream/BaseStream", "java/lang/Enum"));
-      return types.stream().distinct().toList();
+      return types.stream().filter(type -> !type.contains("*")).distinct().toList();
     }
   }
 

@@ -11,7 +11,7 @@ public final class Work {
   /** Moving or comparing a block of memory takes much less for each element. */
   private static final int BLOCK_ELEMENTS_PER_TICK = 16;
 
-  private static final int TICKS_PER_COMPARISON = 2;
+  private static final int TICKS_PER_COMPARISON = 4;
 
   private Work() {}
 
@@ -56,16 +56,24 @@ public final class Work {
   /** Looking for one element, which a set or a map does at once. */
   public static void search(Object container, Object element, Meter meter) {
     if (!(container instanceof Set || container instanceof Map)) {
-      each(container, meter);
+      meter.spendTicks(count(container) * TICKS_PER_COMPARISON);
     }
     Nesting.deep(element, meter);
   }
 
-  /** Looking for each element of one collection in the other, whichever way round. */
-  public static void pairs(Object first, Object second, Meter meter) {
-    boolean eitherIsSet = first instanceof Set || second instanceof Set;
-    meter.spendTicks(
-        eitherIsSet ? count(first) + count(second) : times(count(first), count(second)));
+  /** Looking for each element of one collection in another. */
+  public static void probes(Object elements, Object searched, Meter meter) {
+    long comparisons = searched instanceof Set ? 1 : Math.max(count(searched), 1);
+    meter.spendTicks(times(count(elements), comparisons * TICKS_PER_COMPARISON));
+  }
+
+  /** A set that is the larger of the two is searched instead of walked. */
+  public static void removal(Object from, Object elements, Meter meter) {
+    if (from instanceof Set && count(from) > count(elements)) {
+      probes(elements, from, meter);
+    } else {
+      probes(from, elements, meter);
+    }
   }
 
   /** Opening or closing a gap at an index, which moves memory in bulk. */

@@ -176,20 +176,15 @@ final class Calls {
       Member member = binding.place(store.getKey());
       if (actor != null && member.parent().equals(actor) && store.getValue() instanceof Made made) {
         // What an entity makes for its own field is known to others as that field.
-        forgetField(state, member);
-        result = made.equals(summary.result()) && !made.isImmutable() ? member : result;
+        Member renewed = binding.renew(member);
+        stores.put(member, renewed);
+        result = made.equals(summary.result()) && !made.isImmutable() ? renewed : result;
       } else {
         stores.put(member, binding.translate(store.getValue()));
       }
     }
     stores.forEach((member, value) -> changes.store(state, member, value, binding.site()));
     return result != null ? result : binding.translate(summary.result());
-  }
-
-  private void forgetField(State state, Member member) {
-    state.stores.remove(member);
-    state.handedOver.keySet().removeIf(origin -> ownership.isWithin(origin, member));
-    state.changedElsewhere.keySet().removeIf(origin -> ownership.isWithin(origin, member));
   }
 
   private Optional<Summary> summaryOf(Call call) {
@@ -232,11 +227,16 @@ final class Calls {
     Origin translate(Origin origin) {
       return switch (origin) {
         case Parameter parameter -> operand(operands, parameter.index(), site);
+        case Member member when member.assignedIn() != null -> renew(place(member));
         case Member member -> before.read(place(member));
         case Element element -> new Element(translate(element.parent()), site.instruction());
         case Made made -> new Made(site.instruction(), made, made.kind());
         case Constant constant -> constant;
       };
+    }
+
+    Member renew(Member member) {
+      return new Member(member.parent(), member.field(), site.instruction());
     }
 
     Member place(Member member) {

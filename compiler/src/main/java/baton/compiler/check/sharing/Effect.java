@@ -31,7 +31,7 @@ record Effect(int changedOperand, Returns returns) {
     for (String word : List.of(text.split("\\s+"))) {
       if (word.startsWith(CHANGES)) {
         changed = Integer.parseInt(word.substring(CHANGES.length()));
-      } else {
+      } else if (!word.isEmpty()) {
         returns = Returns.valueOf(word.toUpperCase(Locale.ROOT));
       }
     }

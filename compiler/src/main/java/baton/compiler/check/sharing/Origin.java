@@ -13,8 +13,12 @@ sealed interface Origin {
 
   record Constant(Field field) implements Origin {}
 
-  /** What the field held when the method began. */
-  record Member(Origin parent, Field field) implements Origin {}
+  /** What the field held when the method began, or after the call that its owner assigned it in. */
+  record Member(Origin parent, Field field, AbstractInsnNode assignedIn) implements Origin {
+    Member(Origin parent, Field field) {
+      this(parent, field, null);
+    }
+  }
 
   /** Something that an instruction took out of an array or a collection. */
   record Element(Origin parent, AbstractInsnNode site) implements Origin {}
@@ -54,7 +58,7 @@ sealed interface Origin {
     return switch (this) {
       case Made made -> made.site() == instruction;
       case Element element -> element.site() == instruction || parent().dependsOn(instruction);
-      case Member member -> member.parent().dependsOn(instruction);
+      case Member member -> member.assignedIn() == instruction || parent().dependsOn(instruction);
       case Parameter _, Constant _ -> false;
     };
   }

@@ -1,0 +1,42 @@
+# What the checks refuse, and what they leave to the run
+
+**Problem.** Sharing between entities, changes behind a `final` static, and identity hashes cannot all be decided
+from bytecode. A check can err in two ways, and they do not cost the same. A missed case still aborts with
+`baton.Unsupported` when it runs, because values and constants are frozen. A wrong refusal stops a correct program
+for good.
+
+**Decision.** Refuse only what is sure. The JDK is the exception: it is held against an allow-list, since nothing at
+run time would notice a clock.
+
+## Sharing
+
+| option | why not, or why |
+| --- | --- |
+| By type: refuse any mutable type that crosses | Refuses Kestrel, whose `Setup.buyer` passes an `ArrayList`. Not built. |
+| By field: refuse a field that is ever passed and ever changed | Refuses a cart that is filled, and handed to its order when it closes. Not built. |
+| A may-alias fixpoint | Refuses `if (batch.size() == 10) { other.take(batch); batch = new ArrayList<>(); }`, because after the join the variable may be the list that was passed. Not built. |
+| **Must-facts with summaries** | Built. Where two paths disagree, the fact is dropped. The one exception is a loop's back edge, so a list that is passed in one turn and changed in the next is found. |
+
+Each method is read once, or twice if it has a loop, so there is no fixpoint to wait for. Reading and checking
+jackson-databind (793 classes) took 2.3 s, and jackson-core (200 classes) 0.9 s, in one run on a busy machine.
+
+What it misses on purpose: a handover under an `if`, a change that comes in a later request than the handover,
+calls with several targets, and anything that goes through a stream or a collection's elements on its way out.
+
+## Wrong refusals that we had
+
+- An inner class that changed its own entity's list. Seen from a caller, that list is `cart.clerk.this$0.items`,
+  which looked like a third entity's. The first test of harmless programs caught it.
+- `drain()`, which returns a list and replaces it, followed by `add`. The old list and the new had one name. We found it by
+  reading, and the name now includes the call that assigned the field.
+- Every enum with a field, in an application with no workflow yet. Private constructors counted as entry points. Running the
+  checks over Jackson's jars showed it.
+- `Objects.hash(getClass(), id)` inside `hashCode` would have aborted as an identity hash. A table hides the
+  number, so it is now allowed there.
+
+## Unreachable code
+
+Checking every method would refuse a `main` that prints. Ignoring unreachable code is not enough either, since every
+class is initialised when an application loads. So refused code that nothing reaches is replaced by an abort, and
+initialisers that nothing reaches are removed. If our reachability is ever wrong about a method, the result is an abort and not a
+different answer.
