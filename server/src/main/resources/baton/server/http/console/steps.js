@@ -36,7 +36,7 @@ function draw(name, title) {
   const overloads = methods.filter(method => method.name === name && method.splits.length > 0);
   const parts = overloads.flatMap(method => [
     html('div', {class: 'flow'}, lines(method), html('ol', {},
-      edgeRow(`start, in ${method.file}`), ...method.splits.map(splitRow), edgeRow('return'))),
+      edgeRow(`start, in ${method.file.split('/').at(-1)}`), ...method.splits.map(splitRow), edgeRow('return'))),
     legend(method),
   ]);
   const oneStep = html('p', {class: 'quiet'}, 'One step: it calls no other object.');
@@ -54,8 +54,10 @@ function splitRow({line, calls, route, live}) {
   return html('li', {},
     html('span', {class: 'line'}, line), callee,
     html('span', {class: `pill ${ROUTES[route].colour}`}, route),
-    html('span', {class: 'live', title: live.join(', ')}, live.join(', ')));
+    html('span', {class: 'live', title: live.join(', ')}, live.map(withoutType).join(', ')));
 }
+
+const withoutType = variable => variable.split(' ').at(-1);
 
 function legend({splits}) {
   const used = Object.keys(ROUTES).filter(route => splits.some(split => split.route === route));
