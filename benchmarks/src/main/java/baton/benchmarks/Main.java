@@ -2,6 +2,7 @@ package baton.benchmarks;
 
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
+import baton.benchmarks.compiler.HopsCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.study.StudyCommand;
@@ -24,7 +25,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       DemoCommand.class,
       FaultsCommand.class,
-      MeasureCommand.class,
+      MeasureCommand.class, HopsCommand.class,
       StudyCommand.class
     })
 public final class Main {
