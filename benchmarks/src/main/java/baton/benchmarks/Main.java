@@ -25,7 +25,8 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       DemoCommand.class,
       FaultsCommand.class,
-      MeasureCommand.class, HopsCommand.class,
+      MeasureCommand.class,
+      HopsCommand.class,
       StudyCommand.class
     })
 public final class Main {

@@ -20,7 +20,9 @@ final class HopHost {
   }
 
   byte[] encode(Call call) {
-    return program.catalogue().encode(call.className(), call.key(), call.method(), call.argumentsJson());
+    return program
+        .catalogue()
+        .encode(call.className(), call.key(), call.method(), call.argumentsJson());
   }
 
   /** Returns the result's JSON. */

@@ -39,11 +39,17 @@ public final class HopsCommand implements Callable<Integer> {
   private static final SortedMap<String, String> WAYS =
       new TreeMap<>(
           Map.of(
-              "for", "int sum = 0; for (String key : keys) sum += get(Counter.class, key).tick(); return sum;",
-              "forEach", "int[] sum = {0}; keys.forEach(key -> sum[0] += get(Counter.class, key).tick()); return sum[0];",
-              "stream", "return keys.stream().mapToInt(key -> get(Counter.class, key).tick()).sum();"));
+              "for",
+                  "int sum = 0; for (String key : keys) sum += get(Counter.class, key).tick(); return sum;",
+              "forEach",
+                  "int[] sum = {0}; keys.forEach(key -> sum[0] += get(Counter.class, key).tick()); return sum[0];",
+              "stream",
+                  "return keys.stream().mapToInt(key -> get(Counter.class, key).tick()).sum();"));
 
-  @Parameters(arity = "0..*", paramLabel = "NAME", description = "checkout, for, forEach or stream.")
+  @Parameters(
+      arity = "0..*",
+      paramLabel = "NAME",
+      description = "checkout, for, forEach or stream.")
   private List<String> names = List.of("checkout", "for", "forEach", "stream");
 
   private record Load(Program program, List<Call> setup, Function<RandomGenerator, Call> request) {}
@@ -51,7 +57,8 @@ public final class HopsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     System.out.printf(
-        "%-10s %7s %6s %6s %19s %9s%n", "", "workers", "hops", "bytes", "CPU ns (worst)", "wall ns");
+        "%-10s %7s %6s %6s %19s %9s%n",
+        "", "workers", "hops", "bytes", "CPU ns (worst)", "wall ns");
     for (String name : names) {
       Load load = name.equals("checkout") ? checkout() : sum(WAYS.get(name));
       long local = LocalHost.onRunnerThread(() -> measure(name, load, 1));
@@ -87,8 +94,11 @@ public final class HopsCommand implements Callable<Integer> {
   private static Load sum(String body) {
     return new Load(
         Testkit.compile(ApplicationReader.fromSources(SUM.formatted(body))),
-        java.util.stream.IntStream.range(0, BUYERS).mapToObj(i -> Call.of("Counter", "open", "c" + i)).toList(),
-        random -> Call.of("Counter", "sum", random.ints(10, 0, BUYERS).mapToObj(i -> "c" + i).toList()));
+        java.util.stream.IntStream.range(0, BUYERS)
+            .mapToObj(i -> Call.of("Counter", "open", "c" + i))
+            .toList(),
+        random ->
+            Call.of("Counter", "sum", random.ints(10, 0, BUYERS).mapToObj(i -> "c" + i).toList()));
   }
 
   /** Prints the costs of one request over the later half of the rounds, and returns a digest. */
@@ -112,15 +122,22 @@ public final class HopsCommand implements Callable<Integer> {
         digest = digest * 31 + Arrays.hashCode(host.commit(ids[i], calls[i]));
       }
       wallNanos[round] = (System.nanoTime() - wallBefore) / calls.length;
-      cpuNanos[round] = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore) / calls.length;
+      cpuNanos[round] =
+          (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore)
+              / calls.length;
     }
     Arrays.sort(cpuNanos, ROUNDS / 2, ROUNDS);
     Arrays.sort(wallNanos, ROUNDS / 2, ROUNDS);
     double requests = ROUNDS * REQUESTS_PER_ROUND;
     System.out.printf(
         "%-10s %7d %6.2f %6.0f %9d (%7d) %9d%n",
-        name, workers, host.hops / requests, host.messageBytes / requests,
-        cpuNanos[ROUNDS * 3 / 4], cpuNanos[ROUNDS - 1], wallNanos[ROUNDS * 3 / 4]);
+        name,
+        workers,
+        host.hops / requests,
+        host.messageBytes / requests,
+        cpuNanos[ROUNDS * 3 / 4],
+        cpuNanos[ROUNDS - 1],
+        wallNanos[ROUNDS * 3 / 4]);
     return digest;
   }
 }

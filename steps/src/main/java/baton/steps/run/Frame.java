@@ -5,7 +5,7 @@ package baton.steps.run;
  * step. The compiler makes a subclass for each site. A continuation is a chain of frames.
  */
 public abstract class Frame {
-  static final int NO_MORE_FRAMES = 0;
+  static final int PACKED = 0;
   static final int BOUNDARY = 1;
   static final int GET = 2;
   static final int FIND = 3;

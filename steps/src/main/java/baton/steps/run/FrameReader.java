@@ -14,18 +14,15 @@ public final class FrameReader {
     this.execution = execution;
   }
 
-  ByteReader begin(byte[] message) {
-    in = new ByteReader(message);
-    values = execution.values.reader(in);
+  ByteReader begin(byte[] message, int offset, int length) {
+    in = new ByteReader(message, offset, length);
+    values = null;
     return in;
   }
 
-  /** Null after the last one. */
   Frame readFrame() {
     int site = (int) in.readUnsigned();
-    if (site == Frame.NO_MORE_FRAMES) {
-      return null;
-    } else if (site == Frame.BOUNDARY) {
+    if (site == Frame.BOUNDARY) {
       return new Boundary(null);
     }
     Frame frame =
@@ -73,6 +70,9 @@ public final class FrameReader {
   }
 
   public Object readObject() {
+    if (values == null) {
+      values = execution.values.reader(in);
+    }
     return values.readValue();
   }
 

@@ -21,11 +21,20 @@ public final class FrameWriter {
 
   /** Starts a new message. */
   ByteWriter begin() {
-    values = execution.values.writer(out.clear());
-    return out;
+    forgetValues();
+    return out.clear();
+  }
+
+  /** What is written next can be read without reading what came before. */
+  void forgetValues() {
+    values = null;
   }
 
   void writeFrame(Frame frame) {
+    if (frame instanceof Packed packed) {
+      out.writeRaw(packed.message, packed.offset, packed.length);
+      return;
+    }
     out.writeUnsigned(frame.site).writeUnsigned(frame.depth);
     frame.write(this);
   }
@@ -66,6 +75,9 @@ public final class FrameWriter {
   }
 
   public void writeObject(Object value) {
+    if (values == null) {
+      values = execution.values.writer(out);
+    }
     values.writeValue(value);
   }
 

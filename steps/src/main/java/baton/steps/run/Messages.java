@@ -13,6 +13,8 @@ import baton.steps.bytes.ByteWriter;
  * call:   transaction, meter, CALL, target, callee's frame, travelling frames, return address
  * answer: transaction, meter, RESULT or EXCEPTION, value, return address
  * </pre>
+ *
+ * The last byte is the length of the return address, so that the frames before it can be skipped.
  */
 final class Messages {
   private static final int CALL = 0;
@@ -44,14 +46,21 @@ final class Messages {
       if (!writeUpToBoundary(rest, boundary, out, sizeLimit)) {
         // The answer must come back here anyway, so all the frames beneath stay too.
         long ticket = execution.transaction.ticket();
-        ReturnAddress address = new ReturnAddress(execution.host.worker(), ticket, rest.top.site);
+        ReturnAddress address =
+            new ReturnAddress(execution.host.worker(), ticket, siteOf(rest.top));
         parking.park(address, boundary.cell, rest.top, rest.next);
         rest.top = null;
         rest.next = address;
       }
     }
-    write(out.writeUnsigned(Frame.NO_MORE_FRAMES), rest.next);
+    write(out, rest.next);
     return new Outcome.Call(execution.targetType, execution.targetKey, out.toByteArray());
+  }
+
+  private static int siteOf(Frame top) {
+    return top instanceof Packed packed
+        ? (int) new ByteReader(packed.message, packed.offset, packed.length).readUnsigned()
+        : top.site;
   }
 
   /** Takes off and writes one entity's frames, or else none of them. */
@@ -65,6 +74,7 @@ final class Messages {
       }
     }
     int sizeBefore = out.size();
+    writer.forgetValues();
     for (Frame frame = rest.top; frame != end && out.size() <= sizeLimit; frame = frame.caller) {
       writer.writeFrame(frame);
     }
@@ -97,7 +107,13 @@ final class Messages {
 
   /** Restores the execution and the continuation. For a call, it also sets the target. */
   void receive(Facts facts, byte[] message, Continuation into) {
-    ByteReader in = reader.begin(message);
+    int addressLength = message[message.length - 1];
+    int addressOffset = message.length - 1 - addressLength;
+    into.next =
+        addressLength == 0
+            ? null
+            : readAddress(new ByteReader(message, addressOffset, addressLength));
+    ByteReader in = reader.begin(message, 0, addressOffset);
     execution.transaction.read(facts, in);
     execution.meter.restore(facts.limits(), in);
     execution.values.restore(in);
@@ -106,10 +122,7 @@ final class Messages {
       EntityType type = execution.entityType((int) in.readUnsigned());
       execution.targetKey = reader.readString();
       execution.targetType = type;
-      into.top = reader.readFrame();
-      for (Frame frame = into.top; frame != null; frame = frame.caller) {
-        frame.caller = reader.readFrame();
-      }
+      into.top = readUpToBoundary(in);
     } else if (kind == RESULT) {
       execution.answer = reader.readObject();
     } else {
@@ -118,21 +131,35 @@ final class Messages {
         Traces.read(in, execution.thrown);
       }
     }
-    into.next = readAddress(in);
+  }
+
+  Frame unpack(Packed packed) {
+    return readUpToBoundary(reader.begin(packed.message, packed.offset, packed.length));
+  }
+
+  /** Reads one entity's frames and the boundary beneath them, and leaves the others packed. */
+  private Frame readUpToBoundary(ByteReader in) {
+    Frame top = reader.readFrame();
+    Frame bottom = top;
+    while (bottom.site != Frame.BOUNDARY && in.hasMore()) {
+      bottom.caller = reader.readFrame();
+      bottom = bottom.caller;
+    }
+    bottom.caller = in.hasMore() ? new Packed(in.array(), in.position(), in.remaining()) : null;
+    return top;
   }
 
   private static ByteWriter write(ByteWriter out, ReturnAddress address) {
-    if (address == null) {
-      return out.writeUnsigned(0);
+    int start = out.size();
+    if (address != null) {
+      out.writeUnsigned(address.worker())
+          .writeUnsigned(address.ticket())
+          .writeUnsigned(address.site());
     }
-    out.writeUnsigned(address.worker() + 1L);
-    return out.writeUnsigned(address.ticket()).writeUnsigned(address.site());
+    return out.writeByte(out.size() - start);
   }
 
   private static ReturnAddress readAddress(ByteReader in) {
-    int worker = (int) in.readUnsigned() - 1;
-    return worker < 0
-        ? null
-        : new ReturnAddress(worker, in.readUnsigned(), (int) in.readUnsigned());
+    return new ReturnAddress((int) in.readUnsigned(), in.readUnsigned(), (int) in.readUnsigned());
   }
 }

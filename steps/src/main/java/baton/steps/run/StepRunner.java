@@ -77,6 +77,9 @@ final class StepRunner implements Runner {
 
   private Outcome run(ParkedFrames parking) {
     while (true) {
+      if (rest.top instanceof Packed packed) {
+        rest.top = messages.unpack(packed);
+      }
       if (rest.top != null) {
         runStep(rest.pop());
       } else if (rest.next == null) {

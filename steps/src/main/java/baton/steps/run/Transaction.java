@@ -13,12 +13,17 @@ final class Transaction {
   int calls;
   long lookups;
 
+  /** The message that this visit came in, which starts with the encoded request ID; or null. */
+  private byte[] received;
+
+  private int encodedIdBytes;
   private long draws;
   private RequestRandom random;
 
   void begin(Facts facts, String requestId) {
     this.facts = facts;
     this.requestId = requestId;
+    received = null;
     endpoint = 0;
     calls = 0;
     lookups = 0;
@@ -40,12 +45,19 @@ final class Transaction {
   }
 
   void write(ByteWriter out) {
-    out.writeString(requestId).writeUnsigned(endpoint);
+    if (received == null) {
+      out.writeString(requestId);
+    } else {
+      out.writeRaw(received, 0, encodedIdBytes);
+    }
+    out.writeUnsigned(endpoint);
     out.writeUnsigned(calls).writeUnsigned(lookups).writeUnsigned(draws);
   }
 
   void read(Facts facts, ByteReader in) {
     begin(facts, in.readString());
+    received = in.array();
+    encodedIdBytes = in.position();
     endpoint = (int) in.readUnsigned();
     calls = (int) in.readUnsigned();
     lookups = in.readUnsigned();
