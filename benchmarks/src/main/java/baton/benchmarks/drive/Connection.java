@@ -14,7 +14,11 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslHandler;
 import java.net.URI;
+import java.security.NoSuchAlgorithmException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 
 /** An HTTP/1.1 connection with at most one call on it. Each call ends in exactly one callback. */
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
@@ -31,6 +35,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private Listener listener;
 
   Connection(EventLoop loop, URI url) {
+    boolean isSecure = "https".equals(url.getScheme());
+    int usualPort = isSecure ? 443 : 80;
     connected =
         new Bootstrap()
             .group(loop)
@@ -39,14 +45,24 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             .handler(
                 new ChannelInitializer<>() {
                   @Override
-                  protected void initChannel(Channel channel) {
+                  protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
+                    if (isSecure) {
+                      channel.pipeline().addLast(tlsTo(url));
+                    }
                     var aggregator = new HttpObjectAggregator(LARGEST_RESPONSE_BYTES);
                     channel
                         .pipeline()
                         .addLast(new HttpResponseDecoder(), aggregator, Connection.this);
                   }
                 })
-            .connect(url.getHost(), url.getPort() < 0 ? 80 : url.getPort());
+            .connect(url.getHost(), url.getPort() < 0 ? usualPort : url.getPort());
+  }
+
+  /** It trusts what the JVM does, which {@code -Djavax.net.ssl.trustStore} can change. */
+  private static SslHandler tlsTo(URI url) throws NoSuchAlgorithmException {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine(url.getHost(), url.getPort());
+    engine.setUseClientMode(true);
+    return new SslHandler(engine);
   }
 
   boolean isOpen() {

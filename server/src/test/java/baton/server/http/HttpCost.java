@@ -9,14 +9,20 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Measures what the way in costs, with a worker that answers at once. It is no test, and runs only
@@ -46,8 +52,15 @@ class HttpCost {
     }
   }
 
-  @Test
-  void overHttp() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overHttp(boolean withTls, @TempDir Path folder) throws Exception {
+    SelfSigned identity = SelfSigned.in(folder);
+    SocketFactory sockets = withTls ? identity.sockets() : SocketFactory.getDefault();
+    HttpSettings plain = HttpSettings.loopback(0);
+    var tls = Optional.of(identity.files()).filter(_ -> withTls);
+    var settings = new HttpSettings(plain.address(), plain.tokens(), tls, plain.limits());
+    System.out.println("Over " + settings.scheme() + "; the first two lines are a warm-up.");
     byte[] json = catalogue.open(call).endpoint().resultJson(receipt, 1 << 20);
     Reply reply = new Reply(Reply.Status.COMMITTED, 123_456_789, System.currentTimeMillis(), json);
     Backend instant =
@@ -59,15 +72,17 @@ class HttpCost {
           }
         };
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    try (HttpServer server = HttpServer.start(HttpSettings.loopback(0), instant, registry)) {
+    try (HttpServer server = HttpServer.start(settings, instant, registry)) {
+      Callable<Socket> connect = () -> sockets.createSocket("127.0.0.1", server.port());
       for (int run = 0; run < RUNS; run++) {
-        measure(server.port(), 100, 2_000);
-        measure(server.port(), 1, 15_000);
+        measure(connect, 100, 2_000);
+        measure(connect, 1, 15_000);
       }
     }
   }
 
-  private static void measure(int port, int batchSize, int requestsEach) throws Exception {
+  private static void measure(Callable<Socket> connect, int batchSize, int requestsEach)
+      throws Exception {
     long[] ids =
         Thread.getAllStackTraces().keySet().stream()
             .filter(thread -> thread.getName().startsWith("http-"))
@@ -77,7 +92,7 @@ class HttpCost {
     long bytes = -Arrays.stream(THREADS.getThreadAllocatedBytes(ids)).sum();
     long start = System.nanoTime();
     try (var clients = Executors.newFixedThreadPool(CONNECTIONS)) {
-      Callable<Void> client = () -> send(port, request(batchSize), requestsEach);
+      Callable<Void> client = () -> send(connect.call(), request(batchSize), requestsEach);
       for (var done : clients.invokeAll(Collections.nCopies(CONNECTIONS, client))) {
         done.get();
       }
@@ -94,8 +109,8 @@ class HttpCost {
         ids.length);
   }
 
-  private static Void send(int port, String request, int count) throws IOException {
-    try (RawClient client = new RawClient(new Socket("127.0.0.1", port))) {
+  private static Void send(Socket socket, String request, int count) throws IOException {
+    try (RawClient client = new RawClient(socket)) {
       for (int i = 0; i < count; i++) {
         RawClient.Answer answer = client.ask(request);
         if (answer.status() != 200 || !answer.body().contains("committed")) {

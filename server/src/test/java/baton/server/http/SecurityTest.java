@@ -6,14 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,24 +65,16 @@ class SecurityTest extends ServerFixture {
 
   @Test
   void tlsServesThoseWhoSpeakIt(@TempDir Path folder) throws Exception {
-    KeyStore keys = selfSigned(folder);
-    Path certificate = pem(folder, "CERTIFICATE", keys.getCertificate("mykey").getEncoded());
-    Path key =
-        pem(folder, "PRIVATE KEY", keys.getKey("mykey", "secret".toCharArray()).getEncoded());
+    SelfSigned identity = SelfSigned.in(folder);
+    var swapped = new HttpSettings.Tls(identity.files().key(), identity.files().certificates());
     HttpLimits limits = HttpLimits.forThisMachine();
-    assertThatThrownBy(
-            () -> start(Tokens.NONE, Optional.of(new HttpSettings.Tls(key, certificate)), limits))
+    assertThatThrownBy(() -> start(Tokens.NONE, Optional.of(swapped), limits))
         .hasMessageContaining("must be a PEM certificate");
-    start(Tokens.NONE, Optional.of(new HttpSettings.Tls(certificate, key)), limits);
+    start(Tokens.NONE, Optional.of(identity.files()), limits);
 
     assertThatThrownBy(() -> connect().ask(post(SAY, "[\"a\"]"))).isInstanceOf(Exception.class);
     assertThat(backend.submitted).hasValue(0);
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(keys);
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
-    try (var client =
-        new RawClient(tls.getSocketFactory().createSocket("127.0.0.1", server.port()))) {
+    try (var client = new RawClient(identity.sockets().createSocket("127.0.0.1", server.port()))) {
       assertThat(client.ask(post(SAY, "[\"a\"]", "Connection: close")).status()).isEqualTo(200);
     }
   }
@@ -96,21 +83,5 @@ class SecurityTest extends ServerFixture {
     return connect()
         .ask(method.equals("GET") ? get(path, headers) : post(path, "", headers))
         .status();
-  }
-
-  private static KeyStore selfSigned(Path folder) throws Exception {
-    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    String flags = " -genkeypair -keyalg EC -dname CN=localhost -storepass secret -keystore keys";
-    var command = new ProcessBuilder(keytool).directory(folder.toFile());
-    command.command().addAll(List.of(flags.strip().split(" ")));
-    assertThat(command.start().waitFor()).isZero();
-    return KeyStore.getInstance(folder.resolve("keys").toFile(), "secret".toCharArray());
-  }
-
-  private static Path pem(Path folder, String label, byte[] bytes) throws IOException {
-    String text = Base64.getMimeEncoder().encodeToString(bytes);
-    return Files.writeString(
-        folder.resolve(label),
-        "-----BEGIN %s-----\n%s\n-----END %1$s-----\n".formatted(label, text));
   }
 }
