@@ -42,6 +42,9 @@ Our first prices were too low. Time until the abort, under the default limits, o
 
 A repeated `retainAll` between two long lists also ran for 25 s, so a comparison now costs four times what it did.
 
+We had also missed hash tables. Objects without a `hashCode` all hash to zero here, so filling a set with them is quadratic.
+Each key that is tried in vain now costs a turn.
+
 ## Aborts that cannot be caught
 
 Every handler is entered through a guard that rethrows an abort. The guard cannot go in front of the handler, because javac
@@ -54,4 +57,3 @@ instruction. The abort is also remembered in the meter, in case the JDK swallows
   the depth first. For a chain of some 100,000 composed functions, comparators or stream stages we do not, so a chain of just the wrong length
   could overflow on one worker and not on another.
 - A regular expression pays for the characters that it reads, so one that backtracks without reading any is free.
-- Keys with equal hashes make a table slow, and pay only for their own `equals` methods.

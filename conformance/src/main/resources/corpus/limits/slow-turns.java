@@ -25,6 +25,15 @@ public class Main extends Boxes {
 
   // > exceeds
   @Workflow
+  public static void keysThatCollide() {
+    Set<Object> set = new HashSet<>(List.of(a().tick()));
+    while (true) {
+      set.add(new Object());
+    }
+  }
+
+  // > exceeds
+  @Workflow
   public static void throwingAndCatching() {
     int[] none = new int[a().pass(0)];
     while (true) {

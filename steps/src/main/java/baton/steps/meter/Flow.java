@@ -11,7 +11,7 @@ public final class Flow {
   private static final int TICKS_PER_CALL = 4;
 
   /** An exception leaves a loop's last turns unpaid, and takes long itself. */
-  private static final int TICKS_PER_CATCH = 64 * Meter.TICKS_PER_TURN;
+  private static final int TICKS_PER_CATCH = 256 * Meter.TICKS_PER_TURN;
 
   private Flow() {}
 

@@ -3,6 +3,7 @@ package baton.steps.meter;
 import static baton.steps.meter.Sizes.count;
 import static baton.steps.meter.Sizes.times;
 
+import baton.steps.Context;
 import java.util.Map;
 import java.util.Set;
 
@@ -73,6 +74,17 @@ public final class Work {
       probes(elements, from, meter);
     } else {
       probes(from, elements, meter);
+    }
+  }
+
+  /**
+   * A hash table has tried a key with the same hash. That depends only on the keys and their order,
+   * and not on the table's size.
+   */
+  public static void collided() {
+    Context context = Context.current();
+    if (context != null) {
+      context.meter.spendTicks(Meter.TICKS_PER_TURN);
     }
   }
 

@@ -7,6 +7,7 @@ import baton.steps.journal.Barriers;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Restorable;
+import baton.steps.meter.Work;
 import baton.steps.util.HashTable.Link;
 import java.io.Serializable;
 import java.util.Iterator;
@@ -130,6 +131,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
         if (matches) {
           return link;
         }
+        Work.collided();
       }
     }
     return null;
