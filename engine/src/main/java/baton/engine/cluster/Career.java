@@ -181,13 +181,13 @@ final class Career implements Succession.Outcomes {
    */
   private void joined(Frame.Join join) {
     if (founding != null && founding.generation() == join.generation()) {
-      founding.joined(join.member());
+      founding.joined(join.newcomer().member());
     } else if (isIn(join.generation())) {
       if (join.eager()) {
-        generation.applied(join.member());
+        generation.applied(join.newcomer());
       }
     } else if (!standing.isNew(join.generation())) {
-      household.post().send(join.member(), new Frame.NotLeading(join.generation()));
+      household.post().send(join.newcomer().member(), new Frame.NotLeading(join.generation()));
     }
   }
 
@@ -224,7 +224,8 @@ final class Career implements Succession.Outcomes {
   private void seek() {
     asOutsider(Seeker::close);
     household.shelf().want(new BitSet(), new BitSet());
-    seeker = new Seeker(environment, household.post(), standing, this::won);
+    household.shelf().resumeOthersSoon();
+    seeker = new Seeker(environment, household.post(), standing, household.shelf(), this::won);
   }
 
   private void endRole() {

@@ -154,6 +154,8 @@ final class Duties {
 
   private void serve() {
     serving = true;
+    household.standing().served();
+    household.shelf().resumeOthersSoon();
     environment.notice(Notice.SERVING, "in generation " + channel.roster().generation());
   }
 }

@@ -3,10 +3,10 @@ package baton.engine.cluster;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Founding.Charter;
 import baton.engine.cluster.membership.Succession;
-import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
@@ -59,6 +59,7 @@ final class Generation implements Channel, Scheduler.Effects {
             household
                 .post()
                 .send(roster.member(child), new Frame.Enter(roster, duties.latestSnapshot())));
+    household.shelf().suspendOthers();
     household.shelf().want(share().owned(), share().standby());
     household.shelf().follow(duties.latestSnapshot());
     succession.watch(links, tree);
@@ -129,7 +130,7 @@ final class Generation implements Channel, Scheduler.Effects {
     succession.claimIfSupported();
   }
 
-  void applied(Member applicant) {
+  void applied(Newcomer applicant) {
     asLeader(leader -> leader.steward().applied(applicant));
   }
 

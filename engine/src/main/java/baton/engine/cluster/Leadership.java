@@ -28,6 +28,7 @@ final class Leadership {
   private final Steward steward;
   private final Every handover;
   private final boolean awaitsDeploy;
+  private final long firstPosition;
   private boolean going;
 
   /**
@@ -45,6 +46,7 @@ final class Leadership {
     this.channel = channel;
     this.awaitsDeploy = awaitsDeploy;
     chain = charter.chain();
+    firstPosition = charter.snapshot().position();
     Marks marks = new Marks(charter.snapshot());
     sequencer =
         new Sequencer(environment, channel, chain, marks, charter.snapshot(), charter.history());
@@ -98,7 +100,7 @@ final class Leadership {
     chain.tick();
     if (going) {
       archivist.tick();
-      steward.tick(archivist.latest());
+      steward.tick(archivist.latest(), sequencer.openedPosition() - firstPosition);
       drainForPlan();
     }
   }

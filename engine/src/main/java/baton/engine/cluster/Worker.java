@@ -36,13 +36,13 @@ public final class Worker {
   private final Admission admission;
   private final Shelf shelf;
   private final Library library;
+  private final Standing standing;
   private final Dashboard dashboard;
   private final Career career;
   private final Every leaveReminder;
   private final List<Runnable> leaveCallbacks = new ArrayList<>();
   private Deployment deployment;
   private long deployDeadline;
-  private boolean hasServed;
 
   /**
    * @param code the compiled application that the process was started with, or null to run whatever
@@ -54,8 +54,8 @@ public final class Worker {
     admission = new Admission(environment);
     shelf = new Shelf(environment, this::progressed);
     library = new Library(environment, code, this::progressed);
-    Household household =
-        new Household(environment, post, admission, shelf, library, new Standing(environment));
+    standing = new Standing(environment);
+    Household household = new Household(environment, post, admission, shelf, library, standing);
     dashboard = new Dashboard(household);
     career = new Career(household, this::deployStartCode, dashboard::ended);
     leaveReminder = new Every(environment);
@@ -69,7 +69,7 @@ public final class Worker {
     library.tick();
     career.tick();
     environment.runDeferred();
-    hasServed |= phase() == Status.Phase.SERVING;
+
     advanceDeployment();
     advanceLeaving();
   }
@@ -157,7 +157,7 @@ public final class Worker {
   /** A leader that has only just started, and with a changed application, deploys it first. */
   private boolean deployStartCode(Roster roster) {
     String hash = library.startHash();
-    if (hasServed
+    if (standing.hasServed()
         || library.startCode().isEmpty()
         || hash.equals(roster.code().startHash())
         || hash.equals(roster.code().hash())) {

@@ -8,6 +8,7 @@ import baton.engine.cluster.batching.Pieces;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.Index;
 import baton.engine.cluster.storage.Part;
@@ -49,7 +50,7 @@ class DecoderFuzzTest {
         Stream.of(
             ping,
             new Frame.Pong(ping, 8),
-            new Frame.Join(3, Samples.member(1), true),
+            new Frame.Join(3, new Newcomer(Samples.member(1), PARTITIONS, true), true),
             new Frame.Suspect(3, 1, List.of(0, 2)),
             new Frame.Copy(3, 4, PARTITIONS, List.of(new byte[9])),
             new Frame.Enter(Samples.roster(3, 2), Snapshot.first(9, 3)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
+import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.layout.Planner;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Member;
@@ -47,7 +48,8 @@ class LayoutTest {
   void aJoinMovesOnlyWhatTheNewcomerGets(int workerCount) {
     Roster before = Samples.roster(0, workerCount);
 
-    Roster after = new Roster(1, Planner.balanced(before, members(workerCount + 1)), CODE);
+    Roster after =
+        new Roster(1, Planner.balanced(before, members(workerCount + 1), List.of()), CODE);
 
     List<Member> owners = holders(before, Share::owned);
     List<Member> nextOwners = holders(after, Share::owned);
@@ -62,7 +64,8 @@ class LayoutTest {
   @ValueSource(ints = {7, 128, 1000})
   void theFirstWorkersDoNotStayEveryonesStandby(int workerCount) {
     Roster grown =
-        new Roster(1, Planner.balanced(Samples.roster(0, 2), members(workerCount)), CODE);
+        new Roster(
+            1, Planner.balanced(Samples.roster(0, 2), members(workerCount), List.of()), CODE);
 
     int even = Math.ceilDiv(Partitions.COUNT, workerCount);
     assertThat(grown.shares()).allMatch(share -> share.standby().cardinality() <= 4 * even);
@@ -80,6 +83,30 @@ class LayoutTest {
     }
     assertThat(tree.childrenOf(Tree.LEADER).size())
         .isLessThan(2 * (int) Math.ceil(Math.sqrt(workerCount)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 16, 128})
+  void aReturningWorkerGetsWhatItsDiskHasAndAColdOneOnlyALittle(int workerCount) {
+    Share last = Samples.roster(0, workerCount).shares().getLast();
+    Roster without =
+        new Roster(
+            1,
+            Planner.afterFailure(
+                Optional.of(Samples.roster(0, workerCount)), members(workerCount - 1)),
+            CODE);
+
+    for (boolean isCold : List.of(false, true)) {
+      List<Newcomer> returning = List.of(new Newcomer(last.member(), last.kept(), isCold));
+      Roster after =
+          new Roster(2, Planner.balanced(without, members(workerCount), returning), CODE);
+
+      BitSet owned = after.shares().getLast().owned();
+      assertThat(owned.cardinality()).isEqualTo(Partitions.COUNT / workerCount / (isCold ? 8 : 1));
+      assertThat(owned.stream()).allMatch(last.kept()::get);
+      assertThat(Planner.isLopsided(after)).isEqualTo(isCold);
+      assertEveryPartitionHasAStandby(after);
+    }
   }
 
   private static void assertEveryPartitionHasAStandby(Roster roster) {

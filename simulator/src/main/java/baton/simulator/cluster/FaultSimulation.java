@@ -124,7 +124,7 @@ public final class FaultSimulation {
 
   /** Now and then enough for a tree of two levels. */
   private static int drawWorkerCount(SplittableRandom random) {
-    return random.nextInt(50) == 0 ? 24 + random.nextInt(8) : 1 + random.nextInt(6);
+    return random.nextInt(100) == 0 ? 24 + random.nextInt(8) : 1 + random.nextInt(6);
   }
 
   /** Small bounds, so that a short run meets them. */
@@ -136,6 +136,8 @@ public final class FaultSimulation {
     settings.maxHeldSubmissions = 8 << random.nextInt(8);
     settings.maxUnsnapshotted = 32 << random.nextInt(8);
     settings.maxUncutBytes = 256L << random.nextInt(16);
+    settings.busyPerSecond = 1 << random.nextInt(8);
+    settings.rampMillis = 1_000 * random.nextInt(3);
     settings.snapshotMillis = 25 << random.nextInt(7);
     settings.minBytesBetweenBases = 4096L << random.nextInt(8);
     settings.trimMillis = 25 << random.nextInt(6);

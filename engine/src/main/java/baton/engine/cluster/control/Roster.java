@@ -1,5 +1,6 @@
 package baton.engine.cluster.control;
 
+import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Member;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
@@ -45,12 +46,9 @@ public record Roster(long generation, List<Share> shares, Code code) implements 
     int[] holders = new int[Partitions.COUNT];
     Arrays.fill(holders, NOBODY);
     for (int worker = 0; worker < size(); worker++) {
-      BitSet partitions = role.apply(shares.get(worker));
-      for (int start = partitions.nextSetBit(0); start >= 0; ) {
-        int end = partitions.nextClearBit(start);
-        Arrays.fill(holders, start, end, worker);
-        start = partitions.nextSetBit(end);
-      }
+      int holder = worker;
+      Ranges.forEach(
+          role.apply(shares.get(worker)), (from, to) -> Arrays.fill(holders, from, to, holder));
     }
     return holders;
   }

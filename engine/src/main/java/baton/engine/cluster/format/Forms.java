@@ -4,6 +4,7 @@ import baton.engine.state.Partitions;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -83,6 +84,9 @@ final class Forms {
     Form[] fields =
         Arrays.stream(components).map(field -> of(field.getGenericType())).toArray(Form[]::new);
     Constructor<?> constructor = canonicalConstructor(type);
+    // Everything here is public. This only saves a check on each call.
+    constructor.setAccessible(true);
+    AccessibleObject.setAccessible(accessors, true);
     return new Form(
         (out, value) -> {
           for (int i = 0; i < fields.length; i++) {
@@ -91,7 +95,9 @@ final class Forms {
         },
         in -> {
           Object[] values = new Object[fields.length];
-          Arrays.setAll(values, i -> fields[i].read(in));
+          for (int i = 0; i < fields.length; i++) {
+            values[i] = fields[i].read(in);
+          }
           return construct(constructor, values);
         });
   }
@@ -160,11 +166,7 @@ final class Forms {
 
   /** Each range is a length and a start. A length of zero ends the set. */
   private static void writeRanges(ByteWriter out, BitSet set) {
-    for (int start = set.nextSetBit(0); start >= 0; ) {
-      int end = set.nextClearBit(start);
-      out.writeUnsigned(end - start).writeUnsigned(start);
-      start = set.nextSetBit(end);
-    }
+    Ranges.forEach(set, (from, to) -> out.writeUnsigned(to - from).writeUnsigned(from));
     out.writeUnsigned(0);
   }
 

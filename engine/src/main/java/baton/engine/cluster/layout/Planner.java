@@ -4,6 +4,7 @@ import static baton.engine.cluster.control.Roster.NOBODY;
 
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
+import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Member;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Places partitions on a new set of members, moving few. A member is known by its name. */
@@ -21,14 +24,19 @@ public final class Planner {
   /** A dead worker's load spreads over this many standbys, each of which costs a connection. */
   private static final int SCATTER = 12;
 
+  private static final int COLD_SHARE_DIVISOR = 8;
+
   private final List<Member> members;
   private final int[] owners;
   private final int[] standbys;
+  private final int[] targets;
 
   private Planner(Optional<Roster> previous, List<Member> members) {
     this.members = members;
     owners = carryOver(previous, Share::owned);
     standbys = carryOver(previous, Share::standby);
+    targets = new int[members.size()];
+    spare(Set.of());
   }
 
   /** Moves only partitions that lost their owner, and those to a disk that has them if any does. */
@@ -38,10 +46,20 @@ public final class Planner {
     return planner.finish();
   }
 
-  /** Gives every member an even share. Those that gain should warm up first. */
-  public static List<Share> balanced(Roster previous, List<Member> members) {
+  /**
+   * Gives every member an even share, but a cold newcomer only a small one: every batch waits for
+   * its slowest worker. Those that gain should fetch their partitions first.
+   */
+  public static List<Share> balanced(
+      Roster previous, List<Member> members, List<Newcomer> newcomers) {
     Planner planner = new Planner(Optional.of(previous), members);
+    planner.spare(
+        newcomers.stream()
+            .filter(Newcomer::isCold)
+            .map(Newcomer::member)
+            .collect(Collectors.toSet()));
     planner.promoteStandbys();
+    planner.giveBack(newcomers);
     planner.releaseSurplus();
     return planner.finish();
   }
@@ -61,9 +79,48 @@ public final class Planner {
     Arrays.fill(holders, NOBODY);
     for (Share share : previous.map(Roster::shares).orElse(List.of())) {
       int worker = numbers.getOrDefault(share.member().name(), NOBODY);
-      role.apply(share).stream().forEach(partition -> holders[partition] = worker);
+      Ranges.forEach(role.apply(share), (from, to) -> Arrays.fill(holders, from, to, worker));
     }
     return holders;
+  }
+
+  /** Sets how many partitions each member should own. At least one member must not be cold. */
+  private void spare(Set<Member> cold) {
+    int coldShare = Math.max(1, Partitions.COUNT / members.size() / COLD_SHARE_DIVISOR);
+    int left = Math.max(0, Partitions.COUNT - coldShare * cold.size());
+    for (int worker = 0, warmLeft = members.size() - cold.size();
+        worker < targets.length;
+        worker++) {
+      if (cold.contains(members.get(worker))) {
+        targets[worker] = coldShare;
+      } else {
+        targets[worker] = Math.ceilDiv(left, warmLeft--);
+        left -= targets[worker];
+      }
+    }
+  }
+
+  /** Of the partitions that must move anyway, a newcomer takes those that its disk still has. */
+  private void giveBack(List<Newcomer> newcomers) {
+    int[] loads = loads();
+    for (Newcomer newcomer : newcomers) {
+      int taker = members.indexOf(newcomer.member());
+      for (int partition : newcomer.onDisk().stream().toArray()) {
+        int owner = owners[partition];
+        if (loads[taker] < targets[taker] && owner != NOBODY && loads[owner] > targets[owner]) {
+          owners[partition] = taker;
+          standbys[partition] = owner;
+          loads[taker]++;
+          loads[owner]--;
+        }
+      }
+    }
+  }
+
+  private int[] loads() {
+    int[] loads = new int[members.size()];
+    Arrays.stream(owners).filter(owner -> owner != NOBODY).forEach(owner -> loads[owner]++);
+    return loads;
   }
 
   private void promoteStandbys() {
@@ -79,7 +136,7 @@ public final class Planner {
     int[] kept = new int[members.size()];
     for (int partition = 0; partition < Partitions.COUNT; partition++) {
       int owner = owners[partition];
-      if (owner != NOBODY && ++kept[owner] > evenShare(owner)) {
+      if (owner != NOBODY && ++kept[owner] > targets[owner]) {
         owners[partition] = NOBODY;
         standbys[partition] = owner;
       }
@@ -101,12 +158,11 @@ public final class Planner {
   }
 
   private void adoptOrphans() {
-    int[] loads = new int[members.size()];
-    Arrays.stream(owners).filter(owner -> owner != NOBODY).forEach(owner -> loads[owner]++);
+    int[] loads = loads();
     int taker = 0;
     for (int partition = 0; partition < Partitions.COUNT; partition++) {
       if (owners[partition] == NOBODY) {
-        while (loads[taker] >= evenShare(taker)) {
+        while (loads[taker] >= targets[taker]) {
           taker++;
         }
         owners[partition] = taker;
@@ -127,7 +183,7 @@ public final class Planner {
       if (standby == NOBODY
           || standby == owner
           || taken[standby] >= quota + Math.ceilDiv(quota, 2)
-          || standbyLoads[standby] >= 2 * evenShare(standby)) {
+          || standbyLoads[standby] >= 2 * Math.ceilDiv(Partitions.COUNT, members.size())) {
         uncovered.set(partition);
       } else {
         taken[standby]++;
@@ -144,10 +200,6 @@ public final class Planner {
       standbys[partition] = next;
       taken[next]++;
     }
-  }
-
-  private int evenShare(int worker) {
-    return Partitions.COUNT / members.size() + (worker < Partitions.COUNT % members.size() ? 1 : 0);
   }
 
   private List<BitSet> setsOf(int[] holders) {

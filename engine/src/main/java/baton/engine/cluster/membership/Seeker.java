@@ -2,8 +2,10 @@ package baton.engine.cluster.membership;
 
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
+import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.storage.Shelf;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
 import baton.engine.cluster.support.Jobs;
@@ -28,6 +30,7 @@ public final class Seeker {
   private final Post post;
   private final Jobs jobs;
   private final Standing standing;
+  private final Shelf shelf;
   private final Consumer<Victory> won;
   private final Every heartbeat;
   private final long startedAt;
@@ -43,7 +46,9 @@ public final class Seeker {
   private long knockSeenAt = NEVER;
   private long knockAt;
 
-  public Seeker(Environment environment, Post post, Standing standing, Consumer<Victory> won) {
+  public Seeker(
+      Environment environment, Post post, Standing standing, Shelf shelf, Consumer<Victory> won) {
+    this.shelf = shelf;
     this.environment = environment;
     this.post = post;
     this.standing = standing;
@@ -58,7 +63,7 @@ public final class Seeker {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
       post.send(
           leader, new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, 0, environment.now()));
-      post.send(leader, new Frame.Join(generation, environment.self, isEager()));
+      post.send(leader, application());
     }
     if (!busy && environment.now() >= readAt && (leader == null || leaderIsGone || isSilent())) {
       consult(() -> History.read(environment.log));
@@ -74,7 +79,7 @@ public final class Seeker {
       heardAt = environment.now();
       promptPings = 0;
       standing.heardOf(itsGeneration);
-      post.send(leader, new Frame.Join(generation, environment.self, isEager()));
+      post.send(leader, application());
     }
   }
 
@@ -100,6 +105,13 @@ public final class Seeker {
 
   public void close() {
     jobs.close();
+  }
+
+  private Frame application() {
+    return new Frame.Join(
+        generation,
+        new Newcomer(environment.self, shelf.recoverable(), !standing.hasServed()),
+        isEager());
   }
 
   private boolean isSilent() {
@@ -147,6 +159,7 @@ public final class Seeker {
         .roster()
         .ifPresent(roster -> timeouts = Timeouts.of(environment.settings, roster.size()));
     history.leader().ifPresent(member -> follow(history.generation(), member));
+    history.snapshot().ifPresent(shelf::follow);
     if (history.lastCounted() != lastCounted) {
       lastCounted = history.lastCounted();
       knockSeenAt = NEVER;

@@ -14,6 +14,7 @@ public final class Standing {
   private long latestUsed = History.NO_GENERATION;
   private long admittedAt;
   private int recentExits;
+  private boolean hasServed;
 
   public Standing(Environment environment) {
     this.environment = environment;
@@ -36,6 +37,15 @@ public final class Standing {
   public void use(long generation) {
     heardOf(generation);
     latestUsed = generation;
+  }
+
+  public void served() {
+    hasServed = true;
+  }
+
+  /** Whether this process ever has. */
+  public boolean hasServed() {
+    return hasServed;
   }
 
   public void admitted() {

@@ -4,6 +4,7 @@ import baton.engine.cluster.control.Code;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.layout.Planner;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
@@ -27,7 +28,13 @@ import java.util.TreeMap;
  * code warm up, so the switch itself takes only one snapshot and one claim.
  */
 public final class Steward {
-  private record Applicant(Member member, long heardAt) {}
+  private static final long LOAD_WINDOW_MILLIS = 500;
+
+  private record Applicant(Newcomer newcomer, long heardAt) {
+    Member member() {
+      return newcomer.member();
+    }
+  }
 
   private final Environment environment;
   private final Post post;
@@ -43,6 +50,10 @@ public final class Steward {
   private final Map<Member, BitSet> cold = new LinkedHashMap<>();
 
   private final boolean lopsided;
+  private final long startedAt;
+  private long measuredAt;
+  private long measuredCount;
+  private boolean isBusy;
   private List<Member> lastWanted;
   private Code nextCode;
   private Roster plan;
@@ -59,14 +70,16 @@ public final class Steward {
     timeouts = Timeouts.of(environment.settings, roster.size());
     turn = new Every(environment);
     lopsided = Planner.isLopsided(roster);
+    startedAt = measuredAt = environment.now();
   }
 
   /** A restarted member waits until its earlier self has been found dead. */
-  public void applied(Member member) {
+  public void applied(Newcomer newcomer) {
+    Member member = newcomer.member();
     if (!namesAndAddresses.contains(member.name())
         && !namesAndAddresses.contains(member.address())) {
       applicants.values().removeIf(other -> other.member().address().equals(member.address()));
-      applicants.put(member.name(), new Applicant(member, environment.now()));
+      applicants.put(member.name(), new Applicant(newcomer, environment.now()));
     }
   }
 
@@ -91,19 +104,30 @@ public final class Steward {
     return cold.isEmpty() ? Optional.ofNullable(plan) : Optional.empty();
   }
 
-  public void tick(Snapshot latest) {
+  /** {@code openedCount}: the positions that this generation has opened or replayed so far. */
+  public void tick(Snapshot latest, long openedCount) {
     if (readyPlan().isPresent() || !turn.isDue(timeouts.heartbeatMillis())) {
       return;
     }
     applicants
         .values()
         .removeIf(applicant -> environment.now() - applicant.heardAt() > timeouts.patienceMillis());
+    measureLoad(openedCount);
     replan();
     cold.forEach(
         (member, partitions) ->
             post.send(
                 member,
                 new Frame.Warm(roster.generation(), planNumber, partitions, latest, plan.code())));
+  }
+
+  private void measureLoad(long openedCount) {
+    long millis = environment.now() - measuredAt;
+    if (millis >= LOAD_WINDOW_MILLIS) {
+      isBusy = 1_000 * (openedCount - measuredCount) / millis >= environment.settings.busyPerSecond;
+      measuredAt = environment.now();
+      measuredCount = openedCount;
+    }
   }
 
   /** A deploy does not wait for anyone to fetch partitions, so it gets a plan of its own. */
@@ -121,9 +145,21 @@ public final class Steward {
       plan = null;
       cold.clear();
     }
-    if (plan == null && steady && (lopsided || !wanted.equals(roster.members()))) {
-      adopt(Planner.balanced(roster, wanted), roster.code());
+    boolean isRampOver =
+        environment.now() - startedAt
+            >= (isBusy ? environment.settings.rampMillis : LOAD_WINDOW_MILLIS);
+    if (plan == null && steady && ((lopsided && isRampOver) || !wanted.equals(roster.members()))) {
+      adopt(Planner.balanced(roster, wanted, newcomers()), roster.code());
     }
+  }
+
+  /** Being cold matters only under load. */
+  private List<Newcomer> newcomers() {
+    boolean ramps = isBusy && environment.settings.rampMillis > 0;
+    return applicants.values().stream()
+        .map(Applicant::newcomer)
+        .map(each -> new Newcomer(each.member(), each.onDisk(), each.isCold() && ramps))
+        .toList();
   }
 
   /** The first must be a member now, so if all are leaving, the leader goes last. */

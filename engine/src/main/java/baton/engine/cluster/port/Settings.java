@@ -47,6 +47,15 @@ public final class Settings {
   /** A worker that cannot use the log for this long steps aside. */
   public int logPatienceMillis = 6_000;
 
+  /**
+   * A new process that joins a busy cluster has a small share for this long, while its code gets
+   * compiled. Zero gives it a full share at once, and saves a pause.
+   */
+  public int rampMillis = 6_000;
+
+  /** A cluster is busy from this many submissions a second. */
+  public int busyPerSecond = 5_000;
+
   /** Also bounds how much input a recovery must replay. */
   public int snapshotMillis = 700;
 

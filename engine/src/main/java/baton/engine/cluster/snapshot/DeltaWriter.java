@@ -54,12 +54,16 @@ public final class DeltaWriter {
     generation = channel.roster().generation();
     owned = channel.roster().shares().get(channel.self()).owned();
     standbys = channel.roster().holders(Share::standby);
-    owned.stream()
-        .forEach(
-            partition ->
-                partitionsByStandby
-                    .computeIfAbsent(standbys[partition], _ -> new BitSet())
-                    .set(partition));
+    for (int worker = 0; worker < channel.roster().size(); worker++) {
+      BitSet kept = channel.roster().shares().get(worker).standby();
+      if (kept.intersects(owned)) {
+        partitionsByStandby.put(worker, (BitSet) kept.clone());
+        partitionsByStandby.get(worker).and(owned);
+      }
+    }
+    if (partitionsByStandby.isEmpty()) {
+      partitionsByStandby.put(Roster.NOBODY, owned);
+    }
   }
 
   /** Call it between batches. */

@@ -1,6 +1,7 @@
 package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Stamps.Label;
@@ -25,6 +26,8 @@ public final class Shelf {
   /** How long a standby waits for its copy of a delta before it turns to the log. */
   private static final long GRACE_MILLIS = 250;
 
+  private static final long BREATHER_MILLIS = 1_000;
+
   /** One job at a time. */
   private static final class Lane {
     boolean busy;
@@ -48,6 +51,7 @@ public final class Shelf {
   private Stamps stamps;
   private boolean stampsChanged;
   private boolean mayHaveWork;
+  private long othersResumeAt;
 
   public Shelf(Environment environment, Runnable progressed) {
     this.environment = environment;
@@ -65,6 +69,22 @@ public final class Shelf {
       restoringOthers.failingSince = Long.MAX_VALUE;
     }
     mayHaveWork = true;
+  }
+
+  /** A recovery, and the backlog after it, need the CPU more than new standbys do. */
+  public void suspendOthers() {
+    othersResumeAt = Long.MAX_VALUE;
+  }
+
+  public void resumeOthersSoon() {
+    othersResumeAt = Math.min(othersResumeAt, environment.now() + BREATHER_MILLIS);
+  }
+
+  /** The partitions that hold something, and that deltas alone could bring up to date. */
+  public BitSet recoverable() {
+    return stamps == null
+        ? new BitSet()
+        : stamps.between(Math.max(1, target.spare().number()), Long.MAX_VALUE);
   }
 
   /** The snapshot must have counted. */
@@ -163,7 +183,7 @@ public final class Shelf {
     if (environment.now() - targetSince < GRACE_MILLIS) {
       behind.and(stamps.between(0, target.number() - 1));
     }
-    restore(restoringOthers, behind);
+    restore(restoringOthers, environment.now() >= othersResumeAt ? behind : new BitSet());
     if (stampsChanged && !stamping.busy) {
       stampAndTidy();
     }
@@ -266,7 +286,7 @@ public final class Shelf {
     jobs.insist(
         _ -> {
           label.writeTo(environment.disk);
-          Stamps.forEachRange(useless, environment.disk::erase);
+          Ranges.forEach(useless, environment.disk::erase);
           return useless;
         },
         erased -> {

@@ -1,6 +1,7 @@
 package baton.engine.cluster.storage;
 
 import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
@@ -78,7 +79,7 @@ public final class Stamps {
     long[] stamps = new long[Partitions.COUNT];
     partitionsByNumber.forEach(
         (number, partitions) ->
-            forEachRange(partitions, (from, to) -> Arrays.fill(stamps, from, to, number)));
+            Ranges.forEach(partitions, (from, to) -> Arrays.fill(stamps, from, to, number)));
     return stamps;
   }
 
@@ -87,17 +88,5 @@ public final class Stamps {
     partitionsByNumber.forEach(
         (number, partitions) -> groups.add(new Group(number, (BitSet) partitions.clone())));
     return new Label(clusterId, groups);
-  }
-
-  static void forEachRange(BitSet partitions, RangeVisitor visitor) {
-    for (int start = partitions.nextSetBit(0); start >= 0; ) {
-      int end = partitions.nextClearBit(start);
-      visitor.visit(start, end);
-      start = partitions.nextSetBit(end);
-    }
-  }
-
-  interface RangeVisitor {
-    void visit(int from, int to);
   }
 }

@@ -4,6 +4,7 @@ import baton.engine.cluster.control.Code;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.port.Member;
 import java.util.BitSet;
 import java.util.List;
@@ -55,7 +56,7 @@ public sealed interface Frame {
   record Summon(long generation, Member leader) implements Frame {}
 
   /** Repeated by an outsider. One that is not eager comes only if a cluster is starting afresh. */
-  record Join(long generation, Member member, boolean eager) implements Frame {}
+  record Join(long generation, Newcomer newcomer, boolean eager) implements Frame {}
 
   /** Answers a join from a worker that does not lead that generation, and never will again. */
   record NotLeading(long generation) implements Frame {}
