@@ -56,8 +56,8 @@ final class Dashboard {
 
   private void addGauges(Generation generation, Map<String, Long> gauges) {
     Snapshot snapshot = generation.duties().latestSnapshot();
-    long ageMillis =
-        snapshot.number() == 0 ? 0 : environment.effects.wallMillis() - snapshot.timeMillis();
+    boolean holdsAll = generation.duties().agenda().settledPosition() <= snapshot.position();
+ long ageMillis = holdsAll || snapshot.number() == 0 ? 0 : environment.effects.wallMillis() - snapshot.timeMillis();
     gauges.put(
         "position", Math.max(snapshot.position(), generation.duties().agenda().settledPosition()));
     gauges.put("snapshot_number", snapshot.number());

@@ -13,6 +13,7 @@ import baton.engine.cluster.snapshot.Reports;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
+import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Scheduler;
 import java.util.List;
@@ -61,9 +62,7 @@ final class Duties {
     return agenda;
   }
 
-  Reports reports() {
-    return reports;
-  }
+  
 
   Optional<Scheduler> scheduler() {
     return Optional.ofNullable(scheduler);
@@ -82,7 +81,12 @@ final class Duties {
     return serving;
   }
 
-  void flush() {
+  void tick(Links.Trouble trouble) {
+ baseWriter.tick();
+ reports.blameLaggards(trouble);
+ }
+
+ void flush() {
     sealer.flush();
   }
 
@@ -92,7 +96,7 @@ final class Duties {
       reportIfRestored();
     } else {
       deltaWriter.diskProgressed();
-      baseWriter.diskProgressed();
+      
     }
   }
 

@@ -92,7 +92,7 @@ final class Generation implements Channel, Scheduler.Effects {
   void tick() {
     jobs.tick();
     links.tick();
-    duties.reports().blameLaggards(succession);
+    duties.tick(succession);
     asLeader(Leadership::tick);
     if (leadership != null && leadership.chain().hasEnded()) {
       succession.broken("the log has ended this generation");

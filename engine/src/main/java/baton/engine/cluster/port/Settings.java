@@ -68,5 +68,8 @@ public final class Settings {
   /** Bases are rewritten when the deltas since the last have this size, and twice its size. */
   public long minBytesBetweenBases = 256 << 20;
 
-  public int trimMillis = 5_000;
+  /** For the whole cluster, so that a base leaves the log room for batches. */
+ public long baseBytesPerSecond = 100 << 20;
+
+ public int trimMillis = 5_000;
 }

@@ -28,7 +28,10 @@ public final class Archivist {
   /** A part takes a restore at least as long as reading this many bytes, however small it is. */
   private static final int PART_COST_BYTES = 4096;
 
-  /** A snapshot under way. */
+  /** Likewise a delta, so that a trickle of requests does not build an endless chain. */
+ private static final int MOST_DELTAS_ON_A_SMALL_BASE = 1024;
+
+ /** A snapshot under way. */
   private static final class Draft {
     long position;
     long timeMillis;
@@ -105,7 +108,7 @@ public final class Archivist {
   }
 
   public void deltaWritten(List<Part> parts) {
-    draft.bytes = bytesOf(parts);
+    draft.bytes = Math.max(bytesOf(parts), environment.settings.minBytesBetweenBases / MOST_DELTAS_ON_A_SMALL_BASE);
     parts.forEach(part -> marks.note(part.receipt()));
     write(
         new Index(latest.number() + 1, latest.recentIndexes(), parts),

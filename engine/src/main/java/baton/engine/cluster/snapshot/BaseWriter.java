@@ -1,5 +1,6 @@
 package baton.engine.cluster.snapshot;
 
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.Part;
@@ -13,9 +14,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** Copies this worker's partitions from its disk to the log, a few megabytes in each job. */
+/** Copies this worker's partitions from its disk to the log, a few megabytes at a time. */
 public final class BaseWriter {
   private static final int CHUNKS_IN_A_STEP = 4;
+ private static final long NEVER = Long.MAX_VALUE;
 
   /** {@code nextPartition} is negative after the last. */
   private record Step(List<Part> parts, int nextPartition) {}
@@ -25,10 +27,12 @@ public final class BaseWriter {
   private final Shelf shelf;
   private final Reports reports;
   private final int self;
+ private final int workerCount;
   private final BitSet owned;
   private final List<Part> parts = new ArrayList<>();
   private long number;
-  private boolean waiting;
+  private int nextPartition;
+ private long nextStepAt = NEVER;
 
   public BaseWriter(
       Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
@@ -37,34 +41,42 @@ public final class BaseWriter {
     this.shelf = shelf;
     this.reports = reports;
     self = channel.self();
+ workerCount = channel.roster().size();
     owned = channel.roster().shares().get(self).owned();
   }
 
+  /** The workers take their first steps one after another. */
   public void write(long snapshotNumber) {
     number = snapshotNumber;
-    waiting = true;
-    diskProgressed();
+    nextPartition = owned.nextSetBit(0);
+    long stepBytes = (long) CHUNKS_IN_A_STEP * Log.MAX_RECORD_BYTES;
+    nextStepAt = environment.now() + millisFor(self * stepBytes);
   }
 
-  public void diskProgressed() {
-    if (waiting && shelf.lowestStamp(owned) >= number) {
-      waiting = false;
-      goOnFrom(owned.nextSetBit(0));
-    }
-  }
-
-  private void goOnFrom(int partition) {
-    if (partition < 0) {
-      reports.add(self, new Report(Task.BASE, number, List.copyOf(parts)));
-      parts.clear();
+  public void tick() {
+    if (environment.now() < nextStepAt || shelf.lowestStamp(owned) < number) {
       return;
     }
+    nextStepAt = NEVER;
+    long startedAt = environment.now();
+    int partition = nextPartition;
     jobs.insist(
         failures -> copy(partition, Streams.state(self + failures)),
         step -> {
           parts.addAll(step.parts());
-          goOnFrom(step.nextPartition());
+          nextPartition = step.nextPartition();
+          if (nextPartition < 0) {
+            reports.add(self, new Report(Task.BASE, number, List.copyOf(parts)));
+            parts.clear();
+          } else {
+            long bytes = step.parts().stream().mapToLong(part -> part.receipt().length()).sum();
+            nextStepAt = startedAt + millisFor(workerCount * bytes);
+          }
         });
+  }
+
+  private long millisFor(long bytes) {
+    return 1_000 * bytes / environment.settings.baseBytesPerSecond;
   }
 
   /** Runs in a job. */
