@@ -57,7 +57,10 @@ final class Dashboard {
   private void addGauges(Generation generation, Map<String, Long> gauges) {
     Snapshot snapshot = generation.duties().latestSnapshot();
     boolean holdsAll = generation.duties().agenda().settledPosition() <= snapshot.position();
- long ageMillis = holdsAll || snapshot.number() == 0 ? 0 : environment.effects.wallMillis() - snapshot.timeMillis();
+    long ageMillis =
+        holdsAll || snapshot.number() == 0
+            ? 0
+            : environment.effects.wallMillis() - snapshot.timeMillis();
     gauges.put(
         "position", Math.max(snapshot.position(), generation.duties().agenda().settledPosition()));
     gauges.put("snapshot_number", snapshot.number());

@@ -62,8 +62,6 @@ final class Duties {
     return agenda;
   }
 
-  
-
   Optional<Scheduler> scheduler() {
     return Optional.ofNullable(scheduler);
   }
@@ -82,11 +80,11 @@ final class Duties {
   }
 
   void tick(Links.Trouble trouble) {
- baseWriter.tick();
- reports.blameLaggards(trouble);
- }
+    baseWriter.tick();
+    reports.blameLaggards(trouble);
+  }
 
- void flush() {
+  void flush() {
     sealer.flush();
   }
 
@@ -96,7 +94,6 @@ final class Duties {
       reportIfRestored();
     } else {
       deltaWriter.diskProgressed();
-      
     }
   }
 

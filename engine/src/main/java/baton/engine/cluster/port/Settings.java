@@ -69,7 +69,7 @@ public final class Settings {
   public long minBytesBetweenBases = 256 << 20;
 
   /** For the whole cluster, so that a base leaves the log room for batches. */
- public long baseBytesPerSecond = 100 << 20;
+  public long baseBytesPerSecond = 100 << 20;
 
- public int trimMillis = 5_000;
+  public int trimMillis = 5_000;
 }

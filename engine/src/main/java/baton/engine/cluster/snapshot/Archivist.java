@@ -29,9 +29,9 @@ public final class Archivist {
   private static final int PART_COST_BYTES = 4096;
 
   /** Likewise a delta, so that a trickle of requests does not build an endless chain. */
- private static final int MOST_DELTAS_ON_A_SMALL_BASE = 1024;
+  private static final int MOST_DELTAS_ON_A_SMALL_BASE = 1024;
 
- /** A snapshot under way. */
+  /** A snapshot under way. */
   private static final class Draft {
     long position;
     long timeMillis;
@@ -108,7 +108,10 @@ public final class Archivist {
   }
 
   public void deltaWritten(List<Part> parts) {
-    draft.bytes = Math.max(bytesOf(parts), environment.settings.minBytesBetweenBases / MOST_DELTAS_ON_A_SMALL_BASE);
+    draft.bytes =
+        Math.max(
+            bytesOf(parts),
+            environment.settings.minBytesBetweenBases / MOST_DELTAS_ON_A_SMALL_BASE);
     parts.forEach(part -> marks.note(part.receipt()));
     write(
         new Index(latest.number() + 1, latest.recentIndexes(), parts),

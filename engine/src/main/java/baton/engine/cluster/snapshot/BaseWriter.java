@@ -17,7 +17,7 @@ import java.util.List;
 /** Copies this worker's partitions from its disk to the log, a few megabytes at a time. */
 public final class BaseWriter {
   private static final int CHUNKS_IN_A_STEP = 4;
- private static final long NEVER = Long.MAX_VALUE;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** {@code nextPartition} is negative after the last. */
   private record Step(List<Part> parts, int nextPartition) {}
@@ -27,12 +27,12 @@ public final class BaseWriter {
   private final Shelf shelf;
   private final Reports reports;
   private final int self;
- private final int workerCount;
+  private final int workerCount;
   private final BitSet owned;
   private final List<Part> parts = new ArrayList<>();
   private long number;
   private int nextPartition;
- private long nextStepAt = NEVER;
+  private long nextStepAt = NEVER;
 
   public BaseWriter(
       Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
@@ -41,7 +41,7 @@ public final class BaseWriter {
     this.shelf = shelf;
     this.reports = reports;
     self = channel.self();
- workerCount = channel.roster().size();
+    workerCount = channel.roster().size();
     owned = channel.roster().shares().get(self).owned();
   }
 
