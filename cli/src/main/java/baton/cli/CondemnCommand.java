@@ -6,11 +6,13 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.server.filelog.FileLog;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
+import baton.server.net.Address;
 import baton.server.worker.FolderLock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
@@ -38,9 +40,11 @@ final class CondemnCommand implements Callable<Integer> {
   static final class Place {
     @Option(
         names = {"--log", "--kafka"},
-        paramLabel = "HOST:PORT[,...]",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        converter = Flags.AddressConverter.class,
         description = "The cluster's log nodes.")
-    String logNodes;
+    List<Address> logNodes;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "The data of a stopped `baton dev`.")
     Path folder;
@@ -49,7 +53,9 @@ final class CondemnCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (place.folder == null) {
-      var settings = new KafkaSettings(place.logNodes, topic, Flags.properties(kafkaConfig));
+      List<String> servers = place.logNodes.stream().map(Address::toString).toList();
+      var settings =
+          new KafkaSettings(String.join(",", servers), topic, Flags.properties(kafkaConfig));
       try (KafkaLog log = new KafkaLog(settings)) {
         condemnIn(log);
       }

@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,14 +100,26 @@ final class Dispatcher {
       receive(batch, worker, exchange(request, Math.max(1, Math.min(patience, millisLeft))));
     } catch (RuntimeException e) {
       Throwable cause = e instanceof CompletionException ? e.getCause() : e;
-      boolean neverArrived =
-          cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
       rotation.rest(worker, REST.plusNanos(4 * (System.nanoTime() - startNanos)));
-      String problem = neverArrived ? "cannot connect to " + worker : worker + ": " + cause;
-      batch.forEach(delivery -> retry(delivery, problem, !neverArrived));
+      String obstacle = obstacleToConnecting(cause, worker);
+      String problem = obstacle != null ? obstacle : worker + ": " + cause;
+      batch.forEach(delivery -> retry(delivery, problem, obstacle == null));
     }
     long waitMillis = (System.nanoTime() - startNanos) / 1_000_000;
     usualWaitMillis.updateAndGet(usual -> usual + (waitMillis - usual) / 8);
+  }
+
+  /** Null unless the failure shows that no request can have arrived. */
+  private static String obstacleToConnecting(Throwable failure, URI worker) {
+    if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
+      return "cannot connect to " + worker;
+    }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return "the certificate of " + worker + " is not trusted";
+      }
+    }
+    return null;
   }
 
   /** The HTTP client's own timeout would not cover a body that stops half-way. */

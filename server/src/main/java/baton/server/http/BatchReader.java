@@ -22,22 +22,24 @@ final class BatchReader {
   /** Either a call or a refusal. The ID of a refused entry may be null. */
   record Entry(String id, Submission.Call call, Refusal refusal) {}
 
+  private static final int CHARGE_EVERY_BYTES = 1 << 20;
   private static final Refusal TOO_LARGE =
       new Refusal(Refusal.Kind.TOO_LARGE, "the arguments or the key are over 1 MB");
 
   private final Catalogue catalogue;
-  private final byte[] body;
+  private final Exchange exchange;
   private final JsonParser json;
 
-  private BatchReader(Catalogue catalogue, byte[] body, JsonParser json) {
+  private BatchReader(Catalogue catalogue, Exchange exchange, JsonParser json) {
     this.catalogue = catalogue;
-    this.body = body;
+    this.exchange = exchange;
     this.json = json;
   }
 
-  static List<Entry> read(Catalogue catalogue, byte[] body, int length) {
-    try (JsonParser json = Catalogue.JSON.createParser(body, 0, length)) {
-      return new BatchReader(catalogue, body, json).entries();
+  /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
+  static List<Entry> read(Catalogue catalogue, Exchange exchange) {
+    try (JsonParser json = Catalogue.JSON.createParser(exchange.body(), 0, exchange.bodyLength())) {
+      return new BatchReader(catalogue, exchange, json).entries();
     } catch (IOException e) {
       throw Refusal.of(Catalogue.notJson(e));
     }
@@ -48,12 +50,20 @@ final class BatchReader {
       throw Refusal.malformed("a batch must be a JSON array");
     }
     List<Entry> entries = new ArrayList<>();
+    long unchargedBytes = 0;
     while (json.nextToken() != JsonToken.END_ARRAY) {
       if (entries.size() == MAX_ENTRIES) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, "a batch has at most 10,000 entries");
       }
-      entries.add(entry());
+      Entry entry = entry();
+      entries.add(entry);
+      unchargedBytes += entry.call() == null ? 0 : entry.call().call().length;
+      if (unchargedBytes > CHARGE_EVERY_BYTES) {
+        exchange.hold(unchargedBytes);
+        unchargedBytes = 0;
+      }
     }
+    exchange.hold(unchargedBytes);
     if (json.nextToken() != null) {
       throw Refusal.malformed("there is more text after the batch");
     }
@@ -150,7 +160,7 @@ final class BatchReader {
               draft.className,
               draft.key,
               draft.method,
-              body,
+              exchange.body(),
               draft.argumentsStart,
               draft.argumentsLength);
     }

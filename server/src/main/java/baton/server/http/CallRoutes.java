@@ -36,6 +36,7 @@ final class CallRoutes {
         program()
             .catalogue()
             .encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
+    exchange.hold(call.length);
     submit(
         exchange,
         List.of(new Submission.Call(exchange.id, call)),
@@ -56,8 +57,7 @@ final class CallRoutes {
 
   void batch(Exchange exchange) {
     exchange.id = null;
-    List<BatchReader.Entry> entries =
-        BatchReader.read(program().catalogue(), exchange.body(), exchange.bodyLength());
+    List<BatchReader.Entry> entries = BatchReader.read(program().catalogue(), exchange);
     List<Submission> calls = new ArrayList<>(entries.size());
     long sizeBytes = 0;
     for (BatchReader.Entry entry : entries) {
@@ -95,7 +95,7 @@ final class CallRoutes {
       List<Submission> submissions,
       long sizeBytes,
       Function<Parcel, Response> responder) {
-    exchange.hold(sizeBytes + (long) OVERHEAD_BYTES * submissions.size());
+    exchange.hold((long) OVERHEAD_BYTES * submissions.size());
     Parcel parcel =
         new Parcel(
             submissions, sizeBytes, done -> exchange.respondLater(() -> responder.apply(done)));

@@ -201,7 +201,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void throttle() {
-    boolean wantsMore = unanswered.size() < MAX_PIPELINED && context.channel().isWritable();
+    // A finished connection is never writable, but must read on to see its client close.
+    boolean wantsMore =
+        isFinished || (unanswered.size() < MAX_PIPELINED && context.channel().isWritable());
     if (wantsMore && !context.channel().config().isAutoRead() && !isBetweenRequests) {
       awaitRestOfRequest(); // The wait was of our own making.
     }

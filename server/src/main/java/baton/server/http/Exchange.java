@@ -102,11 +102,13 @@ final class Exchange {
     return arrivedNanos;
   }
 
-  /** Charges memory to this request until it is answered, or throws a 503. */
+  /** Charges memory to this request until it is answered, or throws a {@link Refusal}. */
   void hold(long bytes) {
     heldBytes += bytes;
     if (!budget.take(bytes)) {
-      throw Refusal.unavailable("this worker is overloaded");
+      throw budget.couldEverHold(heldBytes)
+          ? Refusal.unavailable("this worker is overloaded")
+          : new Refusal(Refusal.Kind.TOO_LARGE, "this worker's heap needs smaller requests");
     }
   }
 

@@ -18,6 +18,10 @@ final class MemoryBudget {
     return usedBytes.addAndGet(bytes) <= limitBytes;
   }
 
+  boolean couldEverHold(long bytes) {
+    return bytes <= limitBytes;
+  }
+
   void giveBack(long bytes) {
     usedBytes.addAndGet(-bytes);
   }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(30)
 class ConnectionTest extends ServerFixture {
   private static final Duration BRIEF = Duration.ofMillis(300);
   private static final Duration LONG = Duration.ofMinutes(5);
@@ -66,6 +66,7 @@ class ConnectionTest extends ServerFixture {
   void slowClientsAreDropped() throws Exception {
     start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, BRIEF, LONG));
     RawClient idle = connect();
+    idle.ask(get("/healthz"));
     RawClient slowBody = connect();
     RawClient slowHead = connect();
     slowBody.send(post(SAY, "[\"a\"]     ").strip());
@@ -107,6 +108,29 @@ class ConnectionTest extends ServerFixture {
     start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 1, 1 << 20, LONG, LONG));
     assertThat(connect().ask(get("/healthz")).status()).isEqualTo(200);
     assertThat(connect().isHungUp()).isTrue();
+  }
+
+  @Test
+  void aConnectionThatWeEndedIsFreedWhetherOrNotItsClientCloses() throws Exception {
+    start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, BRIEF, LONG));
+    RawClient polite = connect();
+    polite.ask(get("/healthz", "Connection: close"));
+    polite.close();
+    connect().ask("GET /healthz HTTP/1.0\r\n\r\n");
+
+    while (registry.get("baton.http.connections").gauge().value() > 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void aBatchThatCouldNeverFitIsTooLargeAndNotWorthARetry() throws IOException {
+    start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, LONG, LONG));
+    String entry = "{\"id\":\"i\",\"class\":\"Echo\",\"method\":\"say\",\"args\":[\"\"]}";
+    String batch = "[" + (entry + ",").repeat(5_000) + entry + "]";
+
+    assertThat(connect().ask(post("/v1/batch", batch)).status()).isEqualTo(413);
+    assertThat(backend.submitted).hasValue(0);
   }
 
   private static void trickle(RawClient client) throws IOException, InterruptedException {
