@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,7 +18,6 @@ import picocli.CommandLine.Parameters;
     description = "Measures what the runner spends on hops, without a scheduler or a network.")
 public final class HopsCommand implements Callable<Integer> {
   private static final int ROUNDS = 16;
-  private static final int REQUESTS_PER_ROUND = 20_000;
   private static final int MANY_WORKERS = 128;
   private static final int EVENTS = 40;
   private static final int BUYERS = 1_000;
@@ -51,6 +51,9 @@ public final class HopsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "checkout, for, forEach or stream.")
   private List<String> names = List.of("checkout", "for", "forEach", "stream");
+
+  @Option(names = "--requests", description = "Requests in each of the rounds.")
+  private int requestsPerRound = 20_000;
 
   private record Load(Program program, List<Call> setup, Function<RandomGenerator, Call> request) {}
 
@@ -102,7 +105,7 @@ public final class HopsCommand implements Callable<Integer> {
   }
 
   /** Prints the costs of one request over the later half of the rounds, and returns a digest. */
-  private static long measure(String name, Load load, int workers) {
+  private long measure(String name, Load load, int workers) {
     HopHost host = new HopHost(load.program(), workers);
     load.setup().forEach(call -> host.commit("setup", host.encode(call)));
     host.hops = 0;
@@ -112,8 +115,8 @@ public final class HopsCommand implements Callable<Integer> {
     long[] wallNanos = new long[ROUNDS];
     long digest = 0;
     for (int round = 0; round < ROUNDS; round++) {
-      String[] ids = new String[REQUESTS_PER_ROUND];
-      byte[][] calls = new byte[REQUESTS_PER_ROUND][];
+      String[] ids = new String[requestsPerRound];
+      byte[][] calls = new byte[requestsPerRound][];
       Arrays.setAll(ids, _ -> new UUID(random.nextLong(), random.nextLong()).toString());
       Arrays.setAll(calls, _ -> host.encode(load.request().apply(random)));
       long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -128,7 +131,7 @@ public final class HopsCommand implements Callable<Integer> {
     }
     Arrays.sort(cpuNanos, ROUNDS / 2, ROUNDS);
     Arrays.sort(wallNanos, ROUNDS / 2, ROUNDS);
-    double requests = ROUNDS * REQUESTS_PER_ROUND;
+    double requests = ROUNDS * requestsPerRound;
     System.out.printf(
         "%-10s %7d %6.2f %6.0f %9d (%7d) %9d%n",
         name,

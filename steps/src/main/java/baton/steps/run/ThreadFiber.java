@@ -1,10 +1,24 @@
 package baton.steps.run;
 
 import baton.steps.Context;
+import baton.steps.RunnerThread;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
-/** A fiber on a virtual thread, which needs no JVM flag but pays for two hand-overs each turn. */
+/**
+ * A fiber on a thread of its own, which needs no JVM flag but pays for two hand-overs each turn. A
+ * virtual thread would not do: its stack is too small for the depth that the limits allow.
+ */
 final class ThreadFiber implements Fiber {
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new RunnerThread("baton-fiber", task);
+            thread.setDaemon(true);
+            return thread;
+          });
+
   private final Execution execution;
   private final Semaphore fiberTurn = new Semaphore(0);
   private final Semaphore runnerTurn = new Semaphore(0);
@@ -12,13 +26,14 @@ final class ThreadFiber implements Fiber {
 
   ThreadFiber(Execution execution, Runnable task) {
     this.execution = execution;
-    Thread.startVirtualThread(
+    THREADS.execute(
         () -> {
           fiberTurn.acquireUninterruptibly();
           try {
             Context.install(execution);
             task.run();
           } finally {
+            Context.install(null);
             runnerTurn.release();
           }
         });

@@ -1,0 +1,164 @@
+/** Wherever the compiler takes a shortcut, the long way round must give the same. */
+public class Main extends Boxes {
+  interface Stocked {
+    List<Integer> items();
+
+    default int stock(Box from) {
+      items().add(from.tick());
+      items().add(from.next().tick());
+      return items().size();
+    }
+  }
+
+  static class Base extends Entity {
+    int count = 1;
+
+    Base(String key) {
+      super(key);
+    }
+  }
+
+  static final class Shelf extends Base implements Stocked, IntSupplier {
+    int count = 2;
+    private final List<Integer> items = new ArrayList<>();
+
+    Shelf(String key) {
+      super(key);
+    }
+
+    public List<Integer> items() {
+      return items;
+    }
+
+    public int getAsInt() {
+      return count += a().tick();
+    }
+
+    int roll(java.util.random.RandomGenerator random) {
+      return random.nextInt(1000) + b().tick() + random.nextInt(1000);
+    }
+
+    int afterTravel(Shelf perhapsThis) {
+      a().tick();
+      return perhapsThis.stock(b());
+    }
+  }
+
+  enum Way {
+    ONCE {
+      int go(Box box) {
+        return box.tick();
+      }
+    },
+    TWICE {
+      int go(Box box) {
+        return box.tick() * box.next().tick();
+      }
+    };
+
+    abstract int go(Box box);
+  }
+
+  static final class Complaint extends RuntimeException {
+    Complaint(Box box) {
+      super("at " + box.tick() + " and " + box.next().tick());
+    }
+  }
+
+  @Workflow
+  public static String missingEntityIsNotAssigned() {
+    Box box = a();
+    try {
+      box = Entity.get(Box.class, "nobody");
+      box.tick();
+    } catch (NotFound missing) {
+      return box + missing.getMessage();
+    }
+    return "found";
+  }
+
+  @Workflow
+  public static String missingEntityComesBeforeItsArguments() {
+    int side = 0;
+    try {
+      Entity.get(Box.class, "nobody").add(side = 5);
+    } catch (NotFound missing) {
+      side += 100;
+    }
+    try {
+      Entity.get(Box.class, "nobody").add(b().tick() / 0);
+    } catch (NotFound missing) {
+      side += 1000;
+    }
+    return side + " " + b().get();
+  }
+
+  // > aborts
+  @Workflow
+  public static String lookupOutsideTheTry() {
+    Box box = Entity.get(Box.class, "nobody");
+    try {
+      return box.name();
+    } catch (NotFound missing) {
+      return "caught";
+    }
+  }
+
+  @Workflow
+  public static String forEachNoticesChangesAsItsListDoes() {
+    String seen = "";
+    for (int removed = 0; removed < 3; removed++) {
+      List<List<Integer>> lists =
+          List.of(new ArrayList<>(List.of(0, 1, 2)), new LinkedList<>(List.of(0, 1, 2)));
+      for (List<Integer> list : lists) {
+        Integer victim = removed;
+        try {
+          list.forEach(
+              number -> {
+                if (a().tick() > 0 && number.equals(victim)) {
+                  list.remove(victim);
+                }
+              });
+        } catch (ConcurrentModificationException noticed) {
+          seen += "!";
+        }
+        seen += list + "" + a().get();
+      }
+    }
+    return seen;
+  }
+
+  @Workflow
+  public static String insideTheEntity() {
+    Shelf shelf = new Shelf(Request.id());
+    Shelf other = new Shelf(Request.id() + "'");
+    Stocked stocked = shelf;
+    ((Base) shelf).count += 10;
+    return stocked.stock(a())
+        + " "
+        + shelf.afterTravel(shelf)
+        + shelf.afterTravel(other)
+        + OptionalInt.empty().orElseGet(shelf)
+        + ((Base) shelf).count
+        + shelf.count;
+  }
+
+  @Workflow
+  public static int oneGeneratorForTheWholeRequest() {
+    return new Shelf(Request.id()).roll(Request.random()) + Request.random().nextInt(1000);
+  }
+
+  @Workflow
+  public static String constantsAndExceptionsThatCall() {
+    return Way.ONCE.go(a()) + " " + Way.TWICE.go(b()) + new Complaint(a()).getMessage();
+  }
+
+  static int dive(int levels) {
+    return levels == 0 ? a().tick() : Stream.of(levels).mapToInt(n -> dive(n - 1)).sum() + 1;
+  }
+
+  @Workflow
+  public static int deepBeneathTheJdk() {
+    return dive(480);
+  }
+}
