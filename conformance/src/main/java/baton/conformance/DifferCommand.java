@@ -7,6 +7,7 @@ import baton.conformance.corpus.Expectation;
 import baton.conformance.corpus.Subject;
 import baton.conformance.corpus.Trial;
 import baton.conformance.differ.Campaign;
+import baton.conformance.differ.Effort;
 import baton.conformance.differ.Report;
 import baton.conformance.random.RandomPrograms;
 import baton.testkit.Call;
@@ -140,7 +141,7 @@ final class DifferCommand implements Callable<Integer> {
     if (saveFolder != null) {
       save(subject.draft());
     }
-    print(Campaign.run(subject, Duration.ofSeconds(patienceSeconds)));
+    print(Campaign.run(subject, Effort.FULL, Duration.ofSeconds(patienceSeconds)));
   }
 
   private synchronized void print(Report report) {

@@ -171,4 +171,22 @@ public class Main extends Boxes {
     c().tick();
     return late;
   }
+
+  @Workflow
+  public static String mergedCollections() {
+    Set<Integer> set = a().odd() ? new HashSet<>() : new TreeSet<>();
+    List<Integer> list = a().odd() ? new ArrayList<>() : new LinkedList<>();
+    Map<Integer, Integer> map = a().odd() ? new HashMap<>() : new TreeMap<>();
+    Queue<Integer> queue = a().odd() ? new PriorityQueue<>() : new LinkedList<>();
+    Deque<Integer> deque = a().odd() ? new ArrayDeque<>() : new LinkedList<>();
+    Collection<Integer> any =
+        a().odd() ? EnumSet.noneOf(Month.class).isEmpty() ? set : list : new Stack<>();
+    b().tick();
+    set.add(1);
+    list.add(2);
+    map.put(3, 4);
+    queue.add(5);
+    deque.push(6);
+    return "" + set + list + map + queue + deque + any;
+  }
 }

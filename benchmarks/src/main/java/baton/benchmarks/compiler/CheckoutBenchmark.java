@@ -8,6 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -33,10 +36,11 @@ import org.openjdk.jmh.annotations.Warmup;
 @BenchmarkMode(Mode.SingleShotTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @OperationsPerInvocation(CheckoutBenchmark.SALES)
-@Warmup(iterations = 8)
+@Warmup(iterations = CheckoutBenchmark.WARM_UPS)
 @Measurement(iterations = 10)
 public class CheckoutBenchmark {
   static final int SALES = 100_000;
+  static final int WARM_UPS = 8;
   private static final int SALES_PER_BATCH = 1_000;
   private static final int EVENTS = 40;
 
@@ -60,6 +64,7 @@ public class CheckoutBenchmark {
   private final Sale[] sales = new Sale[SALES];
   private final byte[][] calls = new byte[SALES][];
   private final List<Call> setup = new ArrayList<>();
+  private final List<Long> processorNanos = new ArrayList<>();
   private Program program;
   private Uncompiled uncompiled;
   private Uncompiled.Checkout checkout;
@@ -116,14 +121,29 @@ public class CheckoutBenchmark {
 
   @Benchmark
   public long sell() {
-    answers =
-        LocalHost.onRunnerThread(
+    LongSupplier sale =
             switch (way) {
               case UNCOMPILED_BARE -> this::sellBare;
               case UNCOMPILED_RECEIPT -> this::sellUncompiled;
               case COMPILED_BARE, COMPILED_RECEIPT -> this::sellCompiled;
-            });
+            };
+    answers = LocalHost.onRunnerThread(() -> onTheProcessorsClock(sale));
     return answers;
+  }
+
+  private long onTheProcessorsClock(LongSupplier task) {
+    ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+    long startNanos = clock.getCurrentThreadCpuTime();
+    long result = task.getAsLong();
+    processorNanos.add((clock.getCurrentThreadCpuTime() - startNanos) / SALES);
+    return result;
+  }
+
+  /** On a busy machine this says more than the time on the wall. It leaves out the collector. */
+  @TearDown(Level.Trial)
+  public void printProcessorTime() {
+    List<Long> measured = processorNanos.stream().skip(WARM_UPS).sorted().toList();
+    System.out.printf("%n%s, %d buyers: the thread's CPU time for a sale has median %d ns and maximum %d ns%n", way, buyers, measured.get(measured.size() / 2), measured.getLast());
   }
 
   private long sellBare() {

@@ -60,7 +60,7 @@ final class RenameLibrary {
   private void rename(ClassNode type) {
     type.innerClasses.removeIf(inner -> names.containsKey(inner.name));
     ClassNode renamed = new ClassNode();
-    type.accept(new ClassRemapper(renamed, forwards));
+    type.accept(new WidenSkeletons(new ClassRemapper(renamed, forwards)));
     type.superName = renamed.superName;
     type.signature = renamed.signature;
     type.outerMethodDesc = renamed.outerMethodDesc;

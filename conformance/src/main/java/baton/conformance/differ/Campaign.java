@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Campaign {
   private Campaign() {}
 
-  public static Report run(Subject subject, Duration patience) {
+  public static Report run(Subject subject, Effort effort, Duration patience) {
     AtomicReference<String> running = new AtomicReference<>();
-    FutureTask<Report> task = new FutureTask<>(() -> Comparison.run(subject, running::set));
+    FutureTask<Report> task = new FutureTask<>(() -> Comparison.run(subject, effort, running::set));
     Thread thread = new RunnerThread(subject.name(), task);
     thread.setDaemon(true);
     thread.start();

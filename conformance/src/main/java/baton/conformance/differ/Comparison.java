@@ -45,6 +45,7 @@ public final class Comparison {
   private final Subject subject;
   private final PlainApplication plainApplication;
   private final Program program;
+  private final Effort effort;
   private final Consumer<String> progress;
   private final Random random;
   private final Map<Mode, CompiledTestkit> compiled = new EnumMap<>(Mode.class);
@@ -52,7 +53,8 @@ public final class Comparison {
   private long position;
   private Counts counts = Counts.NONE;
 
-  private Comparison(Subject subject, Program program, Consumer<String> progress) {
+  private Comparison(Subject subject, Program program, Effort effort, Consumer<String> progress) {
+    this.effort = effort;
     this.subject = subject;
     this.plainApplication = new PlainApplication(subject.application());
     this.program = program;
@@ -61,7 +63,7 @@ public final class Comparison {
   }
 
   /** Tells {@code progress} what it is about to run, for the sake of a run that never ends. */
-  public static Report run(Subject subject, Consumer<String> progress) {
+  public static Report run(Subject subject, Effort effort, Consumer<String> progress) {
     Program program;
     try {
       progress.accept("compiling");
@@ -73,7 +75,7 @@ public final class Comparison {
     } catch (RuntimeException | LinkageError | AssertionError crash) {
       return new Report(subject.name(), List.of("compiling: " + describe(crash)), Counts.NONE);
     }
-    return new Comparison(subject, program, progress).compare();
+    return new Comparison(subject, program, effort, progress).compare();
   }
 
   /** A request that differs spoils the state, so the others are then run again without it. */
@@ -117,7 +119,9 @@ public final class Comparison {
 
   private void run(Trial trial) {
     if (trial.expectation() == Expectation.EXCEEDS) {
-      requireLimit(runCompiled(trial.call(), nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
+      if (effort == Effort.FULL) {
+ requireLimit(runCompiled(trial.call(), nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
+}
       requireLimit(runCompiled(trial.call(), nextFacts(REDUCED), compiled.keySet()));
     } else if (random.nextInt(3) != 0 || !runWithin(tightLimits(), trial)) {
       runWithin(Limits.DEFAULT, trial);

@@ -1,5 +1,10 @@
 package baton.steps.jdk;
 
+import baton.steps.util.LastInFirstOut;
+import baton.steps.util.SetFromMap;
+import baton.steps.util.TrackedMap;
+import java.util.Deque;
+import java.util.Queue;
 import baton.steps.util.ArrayList;
 import baton.steps.util.ArrayView;
 import baton.steps.util.HashMap;
@@ -151,5 +156,35 @@ public final class Factories {
     return map instanceof TreeMap<K, V> tree
         ? TreeMap.readOnly(tree)
         : Collections.unmodifiableNavigableMap(map);
+  }
+
+  @Replaces(Collections.class)
+  public static <E> SortedSet<E> emptySortedSet() {
+    return TreeSet.readOnly(new TreeSet<E>());
+  }
+
+  @Replaces(Collections.class)
+  public static <E> NavigableSet<E> emptyNavigableSet() {
+    return TreeSet.readOnly(new TreeSet<E>());
+  }
+
+  @Replaces(Collections.class)
+  public static <K, V> SortedMap<K, V> emptySortedMap() {
+    return TreeMap.readOnly(new TreeMap<K, V>());
+  }
+
+  @Replaces(Collections.class)
+  public static <K, V> NavigableMap<K, V> emptyNavigableMap() {
+    return TreeMap.readOnly(new TreeMap<K, V>());
+  }
+
+  @Replaces(Collections.class)
+  public static <E> Set<E> newSetFromMap(Map<E, Boolean> map) {
+    return map instanceof TrackedMap<E, Boolean> tracked ? new SetFromMap<>(tracked) : Collections.newSetFromMap(map);
+  }
+
+  @Replaces(Collections.class)
+  public static <E> Queue<E> asLifoQueue(Deque<E> deque) {
+    return new LastInFirstOut<>(deque);
   }
 }

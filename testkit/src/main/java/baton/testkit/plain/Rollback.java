@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * methods.
  */
 public final class Rollback implements AutoCloseable {
+  private static final Class<?> LAST_IN_FIRST_OUT = Collections.asLifoQueue(new ArrayDeque<>()).getClass();
   private static final ThreadLocal<Rollback> CURRENT = new ThreadLocal<>();
 
   private final Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -143,7 +144,8 @@ public final class Rollback implements AutoCloseable {
       Collections.copy(list, elements);
     } else {
       collection.clear();
-      collection.addAll(elements);
+      boolean addsAtTheFront = collection.getClass() == LAST_IN_FIRST_OUT;
+      collection.addAll(addsAtTheFront ? elements.reversed() : elements);
     }
   }
 
