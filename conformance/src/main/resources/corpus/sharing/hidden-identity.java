@@ -4,25 +4,25 @@ public class Main extends Boxes {
 
   record Holder(Object thing) {}
 
-  // > shares
+  // > forbidden
   @Workflow
   public static String inAList() {
     return "" + List.of(new Plain());
   }
 
-  // > shares
+  // > forbidden
   @Workflow
   public static String inARecord() {
     return new Holder(new int[1]).toString();
   }
 
-  // > shares
+  // > forbidden
   @Workflow
   public static String formatted() {
     return String.format("%s", new Plain());
   }
 
-  // > shares
+  // > forbidden
   @Workflow
   public static int asAnObject() {
     return new Holder(new Plain()).thing().hashCode();

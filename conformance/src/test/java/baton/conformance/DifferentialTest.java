@@ -29,12 +29,15 @@ class DifferentialTest {
   }
 
   private static Stream<DynamicTest> compare(List<Subject> subjects) {
-    return subjects.stream().map(subject -> DynamicTest.dynamicTest(subject.name(), () -> compare(subject)));
+    return subjects.stream()
+        .map(subject -> DynamicTest.dynamicTest(subject.name(), () -> compare(subject)));
   }
 
   private static void compare(Subject subject) {
     Report report = Campaign.run(subject, Effort.QUICK, PATIENCE);
     assertThat(report.differences()).as(subject.name()).isEmpty();
-    assertThat(report.counts().messages() + report.counts().refusals()).as("its substance").isPositive();
+    assertThat(report.counts().messages() + report.counts().refusals())
+        .as("its substance")
+        .isPositive();
   }
 }

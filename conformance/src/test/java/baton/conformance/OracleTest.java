@@ -38,7 +38,7 @@ class OracleTest {
     Testkit withoutAborts = application.newTestkit();
     long position = 0;
     for (Trial trial : subject.draft().trials()) {
-      if (trial.expectation() == Expectation.EXCEEDS || trial.expectation() == Expectation.OPEN) {
+      if (!trial.expectation().equalsThePlainRun() && trial.expectation() != Expectation.SHARES) {
         continue;
       }
       Facts facts = new Facts(++position, position, 1, 2, Limits.DEFAULT);

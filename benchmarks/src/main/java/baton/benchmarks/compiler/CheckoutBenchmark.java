@@ -4,16 +4,16 @@ import baton.World;
 import baton.steps.Program;
 import baton.testkit.Call;
 import baton.testkit.Testkit;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongSupplier;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Level;
@@ -122,11 +122,11 @@ public class CheckoutBenchmark {
   @Benchmark
   public long sell() {
     LongSupplier sale =
-            switch (way) {
-              case UNCOMPILED_BARE -> this::sellBare;
-              case UNCOMPILED_RECEIPT -> this::sellUncompiled;
-              case COMPILED_BARE, COMPILED_RECEIPT -> this::sellCompiled;
-            };
+        switch (way) {
+          case UNCOMPILED_BARE -> this::sellBare;
+          case UNCOMPILED_RECEIPT -> this::sellUncompiled;
+          case COMPILED_BARE, COMPILED_RECEIPT -> this::sellCompiled;
+        };
     answers = LocalHost.onRunnerThread(() -> onTheProcessorsClock(sale));
     return answers;
   }
@@ -143,7 +143,9 @@ public class CheckoutBenchmark {
   @TearDown(Level.Trial)
   public void printProcessorTime() {
     List<Long> measured = processorNanos.stream().skip(WARM_UPS).sorted().toList();
-    System.out.printf("%n%s, %d buyers: the thread's CPU time for a sale has median %d ns and maximum %d ns%n", way, buyers, measured.get(measured.size() / 2), measured.getLast());
+    System.out.printf(
+        "%n%s, %d buyers: the thread's CPU time for a sale has median %d ns and maximum %d ns%n",
+        way, buyers, measured.get(measured.size() / 2), measured.getLast());
   }
 
   private long sellBare() {

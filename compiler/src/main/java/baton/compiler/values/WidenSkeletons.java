@@ -8,8 +8,8 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.steps.util.StandIns;
 import java.util.Map;
-import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.MethodRemapper;
@@ -23,7 +23,13 @@ import org.objectweb.asm.commons.SimpleRemapper;
  */
 final class WidenSkeletons extends ClassRemapper {
   private static final Map<String, String> INTERFACES =
-      Map.of("java/util/AbstractCollection", "java/util/Collection", "java/util/AbstractSet", "java/util/Set", "java/util/AbstractSequentialList", "java/util/List");
+      Map.of(
+          "java/util/AbstractCollection",
+          "java/util/Collection",
+          "java/util/AbstractSet",
+          "java/util/Set",
+          "java/util/AbstractSequentialList",
+          "java/util/List");
 
   WidenSkeletons(ClassVisitor next) {
     super(next, new SimpleRemapper(ASM9, INTERFACES));
@@ -31,7 +37,13 @@ final class WidenSkeletons extends ClassRemapper {
 
   /** An application's class still extends what it did. */
   @Override
-  public void visit(int version, int access, String name, String signature, String superName, String[] interfaces) {
+  public void visit(
+      int version,
+      int access,
+      String name,
+      String signature,
+      String superName,
+      String[] interfaces) {
     className = name;
     cv.visit(version, access, name, signature, superName, interfaces);
   }
@@ -40,7 +52,8 @@ final class WidenSkeletons extends ClassRemapper {
   protected MethodVisitor createMethodRemapper(MethodVisitor next) {
     return new MethodRemapper(next, remapper) {
       @Override
-      public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      public void visitMethodInsn(
+          int opcode, String owner, String name, String descriptor, boolean isInterface) {
         if (!INTERFACES.containsKey(owner)) {
           super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
         } else if (opcode == INVOKESPECIAL) {
@@ -54,7 +67,12 @@ final class WidenSkeletons extends ClassRemapper {
       public void visitTypeInsn(int opcode, String type) {
         if (opcode == INSTANCEOF && INTERFACES.containsKey(type)) {
           String test = "is" + type.substring(type.lastIndexOf('/') + 1);
-          next.visitMethodInsn(INVOKESTATIC, Type.getInternalName(StandIns.class), test, "(Ljava/lang/Object;)Z", false);
+          next.visitMethodInsn(
+              INVOKESTATIC,
+              Type.getInternalName(StandIns.class),
+              test,
+              "(Ljava/lang/Object;)Z",
+              false);
         } else {
           super.visitTypeInsn(opcode, type);
         }

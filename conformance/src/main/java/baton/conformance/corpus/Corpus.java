@@ -24,9 +24,9 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>{@code Box.open};
  *   <li>each static workflow without parameters, and each comment such as {@code // > Shelf/s.add
- *       [3]}, as they come in the file. The word {@code aborts}, {@code shares}, {@code exceeds} or
- *       {@code open} after the arrow is an {@link Expectation}, for the next workflow if it is
- *       alone;
+ *       [3]}, as they come in the file. The word {@code aborts}, {@code shares}, {@code forbidden},
+ *       {@code exceeds} or {@code open} after the arrow is an {@link Expectation}, for the next
+ *       workflow if it is alone;
  *   <li>most of those again, on the state that they left.
  * </ul>
  *
@@ -36,12 +36,12 @@ import java.util.stream.Stream;
 public final class Corpus {
   private static final Pattern ITEM =
       Pattern.compile(
-          "// > (?<word>aborts|shares|exceeds|open)? ?(?<call>.*(\\n *// [^>].*)*)"
+          "// > (?<word>aborts|shares|forbidden|exceeds|open)? ?(?<call>.*(\\n *// [^>].*)*)"
               + "|@Workflow\\s+public static [^(]*\\s(?<workflow>\\w+)\\(\\)");
 
   private static final String MAY_BE_REFUSED = "// ! may be refused";
   private static final Pattern SHARING_WORKFLOW =
-      Pattern.compile("(?s)  // > shares\n  @[^{]*\\s(\\w+)\\(\\) \\{.*?\n  }\n");
+      Pattern.compile("(?s)  // > (?:shares|forbidden)\n  @[^{]*\\s(\\w+)\\(\\) \\{.*?\n  }\n");
 
   private Corpus() {}
 

@@ -14,6 +14,9 @@ public enum Expectation {
   /** It does what the plain run does, or else aborts with {@code baton.Unsupported}. */
   SHARES,
 
+  /** It aborts with {@code baton.Unsupported}. Not even two plain runs would agree. */
+  FORBIDDEN,
+
   /** It aborts with {@code baton.LimitExceeded}. A plain run might never end. */
   EXCEEDS,
 

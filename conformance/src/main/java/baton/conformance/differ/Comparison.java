@@ -120,8 +120,8 @@ public final class Comparison {
   private void run(Trial trial) {
     if (trial.expectation() == Expectation.EXCEEDS) {
       if (effort == Effort.FULL) {
- requireLimit(runCompiled(trial.call(), nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
-}
+        requireLimit(runCompiled(trial.call(), nextFacts(Limits.DEFAULT), WITHOUT_REWINDS));
+      }
       requireLimit(runCompiled(trial.call(), nextFacts(REDUCED), compiled.keySet()));
     } else if (random.nextInt(3) != 0 || !runWithin(tightLimits(), trial)) {
       runWithin(Limits.DEFAULT, trial);
@@ -157,7 +157,10 @@ public final class Comparison {
     if (!limits.equals(Limits.DEFAULT) && LIMIT_EXCEEDED.equals(actual.errorType())) {
       return false;
     }
-    if (expectation == Expectation.OPEN) {
+    if (expectation == Expectation.FORBIDDEN) {
+      require(
+          UNSUPPORTED.equals(actual.errorType()), "expected to be unsupported, but it " + actual);
+    } else if (expectation == Expectation.OPEN) {
       require(actual.committed(), "expected a commit, but it " + actual);
       plain.run(requestId(facts), facts, trial.call());
     } else if (expectation != Expectation.SHARES || !UNSUPPORTED.equals(actual.errorType())) {

@@ -1,30 +1,30 @@
 package baton.steps.jdk;
 
-import baton.steps.util.LastInFirstOut;
-import baton.steps.util.SetFromMap;
-import baton.steps.util.TrackedMap;
-import java.util.Deque;
-import java.util.Queue;
 import baton.steps.util.ArrayList;
 import baton.steps.util.ArrayView;
 import baton.steps.util.HashMap;
 import baton.steps.util.HashSet;
+import baton.steps.util.LastInFirstOut;
 import baton.steps.util.ListView;
 import baton.steps.util.ReadOnlyCollection;
 import baton.steps.util.ReadOnlyCollection.Style;
 import baton.steps.util.ReadOnlyMap;
 import baton.steps.util.ReadOnlySet;
+import baton.steps.util.SetFromMap;
+import baton.steps.util.TrackedMap;
 import baton.steps.util.TreeMap;
 import baton.steps.util.TreeSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -180,7 +180,9 @@ public final class Factories {
 
   @Replaces(Collections.class)
   public static <E> Set<E> newSetFromMap(Map<E, Boolean> map) {
-    return map instanceof TrackedMap<E, Boolean> tracked ? new SetFromMap<>(tracked) : Collections.newSetFromMap(map);
+    return map instanceof TrackedMap<E, Boolean> tracked
+        ? new SetFromMap<>(tracked)
+        : Collections.newSetFromMap(map);
   }
 
   @Replaces(Collections.class)

@@ -1,9 +1,9 @@
 package baton.steps.util;
 
 import baton.steps.codec.Coded;
+import java.util.AbstractCollection;
 import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
-import java.util.AbstractCollection;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -55,6 +55,8 @@ public final class StandIns {
         ReadOnlySet::new,
         ReadOnlyMap::new,
         Composed.Ordering::new,
-        Composed.Operation::new, SetFromMap::new, LastInFirstOut::new);
+        Composed.Operation::new,
+        SetFromMap::new,
+        LastInFirstOut::new);
   }
 }

@@ -26,7 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * methods.
  */
 public final class Rollback implements AutoCloseable {
-  private static final Class<?> LAST_IN_FIRST_OUT = Collections.asLifoQueue(new ArrayDeque<>()).getClass();
+  private static final Class<?> LAST_IN_FIRST_OUT =
+      Collections.asLifoQueue(new ArrayDeque<>()).getClass();
   private static final ThreadLocal<Rollback> CURRENT = new ThreadLocal<>();
 
   private final Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
