@@ -1,0 +1,48 @@
+# Travelling frames against parked frames
+
+## The problem
+
+When a call is remote, the caller's frames can stay behind, and the answer comes back to them: two hops a call. Or they can go
+along, and carry on where the answer appears: one hop, but a larger message. A batch needs as many rounds as its longest chain of
+hops, so hops cost more than their CPU time.
+
+## Measured
+
+Both are in the runtime. `bin/baton hops checkout` runs 320,000 checkouts (30% on one event, 5% declined) over 128 runners on one
+thread, with no scheduler and no network, and compares the answers with a run on one runner. Setting
+`BATON_JAVA_OPTS=-Dbaton.travellingBytes=0` parks every frame. The figures are for one checkout, from two runs each.
+
+| | hops | bytes in all | CPU, median round | CPU, worst round |
+| --- | --- | --- | --- | --- |
+| travelling | 6.95 | 735 | 15.5 and 9.7 µs | 16.2 and 16.1 µs |
+| parking | 15.97 | 1,076 | 17.9 and 17.6 µs | 19.3 and 17.8 µs |
+
+The machine was very busy (a load of over 40 on 32 cores): the same checkout with no hops took between 2.7 and 4.9 µs in these
+runs. Trust the counts, and not the difference in CPU.
+
+We expected travelling to pay for its fewer hops with more bytes. It sends fewer, because every message carries the request ID and
+the meters, and those outweigh the frames. So frames travel wherever that is safe.
+
+## When a frame parks
+
+The frames of one entity may share objects, so they go or stay together. When some stay, all beneath them stay too, since the answer
+must come back anyway. They stay if:
+
+- `this` is live;
+- a live value is mutable. An exception is the one case let through, if no entity's state can refer to it, because a catch block
+  that makes calls keeps it live;
+- the message's frames would pass 512 bytes;
+- the rest of the code may call an entity of its own class. We found this one on paper: an entity that calls itself shares its
+  objects freely, and a frame that has left home can no longer tell that it is doing so.
+
+## Two smaller savings
+
+- **`get` is fused with the call after it,** when nothing observable lies between. A travelling frame got one hop for the pair
+  already. A parked one would pay four hops, and pays two.
+- **Travelling frames stay bytes until they are resumed.** The hot entity's worker mostly passes its caller's frames on, and now
+  copies them without decoding. The run's CPU went from 19 to 22 µs to about 17, but the machine's noise is as large as that.
+
+## Not done
+
+A loop's iterator is mutable, so a for-each loop always parks, and pays two hops a call. A workflow's frames own their objects, and
+could take small lists and their iterators along. That needs a codec for iterators that only frames may use. Not built or measured.
