@@ -60,7 +60,16 @@ final class LocalHost implements Host {
     throw new IllegalStateException("expected a commit, not " + outcome);
   }
 
-  Undo undo() {
+  Runner runner() {
+return runner;
+}
+
+/** The cell with a name such as {@code Wallet/w1}. */
+Cell cell(String name) {
+return cellsByType.stream().flatMap(cells -> cells.values().stream()).filter(cell -> cell.toString().equals(name)).findFirst().orElseThrow();
+}
+
+Undo undo() {
     return runner.undo();
   }
 
