@@ -62,8 +62,18 @@ public final class ByteReader {
     return (long) ByteWriter.LONG.get(bytes, skip(Long.BYTES));
   }
 
-  public long readUnsigned() {
-    long value = 0;
+  /** Moves past the next byte if it has this value. */
+public boolean skipIf(int value) {
+boolean matches = position < end && bytes[position] == (byte) value;
+position += matches ? 1 : 0;
+return matches;
+}
+
+public long readUnsigned() {
+return position < end && bytes[position] >= 0 ? bytes[position++] : readLongUnsigned();
+}
+
+private long readLongUnsigned() { long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
       value |= (long) (next & 0x7F) << shift;
@@ -93,7 +103,23 @@ public final class ByteReader {
     return (folded >>> 1) ^ -(folded & 1);
   }
 
-  public byte[] readBytes() {
+  public int[] readSignedInts(int count) {
+int[] values = new int[count];
+int at = position;
+for (int i = 0; i < count; i++) {
+int folded = 0;
+for (int shift = 0, next = -1; next < 0; shift += 7) {
+if (at == end) { throw new MalformedBytes("an array of numbers is cut short"); }
+next = bytes[at++];
+folded |= (next & 0x7F) << shift;
+}
+values[i] = (folded >>> 1) ^ -(folded & 1);
+}
+position = at;
+return values;
+}
+
+public byte[] readBytes() {
     int start = skip(readUnsigned());
     return Arrays.copyOfRange(bytes, start, position);
   }

@@ -8,6 +8,9 @@ final class ArrayKinds {
   private ArrayKinds() {}
 
   static final class OfReferences extends Kind {
+private static final int LONGEST = Integer.MAX_VALUE / Sizes.REFERENCE_BYTES;
+
+
     @Override
     boolean hasIdentity() {
       return true;
@@ -21,23 +24,42 @@ final class ArrayKinds {
 
     @Override
     Object readHead(ValueReader in) {
-      return Array.newInstance(in.readClass(), in.bytes.readBelow(in.bytes.remaining()));
+      return Array.newInstance(in.readClass(), in.bytes.readBelow(LONGEST));
     }
 
     @Override
     void writeBody(ValueWriter out, Object array) {
-      for (Object element : (Object[]) array) {
-        out.writeValue(element);
-      }
-      out.requireWithinLimit();
-    }
+      Object[] elements = (Object[]) array;
+for (int start = 0, end; start < elements.length; start = end) {
+end = endOfRun(elements, start);
+if (end - start > 1) {
+out.bytes.writeByte(Tags.RUN).writeUnsigned(end - start);
+out.count((end - start - 1L) * Sizes.REFERENCE_BYTES);
+}
+out.writeValue(elements[start]);
+}
+out.requireWithinLimit();
+}
+
+private static int endOfRun(Object[] elements, int start) {
+Object first = elements[start];
+int end = start + 1;
+if (first == null) {
+while (end < elements.length && elements[end] == null) { end++; }
+} else if (first instanceof String text) {
+while (end < elements.length && text.equals(elements[end])) { end++; }
+}
+return end;
+}
 
     @Override
     void readBody(ValueReader in, Object array) {
       Object[] elements = (Object[]) array;
-      for (int i = 0; i < elements.length; i++) {
-        elements[i] = in.readValue();
-      }
+      for (int start = 0, end; start < elements.length; start = end) {
+end = start + (in.bytes.skipIf(Tags.RUN) ? in.bytes.readBelow(elements.length - start + 1) : 1);
+Object element = in.readValue();
+for (int i = start; element != null && i < end; i++) { elements[i] = element; }
+}
     }
   }
 
@@ -60,9 +82,8 @@ final class ArrayKinds {
         out.count(length);
         out.bytes.writeRaw(bytes, 0, length);
       } else if (array instanceof int[] ints) {
-        for (int element : ints) {
-          out.writeInt(element);
-        }
+        out.count((long) length * Integer.BYTES);
+out.bytes.writeSigned(ints);
       } else {
         for (int i = 0; i < length; i++) {
           writeElement(out, array, i);
@@ -95,11 +116,7 @@ final class ArrayKinds {
       }
       int length = in.bytes.readCount();
       if (type == 'I') {
-        int[] ints = new int[length];
-        for (int i = 0; i < length; i++) {
-          ints[i] = in.readInt();
-        }
-        return ints;
+        return in.bytes.readSignedInts(length);
       }
       Object array = newArray(type, length);
       for (int i = 0; i < length; i++) {

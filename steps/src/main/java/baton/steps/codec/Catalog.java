@@ -30,7 +30,7 @@ public final class Catalog {
   private final Map<Object, Kind> constants = new IdentityHashMap<>(BuiltIns.constants());
   private final Map<Description, Kind> byName = new HashMap<>();
   private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
-  private final Map<Slice, Kind> byDescription = new ConcurrentHashMap<>();
+  private final Map<ByteBuffer, Kind> byDescription = new ConcurrentHashMap<>();
   private final Map<String, Object> constantNames = new TreeMap<>();
   private final List<Class<?>> classes;
   private final Kind[] stateKinds;
@@ -155,14 +155,13 @@ public final class Catalog {
     return kind;
   }
 
-  Kind kindDescribed(byte[] bytes, int offset, int length) {
-    Kind kind = byDescription.get(new Slice(bytes, offset, length));
-    if (kind == null) {
-      byte[] description = Arrays.copyOfRange(bytes, offset, offset + length);
-      kind = match(description);
-      byDescription.put(new Slice(description, 0, length), kind);
-    }
-    return kind;
+  /** The kind that is returned has a description, though a renamed one's is not this one. */
+  Kind kindDescribed(byte[] description) {
+    return byDescription.computeIfAbsent(ByteBuffer.wrap(description), _ -> {
+      Kind kind = match(description);
+      kind.description = kind.description == null ? description : kind.description;
+      return kind;
+    });
   }
 
   private Kind match(byte[] bytes) {
@@ -212,24 +211,4 @@ public final class Catalog {
     }
   }
 
-  /** Part of an array, as a key. The hash reads few bytes, since every decode looks some up. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Slice(byte[] bytes, int offset, int length) {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Slice that
-          && Arrays.equals(
-              bytes, offset, offset + length, that.bytes, that.offset, that.offset + that.length);
-    }
-
-    @Override
-    public int hashCode() {
-      if (length < Long.BYTES) {
-        return length == 0 ? 0 : 31 * length + bytes[offset + length - 1];
-      }
-      ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      long ends = 31 * buffer.getLong(offset) + buffer.getLong(offset + length - Long.BYTES);
-      return Long.hashCode(ends * 0x9E3779B97F4A7C15L) + length;
-    }
-  }
 }

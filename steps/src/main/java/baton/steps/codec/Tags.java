@@ -19,7 +19,10 @@ final class Tags {
   /** In stored state, the description of a kind. It takes the next tag from {@link #FIRST_OWN}. */
   static final int DESCRIPTION = 6;
 
-  static final int FIRST_BUILT_IN = 8;
+  /** In an array, a count, and then the null or the string that occurs so many times in a row. */
+static final int RUN = 7;
+
+static final int FIRST_BUILT_IN = 8;
   static final int FIRST_OWN = 104;
 
   private Tags() {}

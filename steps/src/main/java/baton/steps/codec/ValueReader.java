@@ -8,6 +8,7 @@ import baton.steps.bytes.MalformedBytes;
 import baton.steps.journal.Marks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads what a {@link ValueWriter} wrote. One reader serves many encodings in turn. */
@@ -21,7 +22,12 @@ public final class ValueReader {
   private final List<Object> seen = new ArrayList<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final List<Kind> described = new ArrayList<>();
-  private boolean stored;
+  
+/** Kinds that stored state has described lately, each at a place chosen by its description. */
+private final Kind[] recent = new Kind[256];
+
+private boolean stored;
+private boolean migrated;
   private long newMark;
   private String lastString;
   private int depth;
@@ -49,6 +55,7 @@ public final class ValueReader {
   public void readState(Entity shell, byte[] state) {
     begin(new ByteReader(state), Marks.KEPT);
     stored = true;
+migrated = false;
     described.clear();
     if (!(readKind(readTag()) instanceof Layout layout) || layout.type != shell.getClass()) {
       throw new MalformedBytes("this is not the state of " + shell);
@@ -58,7 +65,7 @@ public final class ValueReader {
     entity.batonMark(Marks.KEPT);
     entity.batonSizeBound = bytes.readUnsigned();
     // Another version's fields may add up to more than the stored size says.
-    if (described.stream().anyMatch(kind -> kind instanceof Migration)) {
+    if (migrated) {
       entity.batonSizeBound = Integer.MAX_VALUE;
     }
   }
@@ -179,12 +186,24 @@ public final class ValueReader {
     depth--;
   }
 
-  private Kind readKind(int tag) {
+  private Kind readDescription() {
+int length = bytes.readCount();
+int start = bytes.skip(length);
+byte[] source = bytes.array();
+int place = (31 * length + source[start + length - 1] + 7 * source[start + length / 2]) & (recent.length - 1);
+Kind kind = recent[place];
+if (kind == null || !Arrays.equals(kind.description, 0, kind.description.length, source, start, start + length)) {
+kind = catalog.kindDescribed(Arrays.copyOfRange(source, start, start + length));
+recent[place] = kind;
+}
+migrated |= kind instanceof Migration;
+described.add(kind);
+return kind;
+}
+
+private Kind readKind(int tag) {
     if (tag == Tags.DESCRIPTION) {
-      int length = bytes.readCount();
-      Kind kind = catalog.kindDescribed(bytes.array(), bytes.skip(length), length);
-      described.add(kind);
-      return kind;
+      return readDescription();
     }
     if (!stored || tag < Tags.FIRST_OWN) {
       return catalog.kindTagged(tag);
