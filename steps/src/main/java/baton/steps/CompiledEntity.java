@@ -11,6 +11,9 @@ import baton.steps.journal.Tracked;
  * entity with its class and key, but only the one in the {@link Cell} has the state.
  */
 public abstract class CompiledEntity extends Entity implements Tracked, Coded {
+  /** A size bound that is over every limit. */
+  public static final long UNKNOWN_SIZE = 1L << 40;
+
   /** More than the fields of a new entity count for, before anything is stored in them. */
   private static final int NEW_SIZE_BOUND = 1024;
 

@@ -14,7 +14,12 @@ import org.openjdk.jmh.annotations.*;
 @Warmup(iterations = 2, time = 1)
 @Measurement(iterations = 3, time = 1)
 public class CollectionBenchmark {
-  @Param({"java.util.HashMap", "baton.steps.util.HashMap", "java.util.TreeMap", "baton.steps.util.TreeMap"})
+  @Param({
+    "java.util.HashMap",
+    "baton.steps.util.HashMap",
+    "java.util.TreeMap",
+    "baton.steps.util.TreeMap"
+  })
   public String kind;
 
   @Param({"1000", "100000"})

@@ -61,15 +61,19 @@ final class LocalHost implements Host {
   }
 
   Runner runner() {
-return runner;
-}
+    return runner;
+  }
 
-/** The cell with a name such as {@code Wallet/w1}. */
-Cell cell(String name) {
-return cellsByType.stream().flatMap(cells -> cells.values().stream()).filter(cell -> cell.toString().equals(name)).findFirst().orElseThrow();
-}
+  /** The cell with a name such as {@code Wallet/w1}. */
+  Cell cell(String name) {
+    return cellsByType.stream()
+        .flatMap(cells -> cells.values().stream())
+        .filter(cell -> cell.toString().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
 
-Undo undo() {
+  Undo undo() {
     return runner.undo();
   }
 

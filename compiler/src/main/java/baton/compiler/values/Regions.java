@@ -34,9 +34,9 @@ final class Regions {
   private static final Set<String> MAKERS =
       Set.of("clone", "copyOf", "copyOfRange", "split", "toCharArray", "getBytes", "noneOf");
 
-  /** The JDK's static methods that use an array or a collection and keep no hold on it. */
+  /** The JDK's static methods that use their first argument and keep no hold on it. */
   private static final Set<String> USERS =
-      Set.of("sort", "fill", "reverse", "shuffle", "swap", "addAll", "arraycopy", "setAll");
+      Set.of("sort", "fill", "reverse", "shuffle", "swap", "addAll", "setAll");
 
   private final Hierarchy hierarchy;
   private final Flow flow;
@@ -151,7 +151,9 @@ final class Regions {
     boolean givesNoView =
         Types.isScalar(result) || result.getInternalName().equals(Hierarchy.OBJECT);
     boolean onlyUses =
-        call.getOpcode() == INVOKESTATIC ? USERS.contains(call.name) : isFirstOperand;
+        call.getOpcode() == INVOKESTATIC
+            ? call.name.equals("arraycopy") || (isFirstOperand && USERS.contains(call.name))
+            : isFirstOperand;
     return !(call.owner.startsWith("java/") && givesNoView && onlyUses);
   }
 

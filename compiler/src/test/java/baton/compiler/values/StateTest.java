@@ -21,10 +21,18 @@ class StateTest {
             @Workflow public static int read() { return shelf().read().size(); }
             @Workflow public static void spin(int turns) { shelf().spin(turns); }
             @Workflow public static int change(int how, int size) { return shelf().change(how, size); }
+            @Workflow public static int visit(int count) { return shelf().visit(count); }
+            @Workflow public static boolean knows() { Link first = shelf().first(); return shelf().knows(first); }
+            @Workflow public static int early() { Early made = new Early("e"); made.names().add("b"); return made.names().size(); }
             @Workflow public static void hoard() { shelf().hoard(); }
             @Workflow public static int pass(int size) { return shelf().length(new long[size]); }
             @Workflow public static int give(List<List<String>> rows) { shelf().keep(rows); return shelf().extend(); }
             @Workflow public static int lend(List<List<String>> rows) { shelf().keep(rows); return shelf().extend() + rows.size(); }
+          }
+          class Early extends Entity {
+            Object names;
+            Early(String key) { names = new ArrayList<>(List.of("a")); super(key); }
+            List<String> names() { return (List<String>) Optional.of(0).map(unused -> names).get(); }
           }
           class Link { Link next; String text; }
           class Shelf extends Entity {
@@ -64,6 +72,10 @@ class StateTest {
               return count++;
             }
 
+            Set<Link> seen = new HashSet<>();
+            int visit(int count) { for (int i = 0; i < count; i++) seen.add(new Link()); return seen.size(); }
+            Link first() { return seen.iterator().next(); }
+            boolean knows(Link link) { return seen.contains(link) && !seen.contains(new Link()); }
             void hoard() { Object[] box = {names.iterator()}; anything = box[0]; }
             int length(long[] values) { return values.length; }
             void keep(Object rows) { anything = rows; }
@@ -113,6 +125,19 @@ class StateTest {
         .filteredOn(reply -> reply.contains("LimitExceeded"))
         .hasSizeBetween(50, 1_000);
     assertThat(worker.store().get("Shelf/s")).isEqualTo(decoding.store().get("Shelf/s"));
+  }
+
+  @Test
+  void objectsWithNoEqualsOfTheirOwnAreFoundByTheirCopies() {
+    assertThat(worker.run("visit", "[200000]")).isEqualTo("200000");
+    assertThat(worker.run("knows", "[]")).isEqualTo("true");
+    worker.store();
+    assertThat(worker.run("knows", "[]")).isEqualTo("true");
+  }
+
+  @Test
+  void aFieldSetBeforeTheEntityExistsIsStillItsOwn() {
+    assertThat(worker.run("early", "[]")).contains("baton.Unsupported");
   }
 
   @Test

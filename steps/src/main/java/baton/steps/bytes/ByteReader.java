@@ -63,17 +63,18 @@ public final class ByteReader {
   }
 
   /** Moves past the next byte if it has this value. */
-public boolean skipIf(int value) {
-boolean matches = position < end && bytes[position] == (byte) value;
-position += matches ? 1 : 0;
-return matches;
-}
+  public boolean skipIf(int value) {
+    boolean matches = position < end && bytes[position] == (byte) value;
+    position += matches ? 1 : 0;
+    return matches;
+  }
 
-public long readUnsigned() {
-return position < end && bytes[position] >= 0 ? bytes[position++] : readLongUnsigned();
-}
+  public long readUnsigned() {
+    return position < end && bytes[position] >= 0 ? bytes[position++] : readLongUnsigned();
+  }
 
-private long readLongUnsigned() { long value = 0;
+  private long readLongUnsigned() {
+    long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
       value |= (long) (next & 0x7F) << shift;
@@ -104,22 +105,24 @@ private long readLongUnsigned() { long value = 0;
   }
 
   public int[] readSignedInts(int count) {
-int[] values = new int[count];
-int at = position;
-for (int i = 0; i < count; i++) {
-int folded = 0;
-for (int shift = 0, next = -1; next < 0; shift += 7) {
-if (at == end) { throw new MalformedBytes("an array of numbers is cut short"); }
-next = bytes[at++];
-folded |= (next & 0x7F) << shift;
-}
-values[i] = (folded >>> 1) ^ -(folded & 1);
-}
-position = at;
-return values;
-}
+    int[] values = new int[count];
+    int at = position;
+    for (int i = 0; i < count; i++) {
+      int folded = 0;
+      for (int shift = 0, next = -1; next < 0; shift += 7) {
+        if (at == end) {
+          throw new MalformedBytes("an array of numbers is cut short");
+        }
+        next = bytes[at++];
+        folded |= (next & 0x7F) << shift;
+      }
+      values[i] = (folded >>> 1) ^ -(folded & 1);
+    }
+    position = at;
+    return values;
+  }
 
-public byte[] readBytes() {
+  public byte[] readBytes() {
     int start = skip(readUnsigned());
     return Arrays.copyOfRange(bytes, start, position);
   }

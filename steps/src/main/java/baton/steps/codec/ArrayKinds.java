@@ -8,8 +8,7 @@ final class ArrayKinds {
   private ArrayKinds() {}
 
   static final class OfReferences extends Kind {
-private static final int LONGEST = Integer.MAX_VALUE / Sizes.REFERENCE_BYTES;
-
+    private static final int LONGEST = Integer.MAX_VALUE / Sizes.REFERENCE_BYTES;
 
     @Override
     boolean hasIdentity() {
@@ -30,36 +29,44 @@ private static final int LONGEST = Integer.MAX_VALUE / Sizes.REFERENCE_BYTES;
     @Override
     void writeBody(ValueWriter out, Object array) {
       Object[] elements = (Object[]) array;
-for (int start = 0, end; start < elements.length; start = end) {
-end = endOfRun(elements, start);
-if (end - start > 1) {
-out.bytes.writeByte(Tags.RUN).writeUnsigned(end - start);
-out.count((end - start - 1L) * Sizes.REFERENCE_BYTES);
-}
-out.writeValue(elements[start]);
-}
-out.requireWithinLimit();
-}
+      for (int start = 0, end; start < elements.length; start = end) {
+        end = endOfRun(elements, start);
+        if (end - start > 1) {
+          out.bytes.writeByte(Tags.RUN).writeUnsigned(end - start);
+          out.count((end - start - 1L) * Sizes.REFERENCE_BYTES);
+        }
+        out.writeValue(elements[start]);
+      }
+      out.requireWithinLimit();
+    }
 
-private static int endOfRun(Object[] elements, int start) {
-Object first = elements[start];
-int end = start + 1;
-if (first == null) {
-while (end < elements.length && elements[end] == null) { end++; }
-} else if (first instanceof String text) {
-while (end < elements.length && text.equals(elements[end])) { end++; }
-}
-return end;
-}
+    private static int endOfRun(Object[] elements, int start) {
+      Object first = elements[start];
+      int end = start + 1;
+      if (first == null) {
+        while (end < elements.length && elements[end] == null) {
+          end++;
+        }
+      } else if (first instanceof String text) {
+        while (end < elements.length && text.equals(elements[end])) {
+          end++;
+        }
+      }
+      return end;
+    }
 
     @Override
     void readBody(ValueReader in, Object array) {
       Object[] elements = (Object[]) array;
       for (int start = 0, end; start < elements.length; start = end) {
-end = start + (in.bytes.skipIf(Tags.RUN) ? in.bytes.readBelow(elements.length - start + 1) : 1);
-Object element = in.readValue();
-for (int i = start; element != null && i < end; i++) { elements[i] = element; }
-}
+        end =
+            start
+                + (in.bytes.skipIf(Tags.RUN) ? in.bytes.readBelow(elements.length - start + 1) : 1);
+        Object element = in.readValue();
+        for (int i = start; element != null && i < end; i++) {
+          elements[i] = element;
+        }
+      }
     }
   }
 
@@ -83,7 +90,7 @@ for (int i = start; element != null && i < end; i++) { elements[i] = element; }
         out.bytes.writeRaw(bytes, 0, length);
       } else if (array instanceof int[] ints) {
         out.count((long) length * Integer.BYTES);
-out.bytes.writeSigned(ints);
+        out.bytes.writeSigned(ints);
       } else {
         for (int i = 0; i < length; i++) {
           writeElement(out, array, i);

@@ -157,11 +157,13 @@ public final class Catalog {
 
   /** The kind that is returned has a description, though a renamed one's is not this one. */
   Kind kindDescribed(byte[] description) {
-    return byDescription.computeIfAbsent(ByteBuffer.wrap(description), _ -> {
-      Kind kind = match(description);
-      kind.description = kind.description == null ? description : kind.description;
-      return kind;
-    });
+    return byDescription.computeIfAbsent(
+        ByteBuffer.wrap(description),
+        _ -> {
+          Kind kind = match(description);
+          kind.description = kind.description == null ? description : kind.description;
+          return kind;
+        });
   }
 
   private Kind match(byte[] bytes) {
@@ -210,5 +212,4 @@ public final class Catalog {
       return Object.class;
     }
   }
-
 }

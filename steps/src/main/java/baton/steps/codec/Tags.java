@@ -20,9 +20,9 @@ final class Tags {
   static final int DESCRIPTION = 6;
 
   /** In an array, a count, and then the null or the string that occurs so many times in a row. */
-static final int RUN = 7;
+  static final int RUN = 7;
 
-static final int FIRST_BUILT_IN = 8;
+  static final int FIRST_BUILT_IN = 8;
   static final int FIRST_OWN = 104;
 
   private Tags() {}

@@ -22,12 +22,12 @@ public final class ValueReader {
   private final List<Object> seen = new ArrayList<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final List<Kind> described = new ArrayList<>();
-  
-/** Kinds that stored state has described lately, each at a place chosen by its description. */
-private final Kind[] recent = new Kind[256];
 
-private boolean stored;
-private boolean migrated;
+  /** Kinds that stored state has described lately, each at a place chosen by its description. */
+  private final Kind[] recent = new Kind[256];
+
+  private boolean stored;
+  private boolean migrated;
   private long newMark;
   private String lastString;
   private int depth;
@@ -55,7 +55,7 @@ private boolean migrated;
   public void readState(Entity shell, byte[] state) {
     begin(new ByteReader(state), Marks.KEPT);
     stored = true;
-migrated = false;
+    migrated = false;
     described.clear();
     if (!(readKind(readTag()) instanceof Layout layout) || layout.type != shell.getClass()) {
       throw new MalformedBytes("this is not the state of " + shell);
@@ -66,7 +66,7 @@ migrated = false;
     entity.batonSizeBound = bytes.readUnsigned();
     // Another version's fields may add up to more than the stored size says.
     if (migrated) {
-      entity.batonSizeBound = Integer.MAX_VALUE;
+      entity.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
     }
   }
 
@@ -187,21 +187,25 @@ migrated = false;
   }
 
   private Kind readDescription() {
-int length = bytes.readCount();
-int start = bytes.skip(length);
-byte[] source = bytes.array();
-int place = (31 * length + source[start + length - 1] + 7 * source[start + length / 2]) & (recent.length - 1);
-Kind kind = recent[place];
-if (kind == null || !Arrays.equals(kind.description, 0, kind.description.length, source, start, start + length)) {
-kind = catalog.kindDescribed(Arrays.copyOfRange(source, start, start + length));
-recent[place] = kind;
-}
-migrated |= kind instanceof Migration;
-described.add(kind);
-return kind;
-}
+    int length = bytes.readCount();
+    int start = bytes.skip(length);
+    byte[] source = bytes.array();
+    int place =
+        (31 * length + source[start + length - 1] + 7 * source[start + length / 2])
+            & (recent.length - 1);
+    Kind kind = recent[place];
+    if (kind == null
+        || !Arrays.equals(
+            kind.description, 0, kind.description.length, source, start, start + length)) {
+      kind = catalog.kindDescribed(Arrays.copyOfRange(source, start, start + length));
+      recent[place] = kind;
+    }
+    migrated |= kind instanceof Migration;
+    described.add(kind);
+    return kind;
+  }
 
-private Kind readKind(int tag) {
+  private Kind readKind(int tag) {
     if (tag == Tags.DESCRIPTION) {
       return readDescription();
     }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 
 /**
  * Hashes that are the same on every worker. An enum constant hashes as its name does, and an object
@@ -116,17 +115,5 @@ public final class Hashes {
       hash += of(element);
     }
     return hash;
-  }
-
-  /** Whether the key can be hashed as soon as it is decoded, with no code of the application's. */
-  public static boolean isSimpleKey(Object key) {
-    return key == null
-        || key instanceof String
-        || key instanceof Integer
-        || key instanceof Long
-        || key instanceof Entity
-        || key instanceof Enum
-        || key instanceof UUID
-        || key instanceof Character;
   }
 }

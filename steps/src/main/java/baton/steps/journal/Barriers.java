@@ -1,5 +1,7 @@
 package baton.steps.journal;
 
+import baton.steps.CompiledEntity;
+
 /** What compiled code calls when it makes an object or writes to one. */
 public final class Barriers {
   private Barriers() {}
@@ -44,6 +46,10 @@ public final class Barriers {
       journal.recordField(object, mark, slot, 0, old);
     }
     if (Marks.isKept(mark)) {
+      journal.additions.add(next);
+    } else if (object instanceof CompiledEntity unborn) {
+      // A constructor may set fields before the entity exists. It is measured once it does.
+      unborn.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
       journal.additions.add(next);
     }
   }

@@ -89,7 +89,11 @@ public final class Journal implements Undo {
   public void create(Cell cell, Entity entity) {
     record(cell, CREATION, 0, null);
     cell.entity = entity;
-    ((CompiledEntity) entity).batonMark(epoch | Marks.SAVED | Marks.KEPT);
+    CompiledEntity created = (CompiledEntity) entity;
+    created.batonMark(epoch | Marks.SAVED | Marks.KEPT);
+    if (created.batonSizeBound == CompiledEntity.UNKNOWN_SIZE) {
+      additions.addBytes(1);
+    }
   }
 
   /** Makes every later write to the object abort, and gives it the name that its copies share. */

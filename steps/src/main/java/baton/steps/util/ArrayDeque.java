@@ -92,7 +92,7 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
       ArrayDeque<E> copy = (ArrayDeque<E>) super.clone();
       copy.mark = Barriers.newMark();
       copy.elements = new Sequence<>();
-      copy.elements.initialise(elements.elements());
+      copy.elements.initialise(elements.snapshot());
       return copy;
     } catch (CloneNotSupportedException e) {
       throw new IllegalStateException(e);

@@ -9,6 +9,7 @@ import baton.steps.journal.Marks;
 import baton.steps.journal.Restorable;
 import baton.steps.meter.Work;
 import baton.steps.util.HashTable.Link;
+import baton.steps.values.Identity;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.Map;
@@ -27,6 +28,9 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
 
   /** The build that computed the hashes, if it is not this one. */
   private Integer staleBuild;
+
+  /** Whether any key was ever hashed by its address. It affects only speed. */
+  private boolean hasUnfrozenKeys;
 
   public HashMap() {}
 
@@ -72,7 +76,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
 
   @Override
   final Link<K, V> find(Object key) {
-    return find(key, Hashes.of(key));
+    return find(key, TableKeys.hashOf(key));
   }
 
   @Override
@@ -90,10 +94,11 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   }
 
   final Link<K, V> findOrAddAtEnd(K key, V value, boolean first) {
-    int hash = Hashes.of(key);
+    int hash = TableKeys.hashOf(key);
     Link<K, V> existing = find(key, hash);
     if (existing == null) {
       table.add(newLink(key, value, hash), first);
+      noteKey(key);
       if (Marks.isKept(mark)) {
         Journal.current().additions().add(key);
         Journal.current().additions().add(value);
@@ -123,9 +128,12 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     if (staleBuild != null) {
       rehash();
     }
+    if (TableKeys.hasNoHashOfItsOwn(key)) {
+      return findSame(key, hash);
+    }
     int expectedChanges = table.changes;
     for (Link<K, V> link = table.bucket(hash); link != null; link = link.sameBucket) {
-      if (link.hash == hash) {
+      if (link.hash == hash && !TableKeys.hasNoHashOfItsOwn(link.key)) {
         boolean matches = Hashes.isSameKey(key, link.key);
         requireUnchanged(expectedChanges);
         if (matches) {
@@ -137,8 +145,29 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     return null;
   }
 
+  private Link<K, V> findSame(Object key, int hash) {
+    for (Link<K, V> link = table.bucket(hash); link != null; link = link.sameBucket) {
+      if (Identity.same(key, link.key)) {
+        return link;
+      }
+    }
+    // The key may have been added before it was frozen, and so under another hash.
+    if (hasUnfrozenKeys && Marks.isFrozen(Marks.of(key))) {
+      for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
+        if (Identity.same(key, link.key)) {
+          return link;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void noteKey(Object key) {
+    hasUnfrozenKeys |= TableKeys.hasNoHashOfItsOwn(key) && !Marks.isFrozen(Marks.of(key));
+  }
+
   private void rehash() {
-    int[] hashes = new Keys<>(this).stream().mapToInt(Hashes::of).toArray();
+    int[] hashes = new Keys<>(this).stream().mapToInt(TableKeys::hashOf).toArray();
     Integer oldBuild = staleBuild;
     Journal.current().record((Restorable) (_, _, _) -> staleBuild = oldBuild, 0, 0, null);
     staleBuild = null;
@@ -168,11 +197,13 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   @Override
   public void writeContents(ValueWriter out) {
     writeNodes(out);
-    boolean storesHashes = !table.allMatch(link -> Hashes.isSimpleKey(link.key));
+    boolean storesHashes = !table.allMatch(link -> TableKeys.isSimple(link.key));
     out.uncounted().writeBoolean(storesHashes);
     if (storesHashes) {
       out.uncounted().writeInt(staleBuild != null ? staleBuild : out.build());
-      table.allMatch(link -> out.uncounted().writeInt(link.hash) != null);
+      for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
+        out.uncounted().writeInt(TableKeys.isSimple(link.key) ? 0 : link.hash);
+      }
     }
   }
 
@@ -185,7 +216,10 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     staleBuild = build == in.build() ? null : build;
     for (Link<K, V> link : links) {
       link.owner = this;
-      link.hash = storesHashes ? in.uncounted().readInt() : Hashes.of(link.key);
+      int storedHash = storesHashes ? in.uncounted().readInt() : 0;
+      link.hash =
+          storesHashes && !TableKeys.isSimple(link.key) ? storedHash : TableKeys.hashOf(link.key);
+      noteKey(link.key);
       table.append(link);
     }
   }

@@ -11,6 +11,9 @@ import java.util.function.Predicate;
  * table's size or history.
  */
 final class HashTable<K, V> implements Restorable {
+  /** No one can see which bucket a key is in, so it is secret: no client can aim keys at one. */
+  private static final long MULTIPLIER = new java.security.SecureRandom().nextLong() | 1;
+
   private static final int LINK = 0;
   private static final int UNLINK = 1;
   private static final int WHOLE = 2;
@@ -199,8 +202,7 @@ final class HashTable<K, V> implements Restorable {
   }
 
   private int indexOf(int hash) {
-    int mixed = hash * 0x9E3779B9;
-    return (mixed ^ (mixed >>> 16)) & (buckets.length - 1);
+    return (int) ((hash * MULTIPLIER) >>> Integer.SIZE) & (buckets.length - 1);
   }
 
   @SuppressWarnings("unchecked")

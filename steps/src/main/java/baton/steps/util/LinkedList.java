@@ -122,7 +122,7 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
   @Override
   @SuppressWarnings("unchecked")
   public void sort(Comparator<? super E> order) {
-    E[] sorted = (E[]) elements();
+    E[] sorted = (E[]) snapshot();
     Arrays.sort(sorted, order);
     ListIterator<E> cursor = listIterator();
     for (E element : sorted) {
@@ -187,8 +187,8 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
     }
 
     @Override
-    Object[] elements() {
-      return backwards(forwards.elements());
+    Object[] snapshot() {
+      return backwards(forwards.snapshot());
     }
 
     @Override

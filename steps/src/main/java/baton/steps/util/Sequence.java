@@ -46,7 +46,7 @@ public class Sequence<E> extends TrackedList<E> {
     try {
       Sequence<?> copy = (Sequence<?>) super.clone();
       copy.mark = Barriers.newMark();
-      copy.initialise(elements());
+      copy.initialise(snapshot());
       return copy;
     } catch (CloneNotSupportedException e) {
       throw new IllegalStateException(e);
@@ -70,7 +70,7 @@ public class Sequence<E> extends TrackedList<E> {
   }
 
   @Override
-  Object[] elements() {
+  Object[] snapshot() {
     return Arrays.copyOfRange(slots, head, head + count);
   }
 
@@ -141,7 +141,7 @@ public class Sequence<E> extends TrackedList<E> {
     if (!journal.shouldSaveWhole(count, entriesSinceSaved)) {
       return true;
     }
-    record(journal, WHOLE, 0, elements());
+    record(journal, WHOLE, 0, snapshot());
     savedEpoch = journal.epoch();
     entriesSinceSaved = 0;
     return false;

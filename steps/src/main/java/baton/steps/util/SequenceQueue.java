@@ -42,7 +42,7 @@ public abstract class SequenceQueue<E> extends AbstractQueue<E>
 
   @Override
   public Object[] toArray() {
-    return elements.elements();
+    return elements.snapshot();
   }
 
   @Override

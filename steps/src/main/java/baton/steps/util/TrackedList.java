@@ -64,7 +64,7 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
     }
   }
 
-  Object[] elements() {
+  Object[] snapshot() {
     Object[] elements = new Object[count()];
     Arrays.setAll(elements, this::at);
     return elements;
@@ -246,7 +246,7 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
   public void sort(Comparator<? super E> order) {
     requireWritable();
     int expectedChanges = changes();
-    E[] sorted = (E[]) elements();
+    E[] sorted = (E[]) snapshot();
     try {
       Arrays.sort(sorted, order);
     } finally {
@@ -279,7 +279,7 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
 
   @Override
   public Object[] toArray() {
-    return elements();
+    return snapshot();
   }
 
   @Override

@@ -4,7 +4,7 @@ import java.io.Serializable;
 import java.util.Collection;
 import java.util.RandomAccess;
 
-/** Stands in for {@link java.util.Vector}, apart from its capacity and its enumeration. */
+/** Stands in for {@link java.util.Vector}, whose capacity here is always its size. */
 public class Vector<E> extends Sequence<E> implements RandomAccess, Cloneable, Serializable {
   public Vector() {}
 
@@ -12,6 +12,10 @@ public class Vector<E> extends Sequence<E> implements RandomAccess, Cloneable, S
     if (capacity < 0) {
       throw new IllegalArgumentException("Illegal Capacity: " + capacity);
     }
+  }
+
+  public Vector(int capacity, int increment) {
+    this(capacity);
   }
 
   public Vector(Collection<? extends E> elements) {
@@ -24,6 +28,53 @@ public class Vector<E> extends Sequence<E> implements RandomAccess, Cloneable, S
       throw new ArrayIndexOutOfBoundsException(index);
     }
     return index;
+  }
+
+  public int capacity() {
+    return count();
+  }
+
+  public void ensureCapacity(int capacity) {}
+
+  public void trimToSize() {}
+
+  public void setSize(int size) {
+    int kept = Math.min(size, count());
+    splice(kept == count() ? kept : checked(kept), count(), new Object[size - kept]);
+  }
+
+  public void copyInto(Object[] target) {
+    for (int i = 0; i < count(); i++) {
+      baton.steps.journal.Barriers.store(target, i, at(i));
+    }
+  }
+
+  public java.util.Enumeration<E> elements() {
+    return new java.util.Enumeration<>() {
+      private int next;
+
+      @Override
+      public boolean hasMoreElements() {
+        return next < count();
+      }
+
+      @Override
+      public E nextElement() {
+        if (!hasMoreElements()) {
+          throw new java.util.NoSuchElementException("Vector Enumeration");
+        }
+        return at(next++);
+      }
+    };
+  }
+
+  public int indexOf(Object element, int from) {
+    int found = from < count() ? subList(from, count()).indexOf(element) : -1;
+    return found < 0 ? -1 : from + found;
+  }
+
+  public int lastIndexOf(Object element, int from) {
+    return from < 0 ? -1 : subList(0, from + 1).lastIndexOf(element);
   }
 
   public E elementAt(int index) {

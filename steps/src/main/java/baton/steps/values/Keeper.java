@@ -14,6 +14,7 @@ import baton.steps.journal.Marks;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,6 +24,8 @@ import java.util.Set;
  * depend on when the entity was last decoded or measured.
  */
 final class Keeper implements Walk {
+  private static final int FEW_VALUES = 8;
+
   private final Context context;
   private final Journal journal;
   private final Additions additions;
@@ -74,9 +77,11 @@ final class Keeper implements Walk {
     if (additions.values().isEmpty()) {
       return;
     }
+    // A loop may store one large array a million times.
+    Map<Object, Long> known =
+        additions.values().size() > FEW_VALUES ? new IdentityHashMap<>() : null;
     for (Object value : additions.values()) {
-      long sizeBound = Sizes.ofFree(value, 0);
-      additions.addBytes(sizeBound < Sizes.UNKNOWN ? sizeBound : keep(value));
+      additions.addBytes(known == null ? keep(value) : known.computeIfAbsent(value, this::keep));
     }
     additions.values().clear();
   }
@@ -103,7 +108,12 @@ final class Keeper implements Walk {
     return arrays;
   }
 
+  /** Returns a bound on the bytes that the value adds. */
   private long keep(Object value) {
+    long sizeBound = Sizes.ofFree(value, 0);
+    if (sizeBound < Sizes.UNKNOWN) {
+      return sizeBound;
+    }
     try {
       writer.begin(scratch.clear(), this, limitBytes()).writeValue(value);
     } catch (Unencodable tooLarge) {

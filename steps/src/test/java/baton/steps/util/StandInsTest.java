@@ -105,6 +105,47 @@ class StandInsTest {
     }
   }
 
+  /** A call of anything missing would fail to link, long after the application was compiled. */
+  @ParameterizedTest
+  @org.junit.jupiter.params.provider.ValueSource(
+      strings = {
+        "ArrayList",
+        "LinkedList",
+        "Vector",
+        "Stack",
+        "ArrayDeque",
+        "PriorityQueue",
+        "HashMap",
+        "LinkedHashMap",
+        "TreeMap",
+        "EnumMap",
+        "HashSet",
+        "LinkedHashSet",
+        "TreeSet",
+        "EnumSet"
+      })
+  void hasEveryMemberThatTheJdkClassHas(String name) throws ClassNotFoundException {
+    assertThat(membersOf(Class.forName("baton.steps.util." + name)))
+        .containsAll(membersOf(Class.forName("java.util." + name)));
+  }
+
+  private static List<String> membersOf(Class<?> type) {
+    return java.util.stream.Stream.concat(
+            java.util.Arrays.stream(type.getMethods())
+                .filter(method -> !method.isBridge() || type.getName().startsWith("baton"))
+                .map(
+                    method ->
+                        method.getName()
+                            + describe(method.getReturnType(), method.getParameterTypes())),
+            java.util.Arrays.stream(type.getConstructors())
+                .map(made -> "new" + describe(void.class, made.getParameterTypes())))
+        .toList();
+  }
+
+  private static String describe(Class<?> result, Class<?>[] parameters) {
+    return java.lang.invoke.MethodType.methodType(result, parameters).toString();
+  }
+
   @Test
   void aParkedIteratorSurvivesALaterTransactionThatIsRewound() {
     List<Integer> list = new ArrayList<>(List.of(1, 2, 3));

@@ -1,0 +1,57 @@
+package baton.steps.util;
+
+import baton.Entity;
+import baton.steps.jdk.Hashes;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
+import java.util.UUID;
+
+/** How a hash table files its keys. The application never sees these hashes. */
+final class TableKeys {
+  /**
+   * The compiler gives a class with no {@code hashCode} a synthetic one. The JDK would file such a
+   * key by its address, whatever its {@code equals} says.
+   */
+  private static final ClassValue<Boolean> HAS_DEFAULT_HASH =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            return type.getMethod("hashCode").isSynthetic();
+          } catch (NoSuchMethodException e) {
+            throw new IllegalStateException(e);
+          }
+        }
+      };
+
+  private TableKeys() {}
+
+  static boolean hasNoHashOfItsOwn(Object key) {
+    return !(key instanceof String)
+        && !(key instanceof Entity)
+        && key instanceof Tracked
+        && HAS_DEFAULT_HASH.get(key.getClass());
+  }
+
+  /** A frozen object is filed under the name that its copies share, any other by its address. */
+  static int hashOf(Object key) {
+    if (!hasNoHashOfItsOwn(key)) {
+      return Hashes.of(key);
+    }
+    long mark = Marks.of(key);
+    return Marks.isFrozen(mark) ? Long.hashCode(mark) : System.identityHashCode(key);
+  }
+
+  /** Whether the key can be hashed as soon as it is decoded, with no code of the application's. */
+  static boolean isSimple(Object key) {
+    return key == null
+        || key instanceof String
+        || key instanceof Integer
+        || key instanceof Long
+        || key instanceof Entity
+        || key instanceof Enum
+        || key instanceof UUID
+        || key instanceof Character
+        || hasNoHashOfItsOwn(key);
+  }
+}
