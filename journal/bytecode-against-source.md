@@ -45,5 +45,5 @@ The machine was busy (a load of about 40 on 32 cores). Sixteen compilations in t
 - A random program had a 12 KB method with 417 locals and 828 handler entries, on which ASM's analyzer gave up after 2 GB of
   copying. `LeanAnalyzer` skips a handler that has just seen the same locals.
 - The worst bug was one of pass order. Frame classes missed the renaming of collections, saving a frame threw
-  `NoSuchFieldError`, and the runner took the callee's result for the workflow's and **committed it**. The suite caught it in 22
+  `NoSuchFieldError`, and the runner took the callee's result for the workflow's and **committed it**. The suite caught it in at least 22
   requests. Anything thrown while frames are being saved now aborts the request.

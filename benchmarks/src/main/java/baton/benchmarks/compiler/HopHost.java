@@ -1,8 +1,18 @@
 package baton.benchmarks.compiler;
 
-import baton.steps.*;
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Host;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.Program;
+import baton.steps.Runner;
 import baton.testkit.Call;
-import java.util.*;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Many runners on one thread, with keys hashed over them and messages handed straight across. */
 final class HopHost {

@@ -5,10 +5,18 @@ import baton.steps.Program;
 import baton.testkit.Call;
 import baton.testkit.Testkit;
 import java.lang.management.ManagementFactory;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -72,10 +80,10 @@ public final class HopsCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Load checkout() {
+  private Load checkout() {
     List<Call> setup = new ArrayList<>();
     for (int event = 0; event < EVENTS; event++) {
-      int sections = event == 0 ? 600 : 60;
+      int sections = 1 + ROUNDS * requestsPerRound / (event == 0 ? 500 : 5_000);
       setup.addAll(Kestrel.event("e" + event, sections, sections));
     }
     for (int buyer = 0; buyer < BUYERS; buyer++) {
@@ -97,9 +105,7 @@ public final class HopsCommand implements Callable<Integer> {
   private static Load sum(String body) {
     return new Load(
         Testkit.compile(ApplicationReader.fromSources(SUM.formatted(body))),
-        java.util.stream.IntStream.range(0, BUYERS)
-            .mapToObj(i -> Call.of("Counter", "open", "c" + i))
-            .toList(),
+        IntStream.range(0, BUYERS).mapToObj(i -> Call.of("Counter", "open", "c" + i)).toList(),
         random ->
             Call.of("Counter", "sum", random.ints(10, 0, BUYERS).mapToObj(i -> "c" + i).toList()));
   }

@@ -2,7 +2,12 @@ package baton.compiler.code;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Small ways to read and change a method's instructions. */
 public final class Instructions {
@@ -40,7 +45,7 @@ public final class Instructions {
 
   /** The first local variable slot that the method does not use. */
   public static int freeSlot(MethodNode method) {
-    int free = org.objectweb.asm.Type.getArgumentsAndReturnSizes(method.desc) >> 2;
+    int free = Type.getArgumentsAndReturnSizes(method.desc) >> 2;
     for (VarInsnNode variable : of(method, VarInsnNode.class)) {
       free = Math.max(free, variable.var + 2);
     }

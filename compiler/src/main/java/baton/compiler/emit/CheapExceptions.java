@@ -1,12 +1,18 @@
 package baton.compiler.emit;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 
 import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.code.Code;
 import baton.steps.run.Execution;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Makes the application's exceptions skip their stack traces, unless the program is tracing. */
 public final class CheapExceptions implements Pass {

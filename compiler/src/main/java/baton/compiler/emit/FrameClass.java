@@ -1,9 +1,20 @@
 package baton.compiler.emit;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.ICONST_1;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Hierarchy;
-import baton.compiler.code.*;
+import baton.compiler.code.Code;
+import baton.compiler.code.Types;
 import baton.steps.run.Frame;
 import baton.steps.run.FrameReader;
 import baton.steps.run.FrameWriter;
@@ -11,7 +22,9 @@ import baton.steps.run.Luggage;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.LabelNode;
 
 /**
  * The subclass of {@link baton.steps.run.Frame} for one site, with a typed field for each value.

@@ -1,10 +1,15 @@
 package baton.compiler.emit;
 
-import baton.compiler.application.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
 import baton.compiler.route.Route;
 import baton.compiler.split.Split;
 import baton.steps.run.Frame;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.objectweb.asm.Type;
 
 /** Numbers the sites of a program, and makes the frame class of each. */

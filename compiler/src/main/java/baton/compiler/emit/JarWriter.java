@@ -1,12 +1,20 @@
 package baton.compiler.emit;
 
-import baton.compiler.application.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Locations;
+import baton.compiler.application.Method;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Rule;
-import java.io.*;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.LocalDateTime;
-import java.util.*;
-import java.util.zip.*;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;

@@ -1,12 +1,18 @@
 package baton.compiler.emit;
 
 import baton.compiler.Pass;
-import baton.compiler.application.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.steps.run.JvmExceptions;
-import java.util.*;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /** Passes whatever a handler catches through {@link JvmExceptions}, if it may be one of those. */
 public final class SteadyExceptions implements Pass {

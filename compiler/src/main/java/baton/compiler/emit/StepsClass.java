@@ -1,16 +1,29 @@
 package baton.compiler.emit;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.AALOAD;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.RETURN;
 
-import baton.compiler.application.*;
-import baton.compiler.code.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Names;
+import baton.compiler.code.Types;
 import baton.steps.run.Frame;
 import baton.steps.run.ProgramIndex;
 import baton.steps.run.Steps;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Writes the program's implementation of {@link Steps}, and the index that goes with it. */
 public final class StepsClass {

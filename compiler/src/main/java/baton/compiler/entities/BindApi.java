@@ -1,14 +1,24 @@
 package baton.compiler.entities;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
+import static org.objectweb.asm.Opcodes.IF_ACMPNE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.Pass;
-import baton.compiler.application.*;
-import baton.compiler.code.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Types;
 import baton.steps.run.Entities;
 import baton.steps.run.Requests;
 import java.util.List;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Points look-ups, {@code Request} and {@code ==} on entities at their compiled meaning. */
 public final class BindApi implements Pass {

@@ -1,10 +1,23 @@
 package baton.compiler.entities;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.AALOAD;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
-import baton.compiler.code.*;
+import baton.compiler.code.Code;
+import baton.compiler.code.Types;
 import baton.compiler.emit.FrameClass;
 import baton.compiler.emit.FrameClasses;
 import baton.steps.Cell;
@@ -12,7 +25,9 @@ import baton.steps.run.Execution;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
  * Writes one gate. For a method it amounts to this:

@@ -1,16 +1,38 @@
 package baton.compiler.explain;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 
-import baton.compiler.application.*;
-import baton.compiler.code.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Names;
+import baton.compiler.code.Types;
 import baton.compiler.remote.CallGraph;
 import baton.compiler.remote.RemoteCalls;
 import baton.compiler.route.Route;
-import baton.compiler.split.*;
-import java.util.*;
+import baton.compiler.split.LiveValue;
+import baton.compiler.split.Split;
+import baton.compiler.split.SplitMethod;
+import baton.compiler.split.SplitProgram;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.LocalVariableNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Translates the intermediate form back into the developer's terms, hiding generated methods. */
 final class Describer {

@@ -3,7 +3,11 @@ package baton.compiler.explain;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.split.SplitProgram;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** How an application was split, in the terms of its source. */

@@ -1,12 +1,15 @@
 package baton.compiler.liveness;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ISTORE;
 
 import baton.compiler.code.Flow;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** What the rest of a method may still need, on its normal paths or in its exception handlers. */
 public final class Liveness {
@@ -17,7 +20,7 @@ public final class Liveness {
   private Liveness(Flow flow, BiConsumer<AbstractInsnNode, BitSet> transfer) {
     this.flow = flow;
     neededBefore = new BitSet[flow.instructions().size()];
-    java.util.Arrays.setAll(neededBefore, _ -> new BitSet());
+    Arrays.setAll(neededBefore, _ -> new BitSet());
     boolean changed = true;
     while (changed) {
       changed = false;

@@ -1,16 +1,28 @@
 package baton.compiler.remote;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
-import baton.compiler.application.*;
-import baton.compiler.code.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Names;
+import baton.compiler.code.Types;
+import baton.steps.Lambda;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.*;
+import java.util.List;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Where a lambda with remote calls is handed straight to one of the methods in {@link Loops}, calls
@@ -70,7 +82,7 @@ public final class InlineLoops {
     for (int depth = 0; depth < Type.getArgumentCount(call.desc); depth++) {
       ClassNode type = application.find(flow.operand(call, depth).type().getInternalName());
       if (type != null
-          && type.interfaces.contains(Type.getInternalName(baton.steps.Lambda.class))
+          && type.interfaces.contains(Type.getInternalName(Lambda.class))
           && type.methods.stream().anyMatch(node -> remote.maySuspend(new Method(type, node)))) {
         return true;
       }

@@ -4,7 +4,10 @@ import baton.steps.util.Turns;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.*;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What some JDK methods do, as code that can be split. Each takes the receiver first. The class is

@@ -1,13 +1,20 @@
 package baton.compiler.remote;
 
-import static org.objectweb.asm.Opcodes.*;
-
-import baton.compiler.application.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.steps.run.Entities;
-import java.util.*;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Finds the calls that may turn out to be remote: those that reach a gate or a look-up.

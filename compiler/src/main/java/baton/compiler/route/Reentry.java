@@ -1,10 +1,18 @@
 package baton.compiler.route;
 
-import baton.compiler.application.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.compiler.remote.RemoteCalls;
-import java.util.*;
-import org.objectweb.asm.tree.*;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Which entity classes some code may call before it leaves its own entity. An entity that calls

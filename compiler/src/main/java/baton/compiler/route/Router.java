@@ -1,15 +1,22 @@
 package baton.compiler.route;
 
-import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.IRETURN;
 
-import baton.compiler.application.*;
-import baton.compiler.code.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Types;
 import baton.compiler.liveness.Liveness;
 import baton.compiler.remote.RemoteCalls;
 import baton.compiler.split.LiveValue;
 import java.util.List;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Chooses the route of each split. */
 public final class Router {

@@ -1,7 +1,11 @@
 package baton.compiler.split;
 
-import baton.compiler.application.*;
-import baton.compiler.code.*;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Slot;
 import baton.compiler.liveness.Liveness;
 import baton.compiler.normalise.PostponeAllocations;
 import baton.compiler.remote.Callbacks;
@@ -9,8 +13,14 @@ import baton.compiler.remote.InlineLoops;
 import baton.compiler.remote.RemoteCalls;
 import baton.compiler.route.Route;
 import baton.compiler.route.Router;
-import java.util.*;
-import org.objectweb.asm.tree.*;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.objectweb.asm.tree.LocalVariableNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Normalises each method that has remote calls, and describes its splits. */
 public final class Splitter {

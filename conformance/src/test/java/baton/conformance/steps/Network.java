@@ -2,11 +2,21 @@ package baton.conformance.steps;
 
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
-import baton.steps.*;
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Host;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.Program;
+import baton.steps.Runner;
 import baton.steps.run.Programs;
 import baton.testkit.Call;
 import baton.testkit.Reply;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Gives every entity a worker of its own, and remembers the last request's messages. */
 final class Network {

@@ -1,12 +1,21 @@
 package baton.steps.run;
 
-import baton.steps.*;
+import baton.Abort;
+import baton.steps.Context;
+import baton.steps.EntityType;
+import baton.steps.Host;
+import baton.steps.Limits;
+import baton.steps.Program;
+import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.codec.Catalog;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
-import java.util.*;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A loaded jar. Nothing in it changes after loading. */
 final class CompiledProgram implements Program {
@@ -68,7 +77,7 @@ final class CompiledProgram implements Program {
   private Class<?> load(String className, boolean initialises) {
     try {
       return Class.forName(className, initialises, loader);
-    } catch (ClassNotFoundException | LinkageError | baton.Abort e) {
+    } catch (ClassNotFoundException | LinkageError | Abort e) {
       Throwable reason = e instanceof ExceptionInInitializerError ? e.getCause() : e;
       throw new IllegalArgumentException(className + " cannot be initialised: " + reason, e);
     }

@@ -3,7 +3,14 @@ package baton.steps.run;
 import baton.Abort;
 import baton.Entity;
 import baton.NotFound;
-import baton.steps.*;
+import baton.steps.Cell;
+import baton.steps.CompiledEntity;
+import baton.steps.Context;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Host;
+import baton.steps.Limits;
+import baton.steps.Shells;
 import java.util.ArrayList;
 import java.util.List;
 

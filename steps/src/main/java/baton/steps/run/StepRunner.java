@@ -2,7 +2,13 @@ package baton.steps.run;
 
 import baton.Abort;
 import baton.Entity;
-import baton.steps.*;
+import baton.steps.Context;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Host;
+import baton.steps.Outcome;
+import baton.steps.Runner;
+import baton.steps.Undo;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
 final class StepRunner implements Runner {
