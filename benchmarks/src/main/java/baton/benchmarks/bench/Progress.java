@@ -10,7 +10,7 @@ interface Progress {
 
   void alarm(String sentence);
 
-  /** A measured second has just ended. Its waits are of those answered so far. */
+  /** A measured second has just ended.  */
   void second(int number, int rate, Tally.Second second);
 
   /** Plain lines, fit for a log. */
@@ -34,7 +34,7 @@ interface Progress {
           second.hotSold,
           second.aborted,
           second.retried,
-          Text.wait(second.p99Millis()));
+          Text.wait(second.p99OfAnswersMillis()));
     }
   }
 }

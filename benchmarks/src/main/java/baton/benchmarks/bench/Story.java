@@ -30,7 +30,7 @@ final class Story implements Progress {
   }
 
   void serving(URI url) {
-    say("Serving at " + url + "/");
+    say("It serves, with a console at " + url + "/console. Now for some buyers, wallets and seats.");
   }
 
   @Override
@@ -56,7 +56,7 @@ final class Story implements Progress {
     }
     say(
         "%3d s  %s %,7d sold   p99 %s"
-            .formatted(number + 1, bar, second.sold, Text.wait(second.p99Millis())));
+            .formatted(number + 1, bar, second.sold, Text.wait(second.p99OfAnswersMillis())));
   }
 
   void end(Report report) {

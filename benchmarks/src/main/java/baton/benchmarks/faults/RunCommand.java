@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     description =
         "Drives an empty cluster through faults, records every reply, and checks the record.")
 final class RunCommand implements Callable<Integer> {
-  private static final int SECONDS_FOR_EACH_FAULT = 15;
+  private static final int SECONDS_FOR_EACH_FAULT = 20;
   private static final Duration START_PATIENCE = Duration.ofMinutes(3);
 
   @Spec CommandSpec spec;
@@ -61,7 +61,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Load requests of a profile (default: 15 s for each fault).")
+      description = "Load requests of a profile (default: 20 s for each fault).")
   int count;
 
   @Option(

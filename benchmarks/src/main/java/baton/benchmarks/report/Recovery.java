@@ -39,7 +39,7 @@ public record Recovery(
     return new Recovery(
         (double) longest / Tally.TICKS_PER_SECOND,
         resumed - faultSecond,
-        Math.max(0, firstNormalSecond(tally, faultWhole, before) - faultSecond),
+        Math.max(resumed, firstNormalSecond(tally, faultWhole, before)) - faultSecond,
         before);
   }
 

@@ -20,6 +20,13 @@ public final class Tally {
     public long retried;
     public Waits waits = new Waits();
 
+    /** For watching live, when the slowest of this second's arrivals still have no answer. */
+    private final Waits ended = new Waits();
+
+    public double p99OfAnswersMillis() {
+      return ended.millisAt(99);
+    }
+
     @JsonProperty
     public double p99Millis() {
       return waits.millisAt(99);
@@ -32,6 +39,7 @@ public final class Tally {
       aborted += other.aborted;
       retried += other.retried;
       waits.add(other.waits);
+ended.add(other.ended);
     }
   }
 
@@ -59,6 +67,7 @@ public final class Tally {
     if (isMeasured(nowNanos)) {
       Second second = secondAt(nowNanos);
       second.answered++;
+second.ended.record(nowNanos - dueNanos);
       second.aborted += committed ? 0 : 1;
       second.sold += sold ? 1 : 0;
       if (sold && isHot) {
