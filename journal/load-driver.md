@@ -31,8 +31,8 @@ a part and a merge decides. The price is that a failure names the sum and not th
 is the tool for finding that. `AuditTest` plants each kind of damage.
 
 The first run on four workers failed its audit, rightly: a compiler bug had let loading commit without
-creating its wallets. An audit of 12 million orders has not been timed. One of about a million took 7 s on
-four workers.
+creating its wallets. An audit of 1.9 million orders took 7.4 s on four workers. At full size we timed only
+the driver's side, against the stub and in a 1 GB heap: 13.7 s to load scale 1, and 11.6 s to audit 13 million orders.
 
 ## Loading
 

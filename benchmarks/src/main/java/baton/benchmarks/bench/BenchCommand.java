@@ -152,7 +152,6 @@ public final class BenchCommand implements Callable<Integer> {
   private Report run(PrintWriter console) throws IOException, InterruptedException {
     Settings settings = settings();
     Schedule schedule = new Schedule(settings, share);
-    Fault.parse(settings.fault());
     console.printf(
         "%s at scale %s, seed %d. Opening the cluster.%n", profile, scale, settings.seed());
     try (Cluster cluster = where.open(Baton.example(schedule.workload().application()))) {
@@ -171,6 +170,9 @@ public final class BenchCommand implements Callable<Integer> {
         bulk > 0 && inFlight > 0 && threads > 0,
         "--bulk, --in-flight and --threads must be above 0.");
     require(share.count() == 1 || seed != null, "Drivers that --share a run need a common --seed.");
+    require(
+        Fault.parse(fault).map(Fault::second).orElse(0) < seconds,
+        "The --fault must come before the run ends.");
     long chosenSeed = seed != null ? seed : new SecureRandom().nextLong(1L << 48);
     return new Settings(
         profile,

@@ -10,7 +10,7 @@ interface Progress {
 
   void alarm(String sentence);
 
-  /** A measured second has just ended.  */
+  /** A measured second has just ended. */
   void second(int number, int rate, Tally.Second second);
 
   /** Plain lines, fit for a log. */

@@ -30,7 +30,10 @@ final class Story implements Progress {
   }
 
   void serving(URI url) {
-    say("It serves, with a console at " + url + "/console. Now for some buyers, wallets and seats.");
+    say(
+        "It serves, with a console at "
+            + url
+            + "/console. Now for some buyers, wallets and seats.");
   }
 
   @Override

@@ -46,7 +46,8 @@ public final class ClusterOptions {
   @Option(
       names = "--up-flag",
       paramLabel = "FLAG",
-      description = "Hand this to `baton cluster up`, as in --up-flag=--worker-memory=2000. Repeatable.")
+      description =
+          "Hand this to `baton cluster up`, as in --up-flag=--worker-memory=2000. Repeatable.")
   List<String> upFlags = List.of();
 
   public boolean isLocalCluster() {

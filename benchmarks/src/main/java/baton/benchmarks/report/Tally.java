@@ -39,7 +39,7 @@ public final class Tally {
       aborted += other.aborted;
       retried += other.retried;
       waits.add(other.waits);
-ended.add(other.ended);
+      ended.add(other.ended);
     }
   }
 
@@ -67,7 +67,7 @@ ended.add(other.ended);
     if (isMeasured(nowNanos)) {
       Second second = secondAt(nowNanos);
       second.answered++;
-second.ended.record(nowNanos - dueNanos);
+      second.ended.record(nowNanos - dueNanos);
       second.aborted += committed ? 0 : 1;
       second.sold += sold ? 1 : 0;
       if (sold && isHot) {

@@ -7,12 +7,16 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Starts worker and Kafka processes with {@code bin/baton}, which {@code bin/test} builds first. */
+/**
+ * Starts worker and Kafka processes with {@code bin/baton}, which {@code bin/test} builds first.
+ */
 class RealClusterTest {
   @Test
   void keepsEveryPromiseWhileWorkersFreezeAndLoseTheirDisks(@TempDir Path folder) {
     Invocation run =
-        Invocation.of("faults run --workers 3 --faults wipe,pause --rate 200 --count 4000 --seed 1 --history %s/h", folder);
+        Invocation.of(
+            "faults run --workers 3 --faults wipe,pause --rate 200 --count 4000 --seed 1 --history %s/h",
+            folder);
 
     assertThat(run.output()).contains("Fault: wipe", "Fault: pause");
     assertThat(run.lastLine()).as(run.output()).startsWith("PASSED");
