@@ -9,6 +9,7 @@ import baton.steps.Host;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
+import baton.steps.codec.Unencodable;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
 final class StepRunner implements Runner {
@@ -106,8 +107,18 @@ final class StepRunner implements Runner {
       if (abort != null) {
         return Finish.aborted(execution, abort);
       } else if (leaves) {
-        return messages.call(rest, parking);
+        return depart(parking);
       }
+    }
+  }
+
+  /** A workflow's arguments are the only values that reach a message without having crossed. */
+  private Outcome depart(ParkedFrames parking) {
+    try {
+      return messages.call(rest, parking);
+    } catch (Unencodable problem) {
+      String reason = "an argument cannot be sent to another worker: " + problem.getMessage();
+      return Finish.aborted(execution, execution.meter.unsupported(reason));
     }
   }
 
