@@ -4,6 +4,7 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -21,24 +22,41 @@ final class HuddlePlan {
   /** How many bytes of an object weigh as much as one visitor, when choosing whose stays put. */
   private static final int BYTES_PER_VISITOR = 64;
 
+  private static final int FEW_READERS = 8;
+
+  /** A huddle of this size takes several rounds' time. */
+  private static final int OVERLOADING_COUNT = 1024;
+
   private static final class Group {
     boolean isHot;
     long anchorWeight = -1;
     int host;
     int transactionCount;
+    int mostVisitors;
   }
 
-  private record SharedObject(int holder, boolean isHot, long weight, int firstVisitor) {}
+  private record SharedObject(
+      int holder, boolean isHot, long weight, int visitorCount, int firstVisitor) {}
 
   /** A union-find forest over transactions. */
   private final int[] parents;
 
   private final int[] hosts;
+  private final Group largest;
 
   static byte[] report(List<Timeline> timelines) {
+    BitSet writtenTypes = new BitSet();
+    for (Timeline timeline : timelines) {
+      if (timeline.wasWritten) {
+        writtenTypes.set(timeline.type.number());
+      }
+    }
     ByteWriter out = new ByteWriter();
     for (Timeline timeline : timelines) {
       int count = timeline.visitors.count();
+      // The guess may have missed a write, and writing a copy spoils the whole prefix.
+      timeline.wasWritten |=
+          count <= FEW_READERS && !timeline.isCopied && writtenTypes.get(timeline.type.number());
       if (timeline.isHot || (timeline.wasWritten && count > 1)) {
         out.writeBoolean(timeline.isHot);
         out.writeUnsigned(count + timeline.encodedBytes / BYTES_PER_VISITOR).writeUnsigned(count);
@@ -56,7 +74,10 @@ final class HuddlePlan {
     List<SharedObject> objects = new ArrayList<>();
     reports.forEach((holder, report) -> link(holder, new ByteReader(report), objects));
     Group[] groupsByRoot = anchor(objects);
-    spread(countHuddles(groupsByRoot), workerCount);
+    List<Group> huddles = countHuddles(groupsByRoot);
+    huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
+    largest = huddles.getFirst();
+    spread(huddles, workerCount);
     hosts = new int[transactionCount];
     for (int transaction = 0; transaction < transactionCount; transaction++) {
       Group group = groupsByRoot[rootOf(transaction)];
@@ -72,13 +93,23 @@ final class HuddlePlan {
     return hosts[transaction] != NO_HOST;
   }
 
+  /** The host that the others will wait for, if there is one, or else {@link #NO_HOST}. */
+  int overloadedHost() {
+    return largest.transactionCount >= OVERLOADING_COUNT ? largest.host : NO_HOST;
+  }
+
+  /** Whether the largest huddle is much more than the visitors of its busiest object. */
+  boolean isTiedByChance() {
+    return 2 * largest.transactionCount > Math.max(3 * largest.mostVisitors, hosts.length / 2);
+  }
+
   private void link(int holder, ByteReader report, List<SharedObject> objects) {
     while (report.hasMore()) {
       boolean isHot = report.readBoolean();
       long weight = report.readUnsigned();
       int count = report.readCount();
       int visitor = report.readBelow(parents.length);
-      objects.add(new SharedObject(holder, isHot, weight, visitor));
+      objects.add(new SharedObject(holder, isHot, weight, count, visitor));
       int root = rootOf(visitor);
       for (int i = 1; i < count; i++) {
         visitor += report.readBelow(parents.length);
@@ -99,6 +130,7 @@ final class HuddlePlan {
       }
       Group group = groupsByRoot[root];
       group.isHot |= object.isHot;
+      group.mostVisitors = Math.max(group.mostVisitors, object.visitorCount);
       if (object.weight > group.anchorWeight) {
         group.anchorWeight = object.weight;
         group.host = object.holder;
@@ -120,7 +152,6 @@ final class HuddlePlan {
 
   /** The round lasts as long as its busiest host, so smaller huddles make way for larger ones. */
   private static void spread(List<Group> huddles, int workerCount) {
-    huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
     long total = huddles.stream().mapToLong(huddle -> huddle.transactionCount).sum();
     long fairShare = Math.ceilDiv(total, workerCount);
     long limit = Math.max(huddles.getFirst().transactionCount, fairShare * 5 / 4);

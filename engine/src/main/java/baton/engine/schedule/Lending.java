@@ -1,6 +1,7 @@
 package baton.engine.schedule;
 
 import baton.steps.EntityType;
+import baton.steps.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
@@ -23,7 +24,8 @@ final class Lending {
     for (Timeline timeline : site.timelines().inPrefix()) {
       int host = commonHost(timeline, plan);
       if (host != HuddlePlan.NO_HOST && !timeline.isCopied) {
-        move(timeline, host);
+        boolean sparesHost = host == plan.overloadedHost() && isCreatedLast(timeline);
+        move(timeline, sparesHost ? site.self() : host);
       } else if (mayCopy && !timeline.wasWritten && timeline.visitors.count() > 0) {
         copy(timeline, plan);
       }
@@ -69,6 +71,20 @@ final class Lending {
         outbox.loan(visitors.getIntKey(), timeline, site.timelines().encode(timeline));
       }
     }
+  }
+
+  /**
+   * Creating an object, as the last thing that a transaction does, cannot send it back to the
+   * huddle. So it may as well leave for that, and make its reply here.
+   */
+  private static boolean isCreatedLast(Timeline timeline) {
+    return timeline.encoded == Timeline.ABSENT
+        && timeline.visitors.count() == 1
+        && timeline.lastWrite != null
+        && timeline.lastWrite.stay.lastVisit instanceof Visit last
+        && last.outcome instanceof Outcome.Committed
+        && last.input instanceof Visit.Call call
+        && call.key().equals(timeline.key);
   }
 
   private static int commonHost(Timeline timeline, HuddlePlan plan) {

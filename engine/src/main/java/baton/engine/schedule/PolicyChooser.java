@@ -17,6 +17,13 @@ final class PolicyChooser {
   private static final double SMOOTHING = 0.25;
   private static final double CLEAR_WIN = 0.9;
 
+  /** A trial gives way to the favourite once it has cost as much as that would have. */
+  record Choice(Policy first, Policy fallback, double budget, double workPerRound) {
+    Policy policyAfter(int rounds, long work) {
+      return rounds * workPerRound + work > budget ? fallback : first;
+    }
+  }
+
   private static final class Candidate {
     final Policy policy;
     double rounds;
@@ -46,7 +53,7 @@ final class PolicyChooser {
     workPerRound = 100 * Math.sqrt(workerCount); // A round's packets grow with the grid's side.
   }
 
-  Policy choose(int transactionCount) {
+  Choice choose(int transactionCount) {
     running = favourite;
     if (transactionCount >= SMALLEST_TELLING_COUNT) {
       for (Candidate candidate : candidates) {
@@ -56,7 +63,8 @@ final class PolicyChooser {
         }
       }
     }
-    return running.policy;
+    return new Choice(
+        running.policy, favourite.policy, cost(favourite, transactionCount), workPerRound);
   }
 
   /** {@code work} adds up, round by round, the work of the busiest worker. */

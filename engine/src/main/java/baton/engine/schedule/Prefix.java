@@ -41,7 +41,7 @@ final class Prefix {
   private final Outbox outbox;
   private final Sprints sprints;
   private final Tuning tuning;
-  private final Policy policy;
+  private final PolicyChooser.Choice choice;
   private final Speculation speculation;
   private final Ledger ledger;
   private final Lending lending;
@@ -55,20 +55,21 @@ final class Prefix {
   private long roundWork;
   private long criticalPathWork;
   private long digest;
+  private boolean wasTiedByChance;
 
   Prefix(
       Worksite site,
       Window window,
       Exchange exchange,
       Tuning tuning,
-      Policy policy,
+      PolicyChooser.Choice choice,
       boolean copies) {
     this.site = site;
     this.window = window;
     outbox = new Outbox(exchange, site.self(), site.counters());
     sprints = new Sprints(exchange, site.self());
     this.tuning = tuning;
-    this.policy = policy;
+    this.choice = choice;
     speculation = new Speculation(site, window, outbox, tuning.prefixBytes(), this::turnsHot);
     ledger = new Ledger(site, window, outbox);
     lending = new Lending(site, outbox, copies);
@@ -81,6 +82,10 @@ final class Prefix {
 
   long criticalPathWork() {
     return criticalPathWork;
+  }
+
+  boolean wasTiedByChance() {
+    return wasTiedByChance;
   }
 
   long digest() {
@@ -185,7 +190,7 @@ final class Prefix {
     long messageCount = tally.messageCount() + (Alarm.UNFINISHED.isRaisedIn(tally) ? 1 : 0);
     peakMessageCount = Math.min(window.count(), Math.max(peakMessageCount, messageCount));
     return Alarm.HOT.isRaisedIn(tally)
-        && policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing);
+        && policy().endsGuess(messageCount, peakMessageCount, ++roundsGuessing);
   }
 
   private void huddle(HuddlePlan plan) {
@@ -199,6 +204,7 @@ final class Prefix {
             site.counters().increment(Counter.REEXECUTIONS);
           }
         });
+    wasTiedByChance |= plan.isTiedByChance();
     huddleCount++;
     roundsSinceHuddle = 0;
     roundsGuessing = 0;
@@ -215,8 +221,6 @@ final class Prefix {
     lending.sendHome();
     outbox.finishRound(Alarm.WAITING.bitIf(ledger.hasWaiting()), 0, ownDigest);
     phase = Phase.CLOSING;
-    // The others need not wait for this.
-    speculation.dropAll();
     site.counters().noteHottestKeys(site.timelines().hottestKeys());
     site.timelines().commit(tuning.cacheBytes());
     return Progress.CLOSING;
@@ -241,7 +245,11 @@ final class Prefix {
 
   private boolean turnsHot(Timeline timeline) {
     return huddleCount < tuning.mostHuddles()
-        && policy.turnsHot(timeline, huddleCount, roundsSinceHuddle);
+        && policy().turnsHot(timeline, huddleCount, roundsSinceHuddle);
+  }
+
+  private Policy policy() {
+    return choice.policyAfter(roundCount, criticalPathWork);
   }
 
   private Hop firstHop(Submission.Call call, int transaction) {

@@ -38,6 +38,7 @@ public final class Scheduler {
   private final SchedulerCounters counters = new SchedulerCounters();
   private final Exchange exchange;
   private final PolicyChooser chooser;
+  private final PrefixSizer sizer;
   private final Worksite site;
   private int prefixesUntilCopies;
   private boolean isAdvancing;
@@ -47,6 +48,7 @@ public final class Scheduler {
   private Window window;
   private long digest;
   private int roundCount;
+  private int fittingCount;
   private boolean isClosing;
 
   public Scheduler(
@@ -55,6 +57,7 @@ public final class Scheduler {
     this.effects = effects;
     exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
     chooser = new PolicyChooser(tuning.policies(), placement.workerCount());
+    sizer = new PrefixSizer(tuning.prefixCount(), placement.workerCount());
     site = Worksite.of(program, self, placement, new Overlay(store), counters);
   }
 
@@ -69,7 +72,8 @@ public final class Scheduler {
     roundCount = 0;
     isClosing = false;
     window = new Window(batch, pieces, replies, batch.firstPosition(), 0);
-    startPrefix(batch.firstPosition(), tuning.prefixCount());
+    fittingCount = replies.length;
+    startPrefix(batch.firstPosition(), sizer.nextCount(replies.length));
     advance();
   }
 
@@ -147,7 +151,8 @@ public final class Scheduler {
       }
       case OVERFULL -> {
         counters.increment(Counter.OVERFULL_PREFIXES);
-        startPrefix(window.firstPosition(), window.count() / 2);
+        fittingCount = window.count() / 2;
+        startPrefix(window.firstPosition(), fittingCount);
       }
       case SETTLED -> settlePrefix();
     }
@@ -155,8 +160,8 @@ public final class Scheduler {
 
   private void startPrefix(long position, int mostTransactions) {
     window = window.startingAt(position, mostTransactions);
-    Policy policy = chooser.choose(window.count());
-    prefix = new Prefix(site, window, exchange, tuning, policy, prefixesUntilCopies == 0);
+    PolicyChooser.Choice choice = chooser.choose(window.count());
+    prefix = new Prefix(site, window, exchange, tuning, choice, prefixesUntilCopies == 0);
     prefix.start();
   }
 
@@ -164,9 +169,11 @@ public final class Scheduler {
     chooser.learn(window.count(), prefix.roundCount(), prefix.criticalPathWork());
     counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
+    sizer.learn(window.count(), prefix.wasTiedByChance());
     digest += prefix.digest();
     if (!window.endsBatch()) {
-      startPrefix(window.endPosition(), window.count());
+      int remainingCount = (int) (window.batch().endPosition() - window.endPosition());
+      startPrefix(window.endPosition(), Math.min(fittingCount, sizer.nextCount(remainingCount)));
       return;
     }
     List<List<Reply>> replies = window.pieces().stream().map(this::repliesTo).toList();

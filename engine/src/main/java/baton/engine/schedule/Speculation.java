@@ -162,7 +162,11 @@ final class Speculation {
   long sendOutcomes() {
     long digest = 0;
     for (Stay stay : stays) {
-      Reply reply = stay == null || stay.lastVisit == null ? null : replyOf(stay);
+      if (stay == null) {
+        continue;
+      }
+      stay.parking.clear(); // An abort that cannot be caught leaves frames behind.
+      Reply reply = stay.lastVisit == null ? null : replyOf(stay);
       if (reply != null) {
         outbox.record(stay.route.recordKeeper(), stay.transaction, reply);
         outbox.reply(stay.route.origin(), stay.transaction, reply);

@@ -14,8 +14,6 @@ final class Timeline extends Cell {
   private static final int NOBODY = -1;
   private static final int FREE_RERUNS = 16;
 
-  final StateKey name;
-
   /** The settled state, or null if it has not been read, or is only held decoded. */
   byte[] encoded;
 
@@ -25,10 +23,10 @@ final class Timeline extends Cell {
   /** The settled state is newer than the overlay's. */
   boolean isDirty;
 
+  boolean isCached;
   boolean isUsedSinceCut;
 
   // The rest lasts for one prefix.
-  boolean isInPrefix;
   int lentTo = HERE;
   boolean isBorrowed;
 
@@ -38,7 +36,7 @@ final class Timeline extends Cell {
   /** It no longer rewinds, so its answers are guesses and its writes are in arrival order. */
   boolean isHot;
 
-  /** Whether any visitor wrote it, even if that has been undone since. */
+  /** Whether any visitor wrote it, even if that was undone since, or is likely to yet. */
   boolean wasWritten;
 
   final Visitors visitors = new Visitors();
@@ -48,9 +46,12 @@ final class Timeline extends Cell {
   int rerunCount;
   private int rerunAllowance = FREE_RERUNS;
 
-  Timeline(EntityType type, StateKey name) {
-    super(type, name.key());
-    this.name = name;
+  Timeline(EntityType type, String key) {
+    super(type, key);
+  }
+
+  StateKey name() {
+    return new StateKey(type.name(), key);
   }
 
   void setEncoded(byte[] state) {
@@ -117,7 +118,6 @@ final class Timeline extends Cell {
 
   void leavePrefix() {
     forgetVisits();
-    isInPrefix = false;
     isCopied = false;
     lentTo = HERE;
   }

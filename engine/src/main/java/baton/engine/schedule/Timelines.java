@@ -24,9 +24,10 @@ final class Timelines {
   private final Placement placement;
   private final Overlay overlay;
   private final Runner runner;
-  private final Map<StateKey, Timeline> byName = new HashMap<>();
+  private final Map<StateKey, Timeline> cache = new HashMap<>();
   private final List<Timeline> inPrefix = new ArrayList<>();
   private final List<Timeline> unread = new ArrayList<>();
+  private TimelineTable table = new TimelineTable(0);
   private long prefixBytes;
   private long cachedBytes;
 
@@ -39,31 +40,33 @@ final class Timelines {
 
   /** Returns null if the object is on another worker now. */
   Timeline findHere(EntityType type, String key) {
-    StateKey name = new StateKey(type.name(), key);
-    Timeline timeline = byName.get(name);
+    Timeline timeline = table.find(type, key);
     if (timeline == null) {
-      return placement.ownerOf(key) == self ? add(type, name) : null;
+      return placement.ownerOf(key) == self ? addOwn(type, key) : null;
     }
-    return timeline.lentTo == Timeline.HERE ? enlist(timeline) : null;
+    return timeline.lentTo == Timeline.HERE ? timeline : null;
   }
 
   /** The next worker to ask for an object that is not here. Loans leave a trail to follow. */
   int whereIs(EntityType type, String key) {
-    Timeline timeline = byName.get(new StateKey(type.name(), key));
+    Timeline timeline = table.find(type, key);
     return timeline == null ? placement.ownerOf(key) : timeline.lentTo;
   }
 
   /** Notes that a visit is coming, so that {@link #readExpected} can read its object in bulk. */
   void expect(EntityType type, String key) {
-    int knownCount = byName.size();
+    int knownCount = inPrefix.size();
     Timeline timeline = findHere(type, key);
-    if (byName.size() > knownCount) {
+    if (inPrefix.size() > knownCount && !timeline.isCached) {
       unread.add(timeline);
     }
   }
 
   void readExpected() {
-    byte[][] states = overlay.readAll(unread.stream().map(timeline -> timeline.name).toList());
+    if (unread.isEmpty()) {
+      return;
+    }
+    byte[][] states = overlay.readAll(unread.stream().map(Timeline::name).toList());
     for (int i = 0; i < states.length; i++) {
       load(unread.get(i), states[i]);
     }
@@ -82,7 +85,7 @@ final class Timelines {
   /** The settled state. The timeline must have no writes. */
   byte[] encode(Timeline timeline) {
     if (timeline.encoded == null) {
-      load(timeline, timeline.isDecoded ? encodeLive(timeline) : overlay.read(timeline.name));
+      load(timeline, timeline.isDecoded ? encodeLive(timeline) : overlay.read(timeline.name()));
     }
     return timeline.encoded;
   }
@@ -94,10 +97,9 @@ final class Timelines {
 
   /** If the object was here before, it still has the settled state, which is what is lent. */
   Timeline borrow(EntityType type, String key, byte[] state) {
-    StateKey name = new StateKey(type.name(), key);
-    Timeline timeline = byName.get(name);
+    Timeline timeline = table.find(type, key);
     if (timeline == null) {
-      timeline = add(type, name);
+      timeline = add(new Timeline(type, key));
       timeline.isBorrowed = true;
       load(timeline, state);
     }
@@ -107,13 +109,13 @@ final class Timelines {
 
   /** A lent object has come home changed. */
   void replace(StateKey name, byte[] state) {
-    byName.remove(name);
+    cache.remove(name);
     overlay.write(name, state);
   }
 
   /** Between prefixes. Returns null if there is no such entity. */
   byte[] inspect(StateKey name) {
-    Timeline timeline = byName.get(name);
+    Timeline timeline = cache.get(name);
     return timeline != null && timeline.isDirty ? encode(timeline) : overlay.read(name);
   }
 
@@ -137,21 +139,11 @@ final class Timelines {
   /** Makes the prefix's writes the settled state. Borrowed objects must have been sent home. */
   void commit(long cacheBytes) {
     for (Timeline timeline : inPrefix) {
-      if (timeline.lastWrite != null && !timeline.isBorrowed) {
-        timeline.encoded = null;
-        timeline.isDirty = true;
+      if (!timeline.isBorrowed) {
+        commit(timeline);
       }
-      boolean isWorthKeeping =
-          timeline.visitors.count() > 1 || timeline.encodedBytes >= WORTH_KEEPING_BYTES;
-      if (timeline.isBorrowed || !isWorthKeeping) {
-        flush(timeline);
-        byName.remove(timeline.name);
-      } else if (!timeline.isUsedSinceCut) {
-        timeline.isUsedSinceCut = true;
-        cachedBytes += timeline.encodedBytes + OVERHEAD_BYTES;
-      }
-      timeline.leavePrefix();
     }
+    table = new TimelineTable(inPrefix.size());
     inPrefix.clear();
     prefixBytes = 0;
     runner.undo().clear();
@@ -166,9 +158,9 @@ final class Timelines {
 
   /** Puts every change into the overlay, and forgets what was not used since the last time. */
   void flushAndEvictIdle() {
-    byName.values().forEach(this::flush);
-    byName.values().removeIf(timeline -> !timeline.isUsedSinceCut);
-    byName.values().forEach(timeline -> timeline.isUsedSinceCut = false);
+    cache.values().forEach(this::flush);
+    cache.values().removeIf(timeline -> !timeline.isUsedSinceCut);
+    cache.values().forEach(timeline -> timeline.isUsedSinceCut = false);
     cachedBytes = 0;
   }
 
@@ -176,27 +168,47 @@ final class Timelines {
     if (timeline.isDirty) {
       timeline.isDirty = false;
       if (encode(timeline) != Timeline.ABSENT) {
-        overlay.write(timeline.name, timeline.encoded);
+        overlay.write(timeline.name(), timeline.encoded);
       }
     }
   }
 
-  private Timeline add(EntityType type, StateKey name) {
-    Timeline timeline = new Timeline(type, name);
-    byName.put(name, timeline);
-    return enlist(timeline);
+  private void commit(Timeline timeline) {
+    if (timeline.lastWrite != null) {
+      timeline.encoded = null;
+      timeline.isDirty = true;
+    }
+    if (timeline.visitors.count() <= 1 && timeline.encodedBytes < WORTH_KEEPING_BYTES) {
+      flush(timeline);
+      if (timeline.isCached) {
+        cache.remove(timeline.name());
+      }
+      return;
+    }
+    if (!timeline.isCached) {
+      timeline.isCached = true;
+      cache.put(timeline.name(), timeline);
+    }
+    if (!timeline.isUsedSinceCut) {
+      timeline.isUsedSinceCut = true;
+      cachedBytes += timeline.encodedBytes + OVERHEAD_BYTES;
+    }
+    timeline.leavePrefix();
   }
 
-  private Timeline enlist(Timeline timeline) {
-    if (!timeline.isInPrefix) {
-      timeline.isInPrefix = true;
-      inPrefix.add(timeline);
-    }
+  private Timeline addOwn(EntityType type, String key) {
+    Timeline cached = cache.get(new StateKey(type.name(), key));
+    return add(cached != null ? cached : new Timeline(type, key));
+  }
+
+  private Timeline add(Timeline timeline) {
+    table.add(timeline);
+    inPrefix.add(timeline);
     return timeline;
   }
 
   private void load(Timeline timeline, byte[] state) {
     timeline.setEncoded(state);
-    prefixBytes += timeline.isInPrefix ? timeline.encodedBytes + OVERHEAD_BYTES : 0;
+    prefixBytes += inPrefix.isEmpty() ? 0 : timeline.encodedBytes + OVERHEAD_BYTES;
   }
 }

@@ -2,21 +2,23 @@ package baton.engine.schedule;
 
 import java.util.Arrays;
 
-/** A set of transaction numbers that is cheapest when they come in order, as most do. */
+/** A set of transaction numbers that is cheapest with one member, or when they come in order. */
 final class Visitors {
-  private int[] transactions = new int[2];
+  private int last;
   private int size;
+
+  /** Null until there are two. */
+  private int[] transactions;
+
   private boolean isSorted = true;
 
   void add(int transaction) {
-    if (size > 0 && transactions[size - 1] == transaction) {
-      return;
+    if (size == 0) {
+      size = 1;
+    } else if (last != transaction) {
+      append(transaction);
     }
-    if (size == transactions.length && count() > transactions.length / 2) {
-      transactions = Arrays.copyOf(transactions, 4 * transactions.length);
-    }
-    isSorted &= size == 0 || transactions[size - 1] < transaction;
-    transactions[size++] = transaction;
+    last = transaction;
   }
 
   int count() {
@@ -29,6 +31,7 @@ final class Visitors {
         }
       }
       size = distinct;
+      last = transactions[size - 1];
       isSorted = true;
     }
     return size;
@@ -36,11 +39,23 @@ final class Visitors {
 
   /** In ascending order, for indexes below {@link #count}. */
   int get(int index) {
-    return transactions[index];
+    return transactions == null ? last : transactions[index];
   }
 
   void clear() {
     size = 0;
+    transactions = null;
     isSorted = true;
+  }
+
+  private void append(int transaction) {
+    if (transactions == null) {
+      transactions = new int[8];
+      transactions[0] = last;
+    } else if (size == transactions.length && count() > transactions.length / 2) {
+      transactions = Arrays.copyOf(transactions, 4 * transactions.length);
+    }
+    isSorted &= last < transaction;
+    transactions[size++] = transaction;
   }
 }
