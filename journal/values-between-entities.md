@@ -24,6 +24,9 @@ The size limit already had to walk what each call stores, so the bit came free. 
 any depth, unless it is kept: the callee's frames are gone, so only its state can hold an alias. For an
 argument, the compiler adds a proof that no live variable of the caller's shares a region with it
 (`Regions`). Arrays have no bit, so an array that is not newborn does cost a search of the state.
+At first that was all, and it was wrong: an array that a re-entrant call took out of the state and
+returned was moved while an outer frame still held it. So the search now also covers what the
+transaction has removed (`Removals`, and the case `sharing/taken-out-but-held`).
 
 The bit must be the same on every replay. That is why *every* store into an array of references counts
 as keeping, and not just those that the journal recorded. The price: objects put in a local array are
@@ -76,9 +79,6 @@ deploy they are computed afresh at the first look-up, inside a transaction.
 - A getter that returns the entity's own list freezes it for good, even if the caller only read it. The
   contract allows that. A freeze that ends with the transaction, where the compiler proves that the caller
   keeps nothing, would be kinder.
-- **A hole:** an array that a call takes out of the entity's state and hands away counts as moved, even if
-  another frame of that entity still holds it (an outer frame of a re-entrant call, or one that got it from
-  a method or from inside another object). If the receiver then writes it, that frame reads the old values.
 - A deploy that changes what a stored comparator means is not noticed. Sorted maps keep their old order.
 - A stored lambda is known by its method and its place in that method. A deploy that adds or removes one
   there is refused, but one that swaps two of the same shape is not. Lambdas held as `Object`, or given to a

@@ -134,7 +134,9 @@ final class ArrayBarriers {
     Type[] parameters = Type.getArgumentTypes(call.desc);
     int arraySlot = firstSlot + Code.slotOf(parameters, writer.parameter);
     Code before = range(new Code().storeAll(parameters, firstSlot), arraySlot, writer.extent);
-    before.call(Barriers.class, "beforeWriting").loadAll(parameters, firstSlot);
+    before
+        .call(Barriers.class, writer.storesNewValues ? "beforeReplacing" : "beforeWriting")
+        .loadAll(parameters, firstSlot);
     code.instructions.insertBefore(call, before.instructions());
     if (call.desc.contains("Comparator") || call.desc.contains("/function/")) {
       // A function may call other entities, and the visit in which the call ends has written too.

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -44,6 +43,7 @@ final class Regions {
   private final Liveness liveness;
   private final Map<AbstractInsnNode, AbstractInsnNode> parents = new IdentityHashMap<>();
   private final AbstractInsnNode unknown = new InsnNode(NOP);
+  private final AbstractInsnNode state = new InsnNode(NOP);
 
   /** For each origin, the instructions that may have kept a reference to its very object. */
   private final Map<AbstractInsnNode, Set<AbstractInsnNode>> keepers = new IdentityHashMap<>();
@@ -129,11 +129,11 @@ final class Regions {
       }
     }
     members.forEach(member -> join(member, instruction));
-    // The run time cannot tell that an array has just been taken out of the entity's state.
-    if (instruction instanceof FieldInsnNode field
-        && field.desc.startsWith("[")
-        && hierarchy.isEntity(field.owner)) {
-      join(instruction, unknown);
+    // What is put into the entity's state and taken out again may never be seen there at run time.
+    for (int depth = 0; depth < count; depth++) {
+      if (flow.operand(instruction, depth).isThis() && !isMutable(instruction, depth)) {
+        join(instruction, state);
+      }
     }
   }
 

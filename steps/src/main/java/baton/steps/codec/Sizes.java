@@ -24,6 +24,17 @@ public final class Sizes {
 
   private Sizes() {}
 
+  /** A quick test for the common values that hold no other object. */
+  public static boolean isLeaf(Object value) {
+    return value == null
+        || value instanceof String
+        || value instanceof Entity
+        || value instanceof Integer
+        || value instanceof Long
+        || value instanceof Enum
+        || Scalars.sizeBound(value) < UNKNOWN;
+  }
+
   /** Whether it came from {@code List.of}, {@code List.copyOf} or {@code Stream.toList}. */
   public static boolean isImmutableList(Object value) {
     Class<?> type = value.getClass();

@@ -46,6 +46,7 @@ public final class Barriers {
       journal.recordField(object, mark, slot, 0, old);
     }
     if (Marks.isKept(mark)) {
+      journal.removals.add(old);
       journal.additions.add(next);
     } else if (object instanceof CompiledEntity unborn) {
       // A constructor may set fields before the entity exists. It is measured once it does.
@@ -60,6 +61,7 @@ public final class Barriers {
     Journal journal = Journal.current();
     journal.arrays.beforeElement(array, array.length, index, old != value, 0, old);
     array[index] = value;
+    journal.removals.add(old);
     journal.additions.add(value);
   }
 
@@ -111,6 +113,17 @@ public final class Barriers {
   public static void beforeWriting(Object array, int from, int to) {
     if (array != null && array.getClass().isArray()) {
       Journal.current().arrays.beforeRange(array, from, to);
+    }
+  }
+
+  /** Precedes a JDK call that stores new references in that range. */
+  public static void beforeReplacing(Object array, int from, int to) {
+    beforeWriting(array, from, to);
+    if (array instanceof Object[] references) {
+      Removals removals = Journal.current().removals;
+      for (int i = Math.max(from, 0); i < Math.min(to, references.length); i++) {
+        removals.add(references[i]);
+      }
     }
   }
 

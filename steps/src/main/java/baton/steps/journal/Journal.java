@@ -35,6 +35,7 @@ public final class Journal implements Undo {
 
   final ArrayWrites arrays = new ArrayWrites(this);
   final Additions additions = new Additions();
+  final Removals removals = new Removals();
   long epoch;
 
   private final Meter meter;
@@ -74,6 +75,10 @@ public final class Journal implements Undo {
 
   public Additions additions() {
     return additions;
+  }
+
+  public Removals removals() {
+    return removals;
   }
 
   public ArrayWrites arrays() {
@@ -185,6 +190,7 @@ public final class Journal implements Undo {
     Arrays.fill(references, 0, size, null);
     size = 0;
     clearCount++;
+    removals.clear();
     if (targets.length > LARGEST_IDLE_CAPACITY) {
       resize(LARGEST_IDLE_CAPACITY);
     }

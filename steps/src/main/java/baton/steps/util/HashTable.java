@@ -1,6 +1,7 @@
 package baton.steps.util;
 
 import baton.steps.journal.Journal;
+import baton.steps.journal.Marks;
 import baton.steps.journal.Restorable;
 import baton.steps.journal.Tracked;
 import java.util.function.Predicate;
@@ -68,6 +69,9 @@ final class HashTable<K, V> implements Restorable {
     Journal journal = Journal.current();
     if (needsEntry(journal)) {
       journal.record(this, UNLINK, changes, placeOf(link));
+    }
+    if (Marks.isKept(owner.batonMark())) {
+      journal.removals().add(link);
     }
     unlink(link);
     changes++;

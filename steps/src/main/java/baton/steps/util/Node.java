@@ -58,6 +58,7 @@ public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
     }
     value = next;
     if (Marks.isKept(ownerMark)) {
+      journal.removals().add(old);
       journal.additions().add(next);
     }
     return old;

@@ -80,6 +80,7 @@ public class Sequence<E> extends TrackedList<E> {
     if (needsEntry(journal, 1) && at(index) != element) {
       record(journal, PUT, index, at(index));
     }
+    removing(journal, index, index + 1);
     slots[head + index] = element;
     added(journal, element);
   }
@@ -102,6 +103,7 @@ public class Sequence<E> extends TrackedList<E> {
     if (needsEntry(journal, 1)) {
       record(journal, DELETE, index, at(index));
     }
+    removing(journal, index, index + 1);
     close(index, 1);
     changes++;
   }
@@ -116,6 +118,7 @@ public class Sequence<E> extends TrackedList<E> {
       Object[] removed = Arrays.copyOfRange(slots, head + from, head + to);
       record(journal, SPLICE, from, new Splice(removed, elements.length));
     }
+    removing(journal, from, to);
     replace(from, to - from, elements);
     changes++;
     for (Object element : elements) {
@@ -125,6 +128,12 @@ public class Sequence<E> extends TrackedList<E> {
 
   void noteAdded(Additions additions, Object element) {
     additions.add(element);
+  }
+
+  private void removing(Journal journal, int from, int to) {
+    for (int index = from; index < to && Marks.isKept(mark); index++) {
+      journal.removals().add(slots[head + index]);
+    }
   }
 
   private void added(Journal journal, Object element) {

@@ -34,6 +34,7 @@ final class Crossing implements Walk {
   private final Journal journal;
   private final Keeper keeper;
   private final Moves moves;
+  private final HeldArrays heldArrays;
   private final ValueWriter writer;
   private final ValueReader reader;
   private final ByteWriter scratch = new ByteWriter();
@@ -42,13 +43,13 @@ final class Crossing implements Walk {
   private CompiledEntity sender;
 
   private boolean framesLetGo;
-  private Set<Object> sendersArrays;
 
   Crossing(Context context, Catalog catalog, Keeper keeper, Moves moves) {
     this.context = context;
     this.keeper = keeper;
     this.moves = moves;
     journal = context.journal;
+    heldArrays = new HeldArrays(journal, catalog);
     writer = new ValueWriter(catalog);
     reader = new ValueReader(catalog, context);
   }
@@ -74,7 +75,7 @@ final class Crossing implements Walk {
       if (!movedMaps.isEmpty()) {
         movedMaps = newIdentitySet();
       }
-      sendersArrays = null;
+      heldArrays.forget();
       this.sender = null;
     }
     reader.begin(new ByteReader(scratch.array(), 0, scratch.size()), journal.epoch());
@@ -123,15 +124,9 @@ final class Crossing implements Walk {
       return false;
     } else if (value instanceof Tracked || value instanceof Throwable) {
       return !Marks.isKept(mark);
-    } else if (!value.getClass().isArray()) {
-      return false;
-    } else if (sender == null || journal.arrays().isNewborn(value)) {
-      return true;
     }
-    if (sendersArrays == null) {
-      sendersArrays = keeper.arraysIn(sender);
-    }
-    return !sendersArrays.contains(value);
+    return value.getClass().isArray()
+        && !heldArrays.isHeld(value, sender, context.meter.limits().valueBytes());
   }
 
   private void requireUnmoved(Node<?, ?> node) {

@@ -11,7 +11,6 @@ import baton.steps.codec.Walk;
 import baton.steps.journal.Additions;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -84,28 +83,6 @@ final class Keeper implements Walk {
       additions.addBytes(known == null ? keep(value) : known.computeIfAbsent(value, this::keep));
     }
     additions.values().clear();
-  }
-
-  /** The arrays that the entity's state reaches. They have no mark that could say so. */
-  Set<Object> arraysIn(CompiledEntity entity) {
-    Set<Object> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
-    Walk collect =
-        new Walk() {
-          @Override
-          public boolean meet(Object value, Object holder) {
-            if (value.getClass().isArray()) {
-              arrays.add(value);
-            }
-            return !value.getClass().isArray() || value instanceof Object[];
-          }
-
-          @Override
-          public boolean tolerate(Object value) {
-            return true;
-          }
-        };
-    writer.begin(scratch.clear(), collect, limitBytes()).writeState(entity);
-    return arrays;
   }
 
   /** Returns a bound on the bytes that the value adds. */

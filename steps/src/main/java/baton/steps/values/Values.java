@@ -54,6 +54,7 @@ public final class Values {
 
   public void beginVisit(Facts facts) {
     journal.beginEpoch();
+    journal.removals().beginVisit(facts.position());
     moves.clear();
     keeper.beginVisit(facts.position());
     crossing.beginVisit(facts.position());
