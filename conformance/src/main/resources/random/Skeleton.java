@@ -1,6 +1,6 @@
 /**
  * What every random program shares. Each [[hole]] is filled in: its first word says whose code it
- * is, and its second is the rule for a result. Fuel bounds the depth of the calls.
+ * is, then comes the rule for a result, and then any parameters, as in @P:name. Fuel bounds the depth of the calls.
  */
 public class Main {
   @Workflow

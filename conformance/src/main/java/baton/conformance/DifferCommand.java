@@ -10,6 +10,7 @@ import baton.conformance.differ.Campaign;
 import baton.conformance.differ.Effort;
 import baton.conformance.differ.Report;
 import baton.conformance.random.RandomPrograms;
+import baton.conformance.random.SharingPrograms;
 import baton.testkit.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,6 +77,11 @@ final class DifferCommand implements Callable<Integer> {
       description = "Runs this many random programs instead of the suite.")
   private int programs;
 
+  @Option(
+      names = "--sharing",
+      description = "Makes the random programs share mutable objects against the rules.")
+  private boolean sharing;
+
   @Option(names = "--seed", description = "The seed of the first program. The others follow on.")
   private long seed = 1;
 
@@ -115,8 +121,7 @@ final class DifferCommand implements Callable<Integer> {
       for (int done = 0; done < programs; done += PROGRAMS_PER_JAVAC_RUN) {
         long firstSeed = seed + done;
         int count = Math.min(PROGRAMS_PER_JAVAC_RUN, programs - done);
-        jobs.add(
-            pool.submit(() -> RandomPrograms.generate(firstSeed, count).forEach(this::compare)));
+        jobs.add(pool.submit(() -> generate(firstSeed, count).forEach(this::compare)));
       }
       for (Future<?> job : jobs) {
         job.get();
@@ -129,6 +134,12 @@ final class DifferCommand implements Callable<Integer> {
         Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
         counts);
     return differing == 0 && applications > 0 ? 0 : 1;
+  }
+
+  private List<Subject> generate(long firstSeed, int count) {
+    return sharing
+        ? SharingPrograms.generate(firstSeed, count)
+        : RandomPrograms.generate(firstSeed, count);
   }
 
   private List<Draft> chosenCases() {

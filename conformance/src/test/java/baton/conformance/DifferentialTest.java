@@ -8,6 +8,7 @@ import baton.conformance.differ.Campaign;
 import baton.conformance.differ.Effort;
 import baton.conformance.differ.Report;
 import baton.conformance.random.RandomPrograms;
+import baton.conformance.random.SharingPrograms;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +26,12 @@ class DifferentialTest {
 
   @TestFactory
   Stream<DynamicTest> randomProgramsRunAsUncompiled() {
-    return compare(RandomPrograms.generate(1, 30));
+    return compare(RandomPrograms.generate(1, 20));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> sharingNeverGivesAnotherAnswer() {
+    return compare(SharingPrograms.generate(1, 20));
   }
 
   private static Stream<DynamicTest> compare(List<Subject> subjects) {

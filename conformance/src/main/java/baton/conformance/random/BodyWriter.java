@@ -28,13 +28,13 @@ final class BodyWriter {
   }
 
   /** {@code owner} is workflow, entity, helper or stateless. An empty result is a void method's. */
-  String write(String owner, String result) {
+  String write(String owner, String result, List<Scope.Variable> parameters) {
     boolean isWorkflow = owner.equals("workflow");
     callBudget = isWorkflow ? random.nextInt(3, 8) : random.nextInt(1, 5);
     // Half of the workflows hold nothing mutable, so that their frames can travel.
     boolean hasState = isWorkflow ? random.nextBoolean() : !owner.equals("stateless");
     code.append(isWorkflow && hasState ? LOCAL_STATE : "");
-    Scope scope = new Scope(List.of(), hasState, owner.equals("entity"), result, 1);
+    Scope scope = new Scope(parameters, hasState, owner.equals("entity"), result, 1);
     scope =
         statements(
             random.nextInt(isWorkflow ? 2 : 0, 6), expand("int $a = arg; @V$a", scope, 0), 0);

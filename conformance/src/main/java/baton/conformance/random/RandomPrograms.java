@@ -5,25 +5,17 @@ import baton.conformance.corpus.Expectation;
 import baton.conformance.corpus.Subject;
 import baton.conformance.corpus.Trial;
 import baton.testkit.Call;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** A seed always gives the same program and requests. */
 public final class RandomPrograms {
   private static final int REQUESTS = 20;
-  private static final Pattern HOLE = Pattern.compile("\\[\\[(\\w+) (.*)]]");
-  private static final Map<Character, List<Rule>> GRAMMAR = Rule.bySymbol(resource("grammar.txt"));
-  private static final String SKELETON = resource("Skeleton.java");
+  private static final Skeleton SKELETON = Skeleton.load("Skeleton.java", "grammar.txt");
 
   private RandomPrograms() {}
 
@@ -34,12 +26,7 @@ public final class RandomPrograms {
 
   public static Draft draft(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    String text =
-        HOLE.matcher(SKELETON)
-            .replaceAll(
-                hole ->
-                    Matcher.quoteReplacement(
-                        new BodyWriter(GRAMMAR, random).write(hole.group(1), hole.group(2))));
+    String text = SKELETON.fill(random);
     List<Trial> trials =
         new ArrayList<>(List.of(new Trial(Call.of("Main", "open"), Expectation.COMMITS)));
     for (int i = 0; i < REQUESTS; i++) {
@@ -62,13 +49,5 @@ public final class RandomPrograms {
 
   private static String pick(RandomGenerator random, String... choices) {
     return choices[random.nextInt(choices.length)];
-  }
-
-  private static String resource(String name) {
-    try (InputStream in = RandomPrograms.class.getResourceAsStream("/random/" + name)) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -31,7 +31,7 @@ record Scope(
   Scope after(String directive) {
     return switch (directive) {
       case "twice" -> new Scope(variables, hasState, inEntity, result, callCost * 2);
-      case "lambda" -> without("TV", hasState);
+      case "lambda" -> without("TVW", hasState);
       // An entity's own state stays in reach, because the lambda captures only the entity.
       case "value" -> without("TVAZP", inEntity);
       default -> throw new IllegalArgumentException(directive);

@@ -1,0 +1,44 @@
+package baton.conformance.random;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A program with holes, and the grammar that fills them. */
+record Skeleton(String text, Map<Character, List<Rule>> grammar) {
+  private static final Pattern HOLE = Pattern.compile("\\[\\[(\\w+) ([^@\n]*)(@.*)?]]");
+  private static final Pattern PARAMETER = Pattern.compile("@(\\w):(\\w+)");
+
+  static Skeleton load(String programFile, String grammarFile) {
+    return new Skeleton(resource(programFile), Rule.bySymbol(resource(grammarFile)));
+  }
+
+  String fill(RandomGenerator random) {
+    return HOLE.matcher(text).replaceAll(hole -> Matcher.quoteReplacement(body(hole, random)));
+  }
+
+  private String body(MatchResult hole, RandomGenerator random) {
+    List<Scope.Variable> parameters =
+        PARAMETER
+            .matcher(hole.group())
+            .results()
+            .map(found -> new Scope.Variable(found.group(1).charAt(0), found.group(2)))
+            .toList();
+    return new BodyWriter(grammar, random).write(hole.group(1), hole.group(2), parameters);
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = Skeleton.class.getResourceAsStream("/random/" + name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
