@@ -43,6 +43,13 @@ record Machine(int cores, long memoryMegabytes) {
     return options;
   }
 
+  /** Where workers queue for cores, silence means less, and every ping takes a core from work. */
+  List<String> workerFlags(int workerCount) {
+    return workerCount <= 2 * cores
+        ? List.of()
+        : List.of("--set=heartbeatMillis=400", "--set=silenceMillis=3000");
+  }
+
   List<String> logOptions() {
     String heap = "-Xmx" + Math.clamp(memoryMegabytes / 32, 320, 1_024) + "m";
     return cores <= 2 ? List.of(heap, "-XX:TieredStopAtLevel=1") : List.of(heap);

@@ -221,6 +221,7 @@ final class UpCommand implements Callable<Integer> {
     List<String> arguments = commonArguments("worker", address, data);
     arguments.addAll(List.of("--name", name, "--port", Integer.toString(ports.http(index))));
     arguments.addAll(List.of("--expect-workers", Integer.toString(total)));
+    arguments.addAll(Machine.thisOne().workerFlags(workerCount));
     arguments.addAll(workerFlags);
     boolean secure = workerFlags.stream().anyMatch(flag -> flag.startsWith("--tls-cert"));
     String http = (secure ? "https://" : "http://") + new Address(host, ports.http(index));

@@ -18,7 +18,7 @@ import org.rocksdb.util.Environment;
 final class NativeLibrary {
   private NativeLibrary() {}
 
-  static void load() {
+  static void load() throws IOException {
     String home = System.getProperty("baton.home");
     try {
       if (home != null) {
@@ -27,7 +27,11 @@ final class NativeLibrary {
     } catch (IOException | UnsatisfiedLinkError readOnlyInstallation) {
       // RocksDB's own way still works.
     }
-    RocksDB.loadLibrary();
+    try {
+      RocksDB.loadLibrary();
+    } catch (RuntimeException | UnsatisfiedLinkError failure) {
+      throw new IOException("Cannot load RocksDB's native library; is the disk full?", failure);
+    }
   }
 
   private static Path unpack(Path cache) throws IOException {

@@ -24,18 +24,17 @@ import org.rocksdb.WriteOptions;
 public final class RocksDisk implements Disk, AutoCloseable {
   private static final int PARTITION_LIMIT = 1 << 16;
 
-  static {
-    NativeLibrary.load();
-  }
-
   private final CacheFolder folder;
   private final Options options;
-  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-  private final ReadOptions reading = new ReadOptions();
+  private final WriteOptions unlogged;
+  private final ReadOptions reading;
   private final RocksDB rocks;
 
   /** Starts empty if what the folder holds is damaged. No other process may be using it. */
   public RocksDisk(Path folder, long memoryBytes) throws IOException {
+    NativeLibrary.load();
+    unlogged = new WriteOptions().setDisableWAL(true);
+    reading = new ReadOptions();
     this.folder = new CacheFolder(folder);
     options = RocksOptions.within(memoryBytes);
     rocks = this.folder.openOrEmpty(this::open);
