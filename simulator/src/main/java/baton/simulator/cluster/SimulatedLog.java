@@ -152,7 +152,7 @@ final class SimulatedLog {
 
     private byte[] fetch(int stream, long offset) {
       byte[] record = archived(stream, offset);
-      if (!timeline.chance(flakiness / 20)) {
+      if (!timeline.chance(stream == Streams.CONTROL ? flakiness / 20 : flakiness)) {
         return record;
       }
       timeline.count("log_damaged_reads", 1);
