@@ -9,7 +9,7 @@ worker in a long transaction is silent too, and each wrong eviction costs a reco
 
 - **One remedy for everything.** A death, a lost message, a join and a deploy all end the generation. There
   is no retransmission, so a broken connection costs a replay. In return there is one recovery path, and
-  the simulator takes it about ten times in each seed.
+  the simulator takes it about nine times in each seed.
 - **Pings are answered off the worker's thread,** and timeouts count only time in which the observer was
   itself ticking. A refused connection needs no timeout at all.
 - **No roll call after a failure.** The claimant goes on with the last roster less the accused. If more have

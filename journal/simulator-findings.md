@@ -7,8 +7,7 @@ those of the time; the simulator has changed since.
 1. **A manifest vouched for a batch that did not exist** (3 of the first 300 seeds). Each manifest carried the
    digest of everything that the leader had settled. Since batches do not wait for the log, that could
    include a *later* batch, which a crash then discarded. The next leader waited for ever for its replay to
-   reach that position. Had other requests taken those positions first, it would instead have stopped the
-   cluster for a replay that "differed". A manifest now carries a digest only up to its own end.
+   reach that position. A manifest now carries a digest only up to its own end.
 2. **An evicted worker could never return** (3 of 10,000). It went on restoring towards the last snapshot
    that it had heard of, which had been trimmed meanwhile. Failing to read the log marked it unfit to join,
    so it never heard of a newer one. An outsider now wants nothing until a leader tells it what to fetch.
@@ -24,4 +23,20 @@ The worker's own thread now confirms messages, and the simulator loses pings in 
 
 We planted one bug at a time in the engine, and ran 300 seeds of a hand-written program on each.
 
-MUTATIONS
+| planted bug | seeds that fail |
+| --- | --- |
+| replies leave before the manifest counts | 275 |
+| changes leave memory before the disk has them | 223 |
+| deltas are trimmed below the latest snapshot, not the spare base | 141 |
+| a snapshot is recorded before its manifests | 45 |
+| a batch's time follows the wall clock back | 26 |
+| the leader trusts any acknowledged append | 21 |
+| a reader counts any link | 21 |
+| a delta from a lost generation is applied | 9 |
+| a gap in a link's messages is ignored | 9 |
+| a base is read before the disk has its snapshot | 5 |
+| a restore follows only the last 32 deltas | 3 |
+| checksums of pieces and parts are not compared | 0, then 10 |
+
+The last was missed at first, because the simulated log seldom damaged anything but control records. It
+now damages the other streams twenty times as often.

@@ -44,6 +44,7 @@ public final class Sequencer {
   private final Chain chain;
   private final Marks marks;
   private final ReplayPlan replay;
+  private final BatchSizer sizer;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
 
   /** By settled position, the sum of all digests up to there. */
@@ -77,6 +78,7 @@ public final class Sequencer {
     this.chain = chain;
     this.marks = marks;
     replay = new ReplayPlan(history);
+    sizer = new BatchSizer(environment.settings, channel.roster().size());
     opened = closing = settled = snapshotted = snapshot.position();
     digests.put(settled, snapshot.digest());
     timeMillis = snapshot.timeMillis();
@@ -163,10 +165,11 @@ public final class Sequencer {
     int count = offer.count();
     needsCut = offer.needsCut() && count > 0;
     sealing = false;
-    if (count > 0) {
-      open(Math.min(count, environment.settings.maxBatchSize));
+    int taken = sizer.take(count, environment.effects.monotonicNanos());
+    if (taken > 0) {
+      open(taken);
     }
-    if (count > environment.settings.maxBatchSize) {
+    if (taken < count) {
       wantedRound = round;
     }
     sealIfDue();

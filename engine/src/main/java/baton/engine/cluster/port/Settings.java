@@ -19,6 +19,12 @@ public final class Settings {
   /** Submissions in one batch, from all workers together. */
   public int maxBatchSize = 32_768;
 
+  /**
+   * Under a backlog, the leader looks for the fastest limit between this and the largest size. By
+   * default there is no room to look; 512 is a good value to try.
+   */
+  public int minBatchLimit = Integer.MAX_VALUE;
+
   /** Batches that may be open while their manifests are not yet durable. */
   public int maxUndurableBatches = 3;
 
