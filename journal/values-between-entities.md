@@ -69,7 +69,13 @@ figures at a load of 32 to 48.
 
 Between the two, descriptions got a cache in each reader, arrays got runs of equal strings and nulls, and
 `int[]` got loops of its own. Runs were meant to speed up encoding a `Section`, and did not; nor did the
-new loop speed up decoding the `Event`. Neither was profiled.
+new loop speed up decoding the `Event`. A profile of the first four is flat; its largest named part is
+checking that a string is Latin-1.
+
+One more try was dropped: comparing the first eight strings instead of hashing them, and a shortcut for
+references to entities. Over six alternating pairs of runs with the parallel collector, at a load of 50 to 70,
+the best `Order` went from 279 to 263 ns to encode and from 302 to 293 to decode, while runs of one build
+differed by a factor of two.
 
 Hashes that the application computes are stored with a table, so decoding runs none of its code. After a
 deploy they are computed afresh at the first look-up, inside a transaction.
