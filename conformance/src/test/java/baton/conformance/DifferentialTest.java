@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** The short form of {@code bin/baton differ}. */
@@ -27,6 +28,11 @@ class DifferentialTest {
   @TestFactory
   Stream<DynamicTest> randomProgramsRunAsUncompiled() {
     return compare(RandomPrograms.generate(1, 20));
+  }
+
+  @Test
+  void aMethodWhoseStepsWouldNeedWideJumpsCompiles() {
+    compare(RandomPrograms.generate(9545, 1).getFirst());
   }
 
   @TestFactory

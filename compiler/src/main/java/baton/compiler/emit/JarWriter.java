@@ -51,6 +51,7 @@ public final class JarWriter {
           }
         };
     writer.setComputeLimits(Integer.MAX_VALUE, Long.MAX_VALUE);
+    type.methods.forEach(WideJumps::insert);
     type.accept(writer);
     return writer.toByteArray();
   }
