@@ -10,6 +10,7 @@ import baton.compiler.emit.DepthMeter;
 import baton.compiler.emit.FrameClasses;
 import baton.compiler.emit.HoistContext;
 import baton.compiler.emit.JarWriter;
+import baton.compiler.emit.RecordComponents;
 import baton.compiler.emit.SteadyExceptions;
 import baton.compiler.emit.StepWriter;
 import baton.compiler.emit.StepsClass;
@@ -86,7 +87,7 @@ public final class Compiler {
     frames.addToApplication();
     values.runAfterSplitting();
     ProgramIndex index = StepsClass.add(application, frames, split.usesFibers());
-    run(new CheapExceptions(), new SteadyExceptions());
+    run(new CheapExceptions(), new SteadyExceptions(), new RecordComponents());
     run(new HoistContext());
 
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());

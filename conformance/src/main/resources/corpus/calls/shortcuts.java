@@ -93,6 +93,35 @@ public class Main extends Boxes {
     return side + " " + b().get();
   }
 
+  static int addFrom(String key, List<Integer> amounts, int divisor) {
+    Box box = Entity.get(Box.class, key);
+    return box.add(amounts.get(0) / divisor);
+  }
+
+  static int addToEither(boolean looksUp, String key, int divisor) {
+    return (looksUp ? Entity.get(Box.class, key) : a()).add(6 / divisor)
+        + (!looksUp ? a() : Entity.get(Box.class, key)).add(6 / divisor);
+  }
+
+  @Workflow
+  public static List<String> missingEntityComesBeforeArgumentsThatThrow() {
+    List<String> seen = new ArrayList<>();
+    for (String key : List.of("a", "nobody")) {
+      for (int way = 0; way < 6; way++) {
+        try {
+          int added =
+              way < 3
+                  ? addFrom(key, way == 0 ? List.of() : List.of(8), way - 1)
+                  : addToEither(way > 3, key, way % 2);
+          seen.add("added " + added);
+        } catch (NotFound | ArithmeticException | IndexOutOfBoundsException failure) {
+          seen.add(failure instanceof IndexOutOfBoundsException ? "empty" : failure.getMessage());
+        }
+      }
+    }
+    return seen;
+  }
+
   // > aborts
   @Workflow
   public static String lookupOutsideTheTry() {

@@ -2,6 +2,8 @@ package baton.compiler.explain;
 
 import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.POP;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
@@ -164,7 +166,9 @@ final class Describer {
 
   private static String target(MethodInsnNode call) {
     if (RemoteCalls.isLookup(call)) {
-      return "Entity." + call.name;
+      boolean rethrows =
+          call.getNext().getOpcode() == POP && call.getNext().getNext().getOpcode() == ATHROW;
+      return "Entity." + call.name + (rethrows ? " (only on the way to throwing)" : "");
     }
     boolean isDispatched = call.owner.startsWith(Names.PACKAGE);
     String owner =

@@ -136,6 +136,15 @@ class RoutingTest {
   }
 
   @Test
+  void aChainTakesOneHopOutAndOneBackForEachLink() {
+    Path sources = Path.of(System.getProperty("baton.home"), "examples", "chains");
+    Network chains = new Network(Programs.load(Compiler.compile(sources)));
+    chains.run("Network.open [\"d\", 0, 3]");
+    chains.run("Depot/d0.carry [1, [\"d1\", \"d2\"]]");
+    assertThat(chains.route()).containsExactly("Depot/d0", "Depot/d1", "Depot/d2", "back", "back");
+  }
+
+  @Test
   void aCheckoutNeverParksWhetherSoldOrDeclined() {
     Path sources = Path.of(System.getProperty("baton.home"), "examples", "kestrel");
     Network kestrel = new Network(Programs.load(Compiler.compile(sources)));

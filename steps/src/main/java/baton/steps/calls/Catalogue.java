@@ -37,11 +37,18 @@ public final class Catalogue {
 
   private record Name(String className, String methodName, boolean isStatic) {}
 
+  private static final Endpoint[] NONE = {};
+
   private final List<Endpoint> workflows = new ArrayList<>();
   private final Map<String, Endpoint> bySignature = new HashMap<>();
   private final Map<Name, List<Endpoint>> byName = new HashMap<>();
 
-  private Catalogue() {}
+  /** An encoded signature starts with its length, which tells most workflows apart. */
+  private final Endpoint[][] byFirstByte = new Endpoint[256][];
+
+  private Catalogue() {
+    Arrays.fill(byFirstByte, NONE);
+  }
 
   /** Finds the workflows among all of an application's classes, without initialising any. */
   public static Catalogue of(Collection<? extends Class<?>> classes, List<EntityType> types) {
@@ -79,6 +86,9 @@ public final class Catalogue {
       Endpoint endpoint = new Endpoint(workflows.size(), owner, method, shapes);
       workflows.add(endpoint);
       bySignature.put(endpoint.signature, endpoint);
+      int first = endpoint.encodedSignature[0] & 0xFF;
+      byFirstByte[first] = Arrays.copyOf(byFirstByte[first], byFirstByte[first].length + 1);
+      byFirstByte[first][byFirstByte[first].length - 1] = endpoint;
       Name name = new Name(owner.getSimpleName(), method.getName(), endpoint.isStatic());
       byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(endpoint);
     }
@@ -146,15 +156,17 @@ public final class Catalogue {
    * @throws StaleCall if a deploy has removed it
    */
   public OpenCall open(byte[] call) {
+    for (Endpoint endpoint : call.length < 2 ? NONE : byFirstByte[call[1] & 0xFF]) {
+      byte[] signature = endpoint.encodedSignature;
+      int end = 1 + signature.length;
+      if (end <= call.length && Arrays.equals(call, 1, end, signature, 0, signature.length)) {
+        return new OpenCall(endpoint, call, end);
+      }
+    }
     try {
       ByteReader in = new ByteReader(call);
       in.skip(1);
-      String signature = in.readString();
-      Endpoint endpoint = bySignature.get(signature);
-      if (endpoint == null) {
-        throw new StaleCall("there is no workflow " + signature);
-      }
-      return new OpenCall(endpoint, call, in.position());
+      throw new StaleCall("there is no workflow " + in.readString());
     } catch (MalformedBytes e) {
       throw new StaleCall(e.getMessage());
     }

@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.steps.EntityType;
+import baton.steps.bytes.ByteWriter;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -27,11 +28,15 @@ public final class Endpoint {
   /** Its name in the log: "Checkout.pick/4" if it is static, else "Order#cancel/0". */
   final String signature;
 
+  /** The signature as it stands in a call's bytes. */
+  final byte[] encodedSignature;
+
   Endpoint(int number, Class<?> owner, Method method, Shapes shapes) {
     this.number = number;
     this.owner = owner;
     this.method = method;
     signature = signature(owner, method);
+    encodedSignature = new ByteWriter().writeString(signature).toByteArray();
     targetType = isStatic() ? null : shapes.entityClass(owner.getSimpleName()).type();
     result = shapes.resolve(method.getGenericReturnType(), shapes.of(owner));
     Parameter[] declared = method.getParameters();
@@ -105,7 +110,12 @@ public final class Endpoint {
    * @throws ResultTooLarge if it is over {@code maxBytes}, or has a cycle
    */
   public byte[] resultJson(Object value, int maxBytes) {
-    return ResultWriter.toJson(value, result, maxBytes);
+    return resultJson(value, maxBytes, new byte[160]);
+  }
+
+  /** The same, written first into the caller's buffer as far as that has room. */
+  public byte[] resultJson(Object value, int maxBytes, byte[] scratch) {
+    return ResultWriter.toJson(value, result, maxBytes, scratch);
   }
 
   @Override

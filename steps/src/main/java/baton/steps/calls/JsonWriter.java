@@ -21,8 +21,12 @@ public final class JsonWriter {
 
   /** Going past {@code maxBytes} throws {@link ResultTooLarge}. */
   public JsonWriter(int expectedBytes, int maxBytes) {
+    this(new byte[expectedBytes], maxBytes);
+  }
+
+  JsonWriter(byte[] buffer, int maxBytes) {
     this.maxBytes = maxBytes;
-    bytes = new byte[expectedBytes];
+    bytes = buffer;
   }
 
   /** The backing array, good up to {@link #size}. */
@@ -84,16 +88,33 @@ public final class JsonWriter {
       return ascii("null");
     }
     mark('"');
-    for (int i = 0; i < text.length(); i++) {
+    for (int i = copyWhilePlain(text); i < text.length(); i++) {
       reserve(MAX_BYTES_PER_CHAR);
       char next = text.charAt(i);
-      if (next >= ' ' && next < 0x80 && next != '"' && next != '\\') {
+      if (isPlain(next)) {
         bytes[size++] = (byte) next;
       } else {
         unusual(next);
       }
     }
     return mark('"');
+  }
+
+  /** Copies the leading characters that need no escape and no more room, and returns how many. */
+  private int copyWhilePlain(String text) {
+    byte[] into = bytes;
+    int start = size;
+    int most = Math.min(text.length(), into.length - start);
+    int count = 0;
+    for (; count < most && isPlain(text.charAt(count)); count++) {
+      into[start + count] = (byte) text.charAt(count);
+    }
+    size = start + count;
+    return count;
+  }
+
+  private static boolean isPlain(char character) {
+    return character >= ' ' && character < 0x80 && character != '"' && character != '\\';
   }
 
   /** Surrogates are escaped one by one, so that a lone one survives. */

@@ -21,12 +21,12 @@ final class ResultWriter {
   private final JsonWriter out;
   private int depth;
 
-  private ResultWriter(int maxBytes) {
-    out = new JsonWriter(160, maxBytes);
+  private ResultWriter(byte[] scratch, int maxBytes) {
+    out = new JsonWriter(scratch, maxBytes);
   }
 
-  static byte[] toJson(Object result, Shape declared, int maxBytes) {
-    ResultWriter writer = new ResultWriter(maxBytes);
+  static byte[] toJson(Object result, Shape declared, int maxBytes, byte[] scratch) {
+    ResultWriter writer = new ResultWriter(scratch, maxBytes);
     writer.write(result, declared);
     return writer.out.toByteArray();
   }
@@ -56,7 +56,7 @@ final class ResultWriter {
   }
 
   private static Shape shapeOf(Object value, Shape declared) {
-    return value.getClass() == declared.boxed ? declared : declared.shapes.of(value.getClass());
+    return value.getClass() == declared.boxed ? declared : declared.ofInstance(value.getClass());
   }
 
   private static String text(Object value, Shape declared) {
@@ -130,10 +130,13 @@ final class ResultWriter {
   private void object(Object value, Member[] members) {
     out.mark('{');
     try {
+      Components compiled = value instanceof Components components ? components : null;
       for (int i = 0; i < members.length; i++) {
         separate(i);
         out.raw(members[i].label);
-        write(members[i].field.get(value), members[i].shape());
+        write(
+            compiled != null ? compiled.batonComponent(i) : members[i].field.get(value),
+            members[i].shape());
       }
     } catch (IllegalAccessException e) {
       throw new AssertionError("fields are made accessible when they are found", e);

@@ -27,6 +27,7 @@ public final class Shape {
 
   private volatile Shape element;
   private volatile Shape key;
+  private volatile Shape usualInstance;
   private volatile Member[] members;
   private volatile List<String> constants;
   private volatile Constructor<?> constructor;
@@ -37,6 +38,19 @@ public final class Shape {
     this.arguments = arguments;
     boxed = MethodType.methodType(raw).wrap().returnType();
     form = Form.of(boxed, shapes.isApplicationClass(raw));
+  }
+
+  /** The shape of an instance whose class is not the declared one. It is mostly the same class. */
+  Shape ofInstance(Class<?> type) {
+    Shape known = usualInstance;
+    if (known != null && known.boxed == type) {
+      return known;
+    }
+    Shape found = shapes.of(type);
+    if (known == null) {
+      usualInstance = found;
+    }
+    return found;
   }
 
   public Class<?> raw() {

@@ -1,6 +1,7 @@
 package baton.steps.run;
 
 import baton.Entity;
+import baton.steps.EntityType;
 import baton.steps.calls.OpenCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.List;
  * The start of a workflow: builds its arguments, checks in order that the entities among them
  * exist, and calls it. A constructor's exception waits for the checks of the entities before it.
  */
-final class Entry extends Frame {
+final class Entry extends Frame implements OpenCall.Resolver {
   /** Larger arguments wait here during the checks, and are not carried along to each. */
   private static final int MAX_TRAVELLING_CALL_BYTES = 400;
 
@@ -17,7 +18,7 @@ final class Entry extends Frame {
   private boolean isLarge;
   private Object[] arguments;
   private Throwable failure;
-  private final List<Entity> named = new ArrayList<>(0);
+  private List<Entity> named = List.of();
   private int checked;
 
   /** The call is null for an entry that is about to be read. */
@@ -55,12 +56,7 @@ final class Entry extends Frame {
     call = null;
     execution.transaction.endpoint = open.endpoint().number();
     try {
-      arguments =
-          open.arguments(
-              (type, key) -> {
-                named.add(execution.shell(type, key));
-                return named.getLast();
-              });
+      arguments = open.arguments(this);
     } catch (Throwable thrown) {
       if (execution.meter.verdict(thrown) != null || thrown instanceof VirtualMachineError) {
         throw thrown;
@@ -70,6 +66,20 @@ final class Entry extends Frame {
     if (failure == null && !open.endpoint().isStatic() && named.size() == 1) {
       checked = 1; // Only the target is named, and going there checks it.
     }
+  }
+
+  /** Notes an entity that the call names, to be checked later. */
+  @Override
+  public Entity resolve(EntityType type, String key) {
+    return note(Execution.current().shell(type, key));
+  }
+
+  private Entity note(Entity entity) {
+    if (named.isEmpty()) {
+      named = new ArrayList<>(4);
+    }
+    named.add(entity);
+    return entity;
   }
 
   @Override
@@ -89,7 +99,7 @@ final class Entry extends Frame {
   @Override
   public void read(FrameReader in) {
     for (int left = in.readInt(); left > 0; left--) {
-      named.add(in.readEntity());
+      note(in.readEntity());
     }
     arguments = in.readObjects();
   }

@@ -55,6 +55,8 @@ public final class Execution extends Context {
 
   long callCount;
 
+  final byte[] jsonScratch = new byte[1024];
+
   private final List<Object> gathered = new ArrayList<>();
   private int depthLimit = Limits.DEFAULT.depth();
   private Frame newestPushed;

@@ -25,7 +25,9 @@ final class Finish extends Frame {
     Endpoint endpoint = execution.program.endpoint(execution.transaction.endpoint);
     try {
       int maxBytes = execution.meter.limits().valueBytes();
-      return new Outcome.Committed(endpoint.resultJson(execution.answer, maxBytes));
+      // On a fiber, writing may pause half way while other transactions finish.
+      byte[] scratch = execution.fiber == null ? execution.jsonScratch : new byte[160];
+      return new Outcome.Committed(endpoint.resultJson(execution.answer, maxBytes, scratch));
     } catch (ResultTooLarge tooLarge) {
       throw execution.meter.limitExceeded(tooLarge.getMessage());
     }
