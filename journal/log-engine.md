@@ -60,7 +60,7 @@ broker is still catching up; and a Kafka of your own, which has no such check.
 
 The longest wait for an append, for each of the three nodes in turn, on a lightly loaded host: 0.87 to
 0.93 s after a kill, and 1.6, 1.6 and 3.1 s after a freeze. With the host at twice its cores in load
-and a cluster on top, thirteen of fourteen log faults stalled calls for at most 2.7 s. One (a freeze and then
+and a cluster on top, fifteen of sixteen log faults stalled calls for at most 2.7 s. One (a freeze and then
 a kill, a few seconds after a blackout) stalled them for **7.0 s**, and we did not find out why.
 
 A broker serves one request of a connection at a time, fsync included, so each worker has separate

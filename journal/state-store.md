@@ -37,7 +37,7 @@ and nothing in Baton wants them in order: it reads single keys, and scans whole 
 
 ## What we chose
 
-Both, behind the `Disk` port, picked with `--store`.
+Both, behind the `Disk` port, picked with `--store`. The default is `hash`.
 
 `hash` appends checksummed entries to mapped files, and keeps a table for each partition with 8 bytes
 a slot. It can be this simple because the disk is only a cache: damage is answered by emptying the

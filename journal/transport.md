@@ -24,8 +24,9 @@ live connections without losing or reordering a frame needs a handshake of three
 the lower address makes connections, and the other rings and hangs up.
 
 **A broken connection is redialled at once.** A refusal means that the process is gone, with no timeout
-to wait for. Under light load, calls stalled for 65 to 670 ms after `kill -9` of a worker (six kills),
-and for 1.0 to 1.3 s after a freeze (three), which has to be timed out.
+to wait for. Under light load on an overloaded host, calls stalled for 65 ms to 1.2 s after `kill -9` of a
+worker (eight kills), and for 1.0 to 1.3 s after a freeze (four), which has to be timed out. A ninth kill
+came 3 s after a blackout and took 5.6 s, of which 3 were replay on JVMs that had just started.
 
 **Strangers.** The first frame must carry an HMAC keyed with the Kafka topic's random ID, which only
 those who can read the log know. That needs no secret to be handed round, and also keeps two clusters
