@@ -39,4 +39,16 @@ Four workers and three log nodes on one 32-core host that was busy with other wo
 | | a worker killed, and back on an old disk | 1.91 s |
 | | a log node killed, wiped, or on an old disk | 1.00, 1.11, 1.56 s |
 | 8,000/s | the hot worker killed with its disk | 0.55 s; p99 back to normal in 2.0 s |
+| 8,000/s | a worker killed | worst second's p99 0.74 s |
+| | its new process joins, and later takes a full share | p99 0.66 s, then 0.23 s; no request retried |
+| | a worker frozen | p99 1.26 s |
 | 25,000/s, which saturated the busy host | a worker killed | serving again in 1.3 s, but the backlog never cleared |
+
+With 26 workers, which use a tree of two levels, a kill stalled 750 requests/s for 1.95 s
+and a freeze for 1.49 s, on the same busy host. 1,000 workers have been run only in the simulator, for one
+seed, in which they formed and came through two joins and an old disk.
+
+## Not solved
+
+Two workers that cannot reach each other, while both reach the leader, are parted again each time the
+evicted one returns. Its wait doubles up to 16 s, so a lasting cut of that kind costs a stall about that often.
