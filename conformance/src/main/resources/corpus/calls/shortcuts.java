@@ -122,6 +122,35 @@ public class Main extends Boxes {
     return seen;
   }
 
+  private static Box counted(String key, int[] calls) {
+    calls[0]++;
+    return Entity.get(Box.class, key);
+  }
+
+  static int halve(String key, int[] calls, int divisor) {
+    return counted(key, calls).add(2 / divisor);
+  }
+
+  @Workflow
+  public static String missingEntityBehindAHelper() {
+    int[] calls = {0};
+    String seen = "";
+    for (String key : List.of("a", "nobody")) {
+      try {
+        seen += counted(key, calls).tick();
+        seen += counted(key, calls) + "kept";
+      } catch (NotFound missing) {
+        seen += missing.getMessage();
+      }
+      try {
+        seen += halve(key, calls, 0);
+      } catch (NotFound | ArithmeticException failure) {
+        seen += failure.getMessage();
+      }
+    }
+    return seen + calls[0];
+  }
+
   // > aborts
   @Workflow
   public static String lookupOutsideTheTry() {

@@ -1,7 +1,6 @@
 package baton.compiler.entities;
 
 import static org.objectweb.asm.Opcodes.ATHROW;
-import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
@@ -21,7 +20,6 @@ import baton.compiler.code.Slot;
 import baton.compiler.code.Types;
 import baton.compiler.entities.Effects.Effect;
 import baton.compiler.liveness.Liveness;
-import baton.compiler.remote.RemoteCalls;
 import baton.steps.run.Entities;
 import java.util.BitSet;
 import java.util.List;
@@ -47,11 +45,13 @@ public final class FuseLookups implements Pass {
   @Override
   public void run(Application application) {
     Effects effects = new Effects(application.hierarchy());
-    for (Method method : application.methods()) {
+    LookupHelpers helpers = new LookupHelpers(application);
+    // Helpers stay as they are, since they may yet be copied.
+    for (Method method :
+        application.methods().stream().filter(m -> !helpers.contains(m)).toList()) {
       List<MethodInsnNode> lookups =
           Instructions.calls(method.node()).stream()
-              .filter(call -> RemoteCalls.isLookup(call) && call.name.equals("get"))
-              .filter(call -> call.getNext().getOpcode() == CHECKCAST)
+              .filter(call -> LookupHelpers.isGet(call) || helpers.isCalledBy(call))
               .toList();
       if (!lookups.isEmpty()) {
         Flow flow = new Flow(method, application.hierarchy());
@@ -59,18 +59,19 @@ public final class FuseLookups implements Pass {
         List<Fusion> fusions =
             lookups.stream().map(finder::fusionOf).filter(Objects::nonNull).toList();
         int freeSlot = Instructions.freeSlot(method.node());
-        fusions.forEach(fusion -> fuse(fusion, method.node(), freeSlot));
+        fusions.forEach(fusion -> fuse(fusion, method.node(), freeSlot, helpers));
       }
     }
   }
 
-  private static void fuse(Fusion fusion, MethodNode method, int referenceSlot) {
+  private static void fuse(
+      Fusion fusion, MethodNode method, int referenceSlot, LookupHelpers helpers) {
     if (fusion.argumentsMayThrow()) {
       LabelNode start = new LabelNode();
       LabelNode end = new LabelNode();
       LabelNode handler = new LabelNode();
       Code keep = new Code().op(DUP).store(Code.OBJECT, referenceSlot).add(start);
-      method.instructions.insert(fusion.lookup().getNext(), keep.instructions());
+      method.instructions.insert(endOf(fusion.lookup()), keep.instructions());
       method.instructions.insertBefore(fusion.call(), end);
       method.tryCatchBlocks.add(
           new TryCatchBlockNode(start, end, handler, "java/lang/RuntimeException"));
@@ -79,13 +80,22 @@ public final class FuseLookups implements Pass {
       lookUp.load(Code.OBJECT, referenceSlot).call(Entity.class, "key");
       method.instructions.add(lookUp.call(Entities.class, "get").op(POP, ATHROW).instructions());
     }
-    Instructions.replace(method, fusion.lookup(), new Code().call(Entities.class, "unchecked"));
+    if (LookupHelpers.isGet(fusion.lookup())) {
+      Instructions.replace(method, fusion.lookup(), new Code().call(Entities.class, "unchecked"));
+    } else {
+      helpers.uncheck(fusion.lookup());
+    }
+  }
+
+  /** The instruction that leaves what was found on the stack, with its own class. */
+  private static AbstractInsnNode endOf(MethodInsnNode lookup) {
+    return LookupHelpers.isGet(lookup) ? lookup.getNext() : lookup;
   }
 
   private record Finder(Application application, Effects effects, Flow flow, Liveness locals) {
     /** Null unless straight code leads from the look-up to a call of what it found. */
     Fusion fusionOf(MethodInsnNode lookup) {
-      AbstractInsnNode next = lookup.getNext().getNext();
+      AbstractInsnNode next = endOf(lookup).getNext();
       if (flow.before(next) == null) {
         return null;
       }

@@ -53,7 +53,7 @@ final class Traces {
   }
 
   private static String show(StackTraceElement line) {
-    String method = line.getMethodName().replaceAll("\\$(body|split|resume\\d+)", "");
+    String method = line.getMethodName().replaceAll("\\$(body|split|unchecked|resume\\d+)", "");
     return "%s.%s(%s:%s)"
         .formatted(
             line.getClassName(),
