@@ -53,6 +53,7 @@ differ from a plain run there.
 | command | result |
 | --- | --- |
 | `differ --programs 10000` at 79f087b | 225,930 runs of a request, 1.9 million messages, 689 s. No different reply or state. One crash of the compiler (9545, since fixed) |
+| `differ --programs 1000 --seed 20001` and `differ` at 4d9fabc | No difference, in those programs or in the 154 applications of the suite |
 | `differ --programs 1500 --sharing` | No difference. 219 programs refused, 2,172 requests `Unsupported`, 33,662 committed |
 | the 63 cases that Java 17 can express, built with `--release 17 -g:none` | No difference (run once, by hand) |
 
