@@ -4,7 +4,10 @@ import {byId, formatCount, html} from './dom.js';
 import {inspect} from './lookups.js';
 
 const HOTTEST_SHOWN = 6;
+const HOTTEST_POLLS = 5;
 const TROUBLE = /suspected|broken|evicted|deposed|outnumbered|trouble|bad|wiped/;
+
+let recentHottest = [];
 
 export function showCluster(status) {
   showWorkers(status);
@@ -27,14 +30,19 @@ function showWorkers({members, name}) {
   byId('workers').replaceChildren(head, ...rows);
 }
 
+/** A report covers one batch, and a huddle moves objects about, so take each key's recent peak. */
 function showHottest(members) {
-  const keys = members
-    .flatMap(member => (member.report?.hottest ?? []).map(key => ({...key, owner: member.name})))
+  const reported = members.flatMap(member =>
+    (member.report?.hottest ?? []).map(key => ({...key, worker: member.name})));
+  recentHottest = [...recentHottest, reported].slice(-HOTTEST_POLLS);
+  const keys = recentHottest.flat()
     .sort((a, b) => b.transactionCount - a.transactionCount)
+    .slice(0, 100)
+    .filter((key, index, all) => all.findIndex(other => other.name === key.name) === index)
     .slice(0, HOTTEST_SHOWN);
   const rows = keys.map(key => html('tr', {},
     html('td', {}, html('button', {class: 'link', onclick: () => inspect(key.name)}, key.name)),
-    html('td', {class: 'quiet number'}, key.owner),
+    html('td', {class: 'quiet number'}, key.worker),
     meter(key.transactionCount / keys[0].transactionCount, 'first'),
     html('td', {class: 'number'}, formatCount(key.transactionCount))));
   replaceRows('hottest', rows, 'No two transactions have shared an object lately.');

@@ -2,7 +2,7 @@
 
 import {byId, html, svg} from './dom.js';
 
-const ROW_HEIGHT = 32;
+const ROW_HEIGHT = 38;
 const GUTTER = 96;
 const END = -1;
 const ROUTES = {
