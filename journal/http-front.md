@@ -30,13 +30,39 @@ must stay off that thread and be cheap, and no client may be able to exhaust a w
 | batches of 100 | 1.62 to 1.77 million | 1.8 to 2.1 µs | 961 bytes |
 | single calls | 64,000 to 65,000 | 38 to 44 µs | 4.6 KB |
 
-A single call costs twenty times as much. We think that is system calls and wake-ups, and have not
+A later run, at load 45 to 50, gave 1.3 to 1.5 µs and 16 to 20 µs; we do not know why it was cheaper. A
+single call costs ten to twenty times as much. We think that is system calls and wake-ups, and have not
 profiled it. It is why the Java client always batches.
 
 `FuzzTest` sent a million mutated requests through the real pipeline in random pieces (seed 1). The
 responses were 902,724 of 400, 122,318 of 200, 39,226 of 404 and 14,534 of 422, with no failure, no leak
 of the budget, and nothing handed to the worker that did not get a verdict. It found no bug. It is not
 guided by coverage.
+
+## A bug that the tests and the fuzzer missed
+
+To end a connection we shut its output and read on until the client closes. But a channel whose output
+is shut is never writable, and we stop reading from a channel that is not writable. So every connection
+that asked for `Connection: close` stayed open for good. Probes that send that header would have used up
+a worker's 16,384 connections, and locked every client out. We found it by rereading the code. The test
+written for it failed before the fix. The fuzzer could not have seen it, since its channel has no half-close.
+
+## What TLS costs
+
+With the JDK's TLS, in that later run: 1.6 to 1.8 µs a call in batches of 100 (0.25 more), and 26 µs for
+a single call (8 more). Handshakes are not counted.
+
+On the ticket sale we could not resolve it. Four workers sold 18,800 a second for 15 s at 2% of the full
+population, with TLS both for clients and between workers, but not to Kafka. Every audit passed. Other
+work kept the 32-core machine at a load of 40 to 58.
+
+| run, in order | plain | TLS | plain | TLS |
+| --- | --- | --- | --- | --- |
+| CPU a sale, µs | 213 | 203 | 244 | 239 |
+| p99, ms | 96 | 117 | 48 | 142 |
+
+The CPU differs less between the kinds than between runs. The waits were longer with TLS both times, which
+needs a quiet machine to confirm. It has not been measured at the full rate.
 
 ## Loopback is not private
 

@@ -28,3 +28,9 @@ on one directly compiles and sees empty fields, and we found no way to prevent t
 
 There is no timer for batching. A call goes at once while any of 32 senders is free, and batches form
 from the calls that wait meanwhile.
+
+## Seen at work
+
+On Java 17, one client sent 850,000 checkouts at 10,000 a second to five workers, one of which was killed
+on the way. In both of two runs no call failed, and the seats on the receipts equalled the seats that the
+events had lost.
