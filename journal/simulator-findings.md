@@ -19,6 +19,14 @@ One more came from reading the transport's design. It answers a copy of each pin
 so a pong did not prove that earlier messages had arrived, and a lost last message would have hung a batch.
 The worker's own thread now confirms messages, and the simulator loses pings in just that way.
 
+## The long campaign
+
+After those fixes, seeds 0 to 99,999 ran on compiled applications with no violation and no hang, in 19
+minutes on 8 threads of a busy host. They struck 777,382 faults (32,570 during huddles,
+68,748 during snapshots and 27,200 during replay), and checked 37,554,385 replies.
+Deposed leaders appended 17,521 links that did not count. The build was the one with the first
+version of `BatchSizer`; later changes to the engine need the campaign again.
+
 ## Can it fail?
 
 We planted one bug at a time in the engine, and ran 300 seeds of a hand-written program on each.
