@@ -225,7 +225,10 @@
           <version>3.11.0</version>
           <configuration>
             <java>
-              <googleJavaFormat><version>1.36.1</version></googleJavaFormat>
+              <googleJavaFormat>
+                <version>1.36.1</version>
+                <reflowLongStrings>false</reflowLongStrings>
+              </googleJavaFormat>
             </java>
           </configuration>
         </plugin>

@@ -16,7 +16,7 @@ the alternative: the host was never quiet enough to time a round. To try it, giv
 
 The price is that a busy engine reads nothing, pings included. So a copy of each ping goes to a second
 port, whose thread does nothing but answer. Checksums and TLS also run on the engine thread; what TLS
-costs is not measured.
+costs is in [the HTTP front](http-front.md#what-tls-costs).
 
 **One connection for each pair,** so that TCP's acknowledgments ride on the answers. Two workers begin
 a round at the same moment, so they nearly always call each other at once, and choosing between two

@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The rules of DESIGN.md's table of modules. They are tested here, where every module is built. */
+/** The rules in ARCHITECTURE.md's table of modules, tested here since every module is built. */
 class ModuleRulesTest {
   private record Module(String folder, String packages) {}
 

@@ -47,6 +47,14 @@ public final class Main {
   private static final int FAILED = 1;
   private static final int MISUSED = 2;
 
+  /** bin/baton sends these to other modules. */
+  private static final String OTHER_COMMANDS =
+      """
+
+      To see it work:  demo
+      To measure it:   bench, measure, hops, study
+      To test it:      faults, differ, simulate""";
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -58,7 +66,9 @@ public final class Main {
 
   /** The whole command, for tests that capture its output. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    CommandLine command = new CommandLine(new Main());
+    command.getCommandSpec().usageMessage().footer(OTHER_COMMANDS);
+    return command
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::misused)

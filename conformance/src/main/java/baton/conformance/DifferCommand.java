@@ -32,7 +32,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "differ",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description =
         "Compares compiled with uncompiled runs, on the construct suite or on random programs.")

@@ -2,11 +2,13 @@ package baton.conformance;
 
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
 
 /** The commands of {@code bin/baton} that test Baton against the uncompiled classes. */
 @Command(
     name = "baton",
     mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
     subcommands = {
       DifferCommand.class,
       SimulateCommand.class,

@@ -3,6 +3,8 @@ package baton.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.conformance.faults.FaultCampaign;
+import baton.conformance.seeds.Findings;
+import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,7 @@ class FaultCampaignTest {
 
   @Test
   void thePromisesHoldUnderEveryFault() {
-    FaultCampaign.Report report = FaultCampaign.run(0, 2_000);
+    Findings<String> report = new FaultCampaign().run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
     assertThat(report.totals()).containsKeys(RARE_PATHS.strip().split("\\s+"));

@@ -2,6 +2,8 @@ package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.conformance.seeds.Findings;
+import baton.conformance.seeds.Seeds;
 import baton.engine.schedule.Counter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,8 +25,7 @@ class ScheduleCampaignTest {
 
   @Test
   void everySeedEqualsTheSerialRunAndEveryRarePathRuns() {
-    ScheduleCampaign.Report report =
-        ScheduleCampaign.run(0, 2_000, Runtime.getRuntime().availableProcessors());
+    Findings<Counter> report = ScheduleCampaign.run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
     assertThat(RARE_PATHS).allMatch(counter -> report.totals().get(counter) > 0);

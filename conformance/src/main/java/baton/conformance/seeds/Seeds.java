@@ -1,0 +1,62 @@
+package baton.conformance.seeds;
+
+import baton.steps.RunnerThread;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import picocli.CommandLine.Option;
+
+/** A range of seeds, and the flags that choose it. */
+public final class Seeds {
+  private static final int MOST_FAILURES = 5;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run.")
+  private long count = 1;
+
+  @Option(names = "--seed", paramLabel = "S", description = "The first seed.")
+  private long first;
+
+  @Option(names = "--threads", paramLabel = "T", description = "How many seeds to run at once.")
+  private int threadCount = Runtime.getRuntime().availableProcessors();
+
+  public static Seeds first(long count) {
+    Seeds seeds = new Seeds();
+    seeds.count = count;
+    return seeds;
+  }
+
+  /** The simulation returns its counters, or throws. This stops early after a few failures. */
+  public <K extends Comparable<K>> Findings<K> run(LongFunction<Map<K, Long>> simulation) {
+    Findings<K> findings =
+        new Findings<>(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
+    AtomicLong next = new AtomicLong(first);
+    try (ExecutorService pool =
+        Executors.newFixedThreadPool(threadCount, task -> new RunnerThread("seeds", task))) {
+      for (int thread = 0; thread < threadCount; thread++) {
+        pool.execute(() -> runInTurn(next, simulation, findings));
+      }
+    }
+    return findings;
+  }
+
+  @Override
+  public String toString() {
+    return count + " seeds from " + first;
+  }
+
+  private <K> void runInTurn(
+      AtomicLong next, LongFunction<Map<K, Long>> simulation, Findings<K> findings) {
+    long seed;
+    while (findings.failures().size() < MOST_FAILURES
+        && (seed = next.getAndIncrement()) < first + count) {
+      try {
+        simulation.apply(seed).forEach((key, sum) -> findings.totals().merge(key, sum, Long::sum));
+      } catch (RuntimeException | Error failure) {
+        findings.failures().put(seed, failure);
+      }
+    }
+  }
+}

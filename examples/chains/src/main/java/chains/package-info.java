@@ -1,0 +1,2 @@
+/** Parcels that pass through six depots, where each needs the reply of the next. */
+package chains;

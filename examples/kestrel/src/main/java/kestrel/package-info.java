@@ -1,0 +1,2 @@
+/** Kestrel Tickets: buyers, wallets, events and seats. Start at {@code Checkout}. */
+package kestrel;

@@ -1,0 +1,2 @@
+/** TPC-C's new-order and payment, written with entities. */
+package tpcc;

@@ -1,0 +1,2 @@
+/** Transfers between accounts, with methods and again with getters and setters. */
+package transfers;

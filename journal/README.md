@@ -1,0 +1,39 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong. The
+pages were written along the way and are not kept up to date, and many of their figures come from a busy machine.
+[ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now.
+
+## The compiler
+
+- [Splitting bytecode, not source](bytecode-against-source.md)
+- [Travelling frames against parked frames](travelling-against-parking.md)
+- [Remote calls beneath the JDK's frames](calls-beneath-jdk-frames.md)
+- [How a change is undone](undo-method.md)
+- [Values between entities, and stored state](values-between-entities.md)
+- [What the checks refuse, and what they leave to the run](what-the-checks-refuse.md)
+- [Counting loops, allocation and the JDK's work](counted-limits.md)
+- [Judging the compiler](judging-the-compiler.md)
+
+## Scheduling and speed
+
+- [How large a batch should be under overload](batch-size-under-overload.md)
+- [The state store](state-store.md)
+- [Between workers](transport.md)
+- [The load driver, and an audit that scales](load-driver.md)
+
+## Staying right through failures
+
+- [The log engine, and log nodes that come back on an old disk](log-engine.md)
+- [Fencing old leaders with nothing but an ordered log](fencing.md)
+- [Snapshots: deltas in the log, copies to the standbys](snapshots.md)
+- [Failover: quick, without throwing out the healthy](failover.md)
+- [What the fault simulator found](simulator-findings.md)
+- [A deploy, a join and a leave under load](changes-under-load.md)
+
+## The ways in
+
+- [The HTTP front, and what TLS costs](http-front.md)
+- [What a call looks like in the log](call-bytes.md)
+- [How the Java client is typed](typed-client.md)
+- [One worker's console shows the whole cluster](console.md)
