@@ -33,6 +33,7 @@ final class Generation implements Channel, Scheduler.Effects {
   private final Succession succession;
   private final Links links;
   private final Duties duties;
+  private final long enteredAt;
 
   /** Null on every worker but the leader. */
   private Leadership leadership;
@@ -44,6 +45,7 @@ final class Generation implements Channel, Scheduler.Effects {
     this.roster = roster;
     environment = household.environment();
     self = roster.indexOf(environment.self);
+    enteredAt = environment.now();
     tree = new Tree(roster.size());
     children = tree.childrenOf(self);
     jobs = new Jobs(environment);
@@ -213,7 +215,8 @@ final class Generation implements Channel, Scheduler.Effects {
         Math.max(household.shelf().ownedTroubleMillis(), household.library().troubleMillis());
     long own =
         Math.max(jobs.troubleMillis(), leadership == null ? 0 : leadership.chain().troubleMillis());
-    return Math.max(shared, own);
+    // Trouble from before this generation would end it at once, and the next, without a pause.
+    return Math.min(Math.max(shared, own), environment.now() - enteredAt);
   }
 
   private static HeldDelta hold(Frame.Copy copy) {

@@ -88,6 +88,24 @@ class BehaviourTest {
   }
 
   @Test
+  void workersThatCannotReadTheirSnapshotsDoNotSpinThroughGenerations() {
+    form(3);
+    serveFor(10 * SECOND);
+    cluster.machines.forEach(Machine::stop);
+    cluster.machines.forEach(machine -> machine.disk.goBack(Integer.MAX_VALUE));
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (Streams.isRestored(stream)) {
+        cluster.log.takeDown(stream, LONG_FAULT);
+      }
+    }
+    cluster.machines.forEach(Machine::start);
+    timeline.runFor(LONG_FAULT);
+
+    assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(20);
+    assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @Test
   void failoverReadsNoSnapshotFromTheLog() {
     form(5);
     serveFor(10 * SECOND);
