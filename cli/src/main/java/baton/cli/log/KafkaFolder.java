@@ -7,13 +7,18 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,16 +28,20 @@ import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 /** What we read and write in Kafka's data folder, behind Kafka's back. */
 final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
+  private static final int RECOVERED_SEGMENTS = 2;
+  private static final Pattern CHECKPOINT_LINE = Pattern.compile("([\\w.-]+) (\\d+) (\\d{1,18})");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path folder;
   private final Path joining;
   private final Path brokerEpoch;
+  private final Path suspicion;
 
   KafkaFolder(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
     joining = folder.resolve("baton-joining");
     brokerEpoch = folder.resolve("baton-broker-epoch");
+    suspicion = folder.resolve("baton-suspect");
   }
 
   /** Empty if the folder is not formatted. */
@@ -104,12 +113,11 @@ final class KafkaFolder {
       return;
     }
     // A clean broker checks only segments that lack an index, and the last may have a torn end.
-    for (Path partition : newestFirst(folder, "")) {
-      if (!partition.endsWith(METADATA)) {
-        for (Path index : newestFirst(partition, ".index").stream().limit(2).toList()) {
-          Files.delete(index);
-          sync(partition);
-        }
+    for (Path replica : replicas()) {
+      for (Segment segment :
+          segmentsOf(replica).reversed().stream().limit(RECOVERED_SEGMENTS).toList()) {
+        Files.deleteIfExists(indexOf(segment));
+        sync(replica);
       }
     }
     long epoch = Long.parseLong(Files.readString(brokerEpoch));
@@ -121,6 +129,81 @@ final class KafkaFolder {
     Files.deleteIfExists(brokerEpoch);
     new CleanShutdownFileHandler(folder.toString()).delete();
     sync(folder);
+  }
+
+  /** The folders of the topics' partitions, without those that Kafka is deleting. */
+  List<Path> replicas() throws IOException {
+    return newestFirst(folder, "").stream()
+        .filter(child -> Files.isDirectory(child) && !child.endsWith(METADATA))
+        .filter(child -> child.getFileName().toString().matches(".+-\\d+"))
+        .toList();
+  }
+
+  /** Each replica, even a missing one, with an offset that it reached a few seconds ago. */
+  Map<Path, Long> replicasWithCommittedOffsets() throws IOException {
+    Map<Path, Long> offsets = new TreeMap<>();
+    replicas().forEach(replica -> offsets.put(replica, 0L));
+    Path checkpoint = folder.resolve("replication-offset-checkpoint");
+    if (Files.exists(checkpoint)) {
+      for (String line : Files.readAllLines(checkpoint, StandardCharsets.ISO_8859_1)) {
+        Matcher entry = CHECKPOINT_LINE.matcher(line);
+        if (entry.matches()) {
+          Path replica = folder.resolve(entry.group(1) + "-" + entry.group(2));
+          offsets.put(replica, Long.parseLong(entry.group(3)));
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** Oldest first. */
+  static List<Segment> segmentsOf(Path replica) throws IOException {
+    return newestFirst(replica, ".log").reversed().stream().map(Segment::new).toList();
+  }
+
+  /**
+   * True for those at which Kafka may cut the log off as it starts, and for all under suspicion.
+   */
+  boolean needsCheck(Segment segment, int newerSegments) {
+    return newerSegments < RECOVERED_SEGMENTS
+        || !Files.exists(indexOf(segment))
+        || Files.exists(suspicion);
+  }
+
+  void raiseSuspicion() throws IOException {
+    Files.writeString(suspicion, "");
+  }
+
+  void clearSuspicion() throws IOException {
+    Files.deleteIfExists(suspicion);
+  }
+
+  /**
+   * Ends a replica within the first of its last segments. What comes before stays, since a power
+   * loss can spoil the unacknowledged end of every copy. What is cut off is kept for the operator.
+   */
+  void cutOff(List<Segment> lastSegments, long goodBytes) throws IOException {
+    Segment first = lastSegments.getFirst();
+    Path replica = first.file().getParent();
+    for (Segment later : lastSegments.subList(1, lastSegments.size()).reversed()) {
+      Files.move(later.file(), keepingPlace(later));
+    }
+    Files.copy(first.file(), keepingPlace(first));
+    Files.deleteIfExists(indexOf(first));
+    sync(replica);
+    try (FileChannel channel = FileChannel.open(first.file(), StandardOpenOption.WRITE)) {
+      channel.truncate(goodBytes).force(true);
+    }
+  }
+
+  private Path keepingPlace(Segment segment) {
+    Path replica = segment.file().getParent().getFileName();
+    return folder.resolve(
+        "damaged-%s-%d-%d".formatted(replica, segment.baseOffset(), System.currentTimeMillis()));
+  }
+
+  private static Path indexOf(Segment segment) {
+    return segment.file().resolveSibling("%020d.index".formatted(segment.baseOffset()));
   }
 
   private static Progress endOf(Path segment) throws IOException {

@@ -52,7 +52,9 @@ public final class LogNode {
    */
   public void run(boolean trustDisk) throws Exception {
     Witness.serve(settings.witness(settings.self()), this::testimony);
+    Scrubber scrubber = new Scrubber(folder);
     if (!trustDisk) {
+      scrubber.repair();
       awaitAdmission();
     } else if (folder.clusterId().isEmpty()) {
       throw new Mistake("--trust-disk needs a folder that holds this node's data.");
@@ -66,7 +68,18 @@ public final class LogNode {
     awaitVote(broker);
     serving = true;
     LOG.info("Log node {} serves at {}", settings.self(), settings.nodes().get(settings.self()));
+    Thread.ofPlatform().name("scrubber").daemon().start(() -> stopOnDamage(scrubber));
     kafka.awaitShutdown();
+  }
+
+  /** Readers ask only a stream's leader, so they reach a good copy only once this node is gone. */
+  private static void stopOnDamage(Scrubber scrubber) {
+    try {
+      LOG.error("{} is damaged; start this node again, and it will rebuild", scrubber.patrol());
+    } catch (IOException | InterruptedException failure) {
+      LOG.error("This node cannot read its own disk", failure);
+    }
+    Runtime.getRuntime().halt(1);
   }
 
   private Testimony testimony() throws IOException {

@@ -65,6 +65,29 @@ class LogNodeTest {
     writers.assertNothingLost();
   }
 
+  @Test
+  void aDiskDamagedInABlackoutDoesNotCutTheOthersShort() throws Exception {
+    nodes.kill(0, 1, 2);
+    nodes.damageDisk(0);
+    nodes.start(0, 1, 2);
+    nodes.awaitServing(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void eachNodeInTurnIsDamagedWhileItRuns() throws Exception {
+    for (int node = 0; node < 3; node++) {
+      nodes.damageDisk(node);
+      assertThat(nodes.awaitExit(node)).isEqualTo(1);
+      writers.assertNothingLost();
+      nodes.start(node);
+      nodes.awaitServing(node);
+      Thread.sleep(3_000); // The nodes are all in sync again.
+    }
+    writers.assertNothingLost();
+  }
+
   private void refusesAnUnsafeTopic() throws Exception {
     KafkaSettings unsafe = nodes.settings("unsafe", new Properties());
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", unsafe.bootstrapServers()))) {

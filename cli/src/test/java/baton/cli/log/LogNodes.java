@@ -7,6 +7,7 @@ import baton.cli.FreePorts;
 import baton.server.kafka.KafkaSettings;
 import baton.server.net.Address;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,24 @@ final class LogNodes implements AutoCloseable {
 
   void wipeDisk(int node) throws Exception {
     shell("rm -r '%s'", data(node));
+  }
+
+  /** Flips a bit half-way through each of the node's replicas. */
+  void damageDisk(int node) throws IOException {
+    for (Path replica : new KafkaFolder(Path.of(data(node))).replicas()) {
+      Path segment = KafkaFolder.segmentsOf(replica).getFirst().file();
+      try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+        long position = file.length() / 2 + 100;
+        file.seek(position);
+        int original = file.read();
+        file.seek(position);
+        file.write(original ^ 1);
+      }
+    }
+  }
+
+  int awaitExit(int node) throws InterruptedException {
+    return processes[node].waitFor();
   }
 
   private String data(int node) {

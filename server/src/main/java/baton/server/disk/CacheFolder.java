@@ -26,6 +26,8 @@ public record CacheFolder(Path path) {
         return opener.open();
       } catch (IOException failure) {
         LOG.warn("Cannot open {}: {}", path, failure.getMessage());
+      } catch (InternalError fault) { // How the JVM reports a mapped page that the disk refuses.
+        throw unusable(new IOException("the disk is full or failing", fault));
       }
     }
     LOG.warn("Emptying {}; the state will be rebuilt from the log", path);
