@@ -21,10 +21,13 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
 
   /** The key of a {@link Change}. */
   public byte[] encode() {
+    return encode(new ByteWriter(typeName.length() + key.length() + 16));
+  }
+
+  byte[] encode(ByteWriter scratch) {
     int partition = Partitions.of(key);
-    ByteWriter out = new ByteWriter(typeName.length() + key.length() + 16);
-    out.writeByte(partition >> 8).writeByte(partition);
-    return out.writeString(typeName).writeString(key).toByteArray();
+    scratch.clear().writeByte(partition >> 8).writeByte(partition);
+    return scratch.writeString(typeName).writeString(key).toByteArray();
   }
 
   public static StateKey decode(byte[] bytes) {

@@ -32,9 +32,12 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value, int expectedBytes) {
-    ByteWriter out = new ByteWriter(expectedBytes);
-    form.write(out, value);
-    return out.toByteArray();
+    return encode(value, new ByteWriter(expectedBytes));
+  }
+
+  public byte[] encode(T value, ByteWriter scratch) {
+    form.write(scratch.clear(), value);
+    return scratch.toByteArray();
   }
 
   /** Throws {@link MalformedBytes} at anything that {@link #encode} would not have written. */

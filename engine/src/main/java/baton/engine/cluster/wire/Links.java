@@ -8,6 +8,7 @@ import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Frame.Numbered;
 import baton.engine.cluster.wire.Frame.Ping;
 import baton.engine.cluster.wire.Frame.Pong;
+import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,8 @@ import java.util.List;
  * generation ends. A ping needs an answer, so a cut in either direction shows at both ends.
  */
 public final class Links {
+  private static final int KEPT_SCRATCH_BYTES = 2 << 20;
+
   /** A link is slow if its round trip is above this, and many times that of a typical link. */
   public static final long PROMPT_MILLIS = 80;
 
@@ -62,6 +65,7 @@ public final class Links {
   private final List<Link> used = new ArrayList<>();
   private final Every heartbeat;
   private final Every comparison;
+  private ByteWriter scratch = new ByteWriter();
 
   public Links(Environment environment, Post post, Roster roster, int self, Trouble trouble) {
     this.environment = environment;
@@ -94,9 +98,10 @@ public final class Links {
 
   public void send(int worker, Message message) {
     Numbered frame = new Numbered(roster.generation(), self, ++link(worker).sent, message);
-    int bodyBytes = message instanceof Message.Packet(byte[] bytes) ? bytes.length : 0;
-    environment.effects.send(
-        roster.member(worker).address(), Frame.CODEC.encode(frame, bodyBytes + 64));
+    environment.effects.send(roster.member(worker).address(), Frame.CODEC.encode(frame, scratch));
+    if (scratch.array().length > KEPT_SCRATCH_BYTES) {
+      scratch = new ByteWriter();
+    }
   }
 
   /** Whether the frame is the next on its link. */

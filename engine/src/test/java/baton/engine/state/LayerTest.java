@@ -1,0 +1,37 @@
+package baton.engine.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class LayerTest {
+  @Test
+  void agreesWithAMapEvenWhenHashesCollide() {
+    Random random = new Random(1);
+    Layer layer = new Layer(0);
+    Map<Integer, byte[]> expected = new LinkedHashMap<>();
+    for (int i = 0; i < 20_000; i++) {
+      int number = random.nextInt(3_000);
+      assertThat(layer.valueOf(keyOf(number), hashOf(number))).isEqualTo(expected.get(number));
+      byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 300_000 : 40)];
+      random.nextBytes(value);
+      layer.put(keyOf(number), hashOf(number), value);
+      expected.put(number, value);
+    }
+    assertThat(layer.stream().map(Change::key))
+        .containsExactlyElementsOf(expected.keySet().stream().map(LayerTest::keyOf).toList());
+    assertThat(layer.stream().map(Change::value)).containsExactlyElementsOf(expected.values());
+  }
+
+  private static byte[] keyOf(int number) {
+    return new StateKey("Thing", "key" + number).encode();
+  }
+
+  /** Five keys share each, and half are negative. */
+  private static int hashOf(int number) {
+    return number / 5 * 0x9E3779B9;
+  }
+}
