@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Which cluster a command drives. */
@@ -50,6 +51,12 @@ public final class ClusterOptions {
           "Hand this to `baton cluster up`, as in --up-flag=--worker-memory=2000. Repeatable.")
   List<String> upFlags = List.of();
 
+  @Option(
+      names = "--worker-flag",
+      paramLabel = "FLAG",
+      description = "Hand this to every worker, as in --worker-flag=--store=rocksdb. Repeatable.")
+  List<String> workerFlags = List.of();
+
   public boolean isLocalCluster() {
     return urls.isEmpty() && !dev;
   }
@@ -64,6 +71,10 @@ public final class ClusterOptions {
     int firstPort = port > 0 ? port : Ports.freeBlock();
     return dev
         ? DevServer.start(app, folder, firstPort)
-        : LocalCluster.up(app, workers, folder, firstPort, upFlags);
+        : LocalCluster.up(app, workers, folder, firstPort, flagsForUp());
+  }
+
+  private List<String> flagsForUp() {
+    return Stream.of(upFlags, List.of("--"), workerFlags).flatMap(List::stream).toList();
   }
 }
