@@ -41,6 +41,8 @@ must come back anyway. They stay if:
   already. A parked one would pay four hops, and pays two. The chains example computes a sublist in between, which may throw, so
   the first version missed it. Now the look-up is made only if that happens, and each link of a chain costs two hops.
   A private or static helper that ends in `return Entity.get(...)` is fused too, through a copy that skips the check.
+  Arguments may also pass through static helpers that only compute. `SchedulerTest` showed that they had blocked the fusion:
+  299 chains of six that need no state on the way back still got 1,465 answers to their look-ups, and now get none.
 - **Travelling frames stay bytes until they are resumed.** The hot entity's worker mostly passes its caller's frames on, and now
   copies them without decoding. The run's CPU went from 19 to 22 µs to about 17, but the machine's noise is as large as that.
 

@@ -151,6 +151,39 @@ public class Main extends Boxes {
     return seen + calls[0];
   }
 
+  static int share(int divisor) {
+    return 6 / divisor;
+  }
+
+  static int countedShare(int[] calls, int divisor) {
+    calls[0] = calls[0] + 1;
+    return share(divisor);
+  }
+
+  static int addShare(String key, int divisor) {
+    return Entity.get(Box.class, key).add(share(divisor));
+  }
+
+  static int addCountedShare(String key, int[] calls, int divisor) {
+    return Entity.get(Box.class, key).add(countedShare(calls, divisor));
+  }
+
+  @Workflow
+  public static String missingEntityComesBeforeHelpersInItsArguments() {
+    int[] calls = {0};
+    String seen = "";
+    for (String key : List.of("a", "nobody")) {
+      for (int way = 0; way < 4; way++) {
+        try {
+          seen += way < 2 ? addShare(key, way) : addCountedShare(key, calls, way - 2);
+        } catch (NotFound | ArithmeticException failure) {
+          seen += failure.getMessage();
+        }
+      }
+    }
+    return seen + calls[0];
+  }
+
   // > aborts
   @Workflow
   public static String lookupOutsideTheTry() {

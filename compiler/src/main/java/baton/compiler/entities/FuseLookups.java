@@ -3,7 +3,6 @@ package baton.compiler.entities;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.POP;
@@ -44,7 +43,7 @@ public final class FuseLookups implements Pass {
 
   @Override
   public void run(Application application) {
-    Effects effects = new Effects(application.hierarchy());
+    Effects effects = new Effects(application);
     LookupHelpers helpers = new LookupHelpers(application);
     // Helpers stay as they are, since they may yet be copied.
     for (Method method :
@@ -114,8 +113,8 @@ public final class FuseLookups implements Pass {
         }
         mayThrow |= effect == Effect.MAY_THROW;
         flow.execute(next, frame);
-        if (next instanceof MethodInsnNode call && makesImmutableList(call)) {
-          markTop(frame, call);
+        if (effects.makesImmutableList(next)) {
+          markTop(frame, next);
         }
       }
       return next instanceof MethodInsnNode call
@@ -139,10 +138,6 @@ public final class FuseLookups implements Pass {
       return instruction instanceof VarInsnNode store
           && store.getOpcode() >= ISTORE
           && liveInHandlers.get(store.var);
-    }
-
-    private static boolean makesImmutableList(MethodInsnNode call) {
-      return call.getOpcode() == INVOKESTATIC && call.owner.equals("java/util/List");
     }
 
     /** The added handler needs the reference, which a path that joins later would not have. */
