@@ -21,6 +21,10 @@ final class Cluster {
   /** The application that workers are started with. */
   int startRelease;
 
+  /** False once workers must fetch the application from the log. */
+  boolean startsWithCode = true;
+
+
   Consumer<Notice> noticeObserver = _ -> {};
 
   /** The chance that a job takes very long to start, or to report. */

@@ -45,7 +45,7 @@ final class Process implements Effects {
     member = new Member(machine.name(), machine.address(), timeline.random.nextLong());
     Log log =
         cluster.log.connect(() -> timeline.now() < machine.cutFromLogUntil, () -> timedOut = true);
-    byte[] code = Releases.codeOf(cluster.startRelease);
+    byte[] code = cluster.startsWithCode ? Releases.codeOf(cluster.startRelease) : null;
     worker =
         new Worker(
             member, cluster.settings, code, new Ports(this, log, machine.disk, cluster.releases));

@@ -88,16 +88,12 @@ class BehaviourTest {
   }
 
   @Test
-  void workersThatCannotReadTheirSnapshotsDoNotSpinThroughGenerations() {
+  void workersThatCannotReadTheCodeDoNotSpinThroughGenerations() {
     form(3);
     serveFor(10 * SECOND);
     cluster.machines.forEach(Machine::stop);
-    cluster.machines.forEach(machine -> machine.disk.goBack(Integer.MAX_VALUE));
-    for (int stream = 0; stream < Streams.COUNT; stream++) {
-      if (Streams.isRestored(stream)) {
-        cluster.log.takeDown(stream, LONG_FAULT);
-      }
-    }
+    cluster.startsWithCode = false;
+    cluster.log.takeDown(Streams.CODE, LONG_FAULT);
     cluster.machines.forEach(Machine::start);
     timeline.runFor(LONG_FAULT);
 
