@@ -24,7 +24,6 @@ final class Cluster {
   /** False once workers must fetch the application from the log. */
   boolean startsWithCode = true;
 
-
   Consumer<Notice> noticeObserver = _ -> {};
 
   /** The chance that a job takes very long to start, or to report. */
