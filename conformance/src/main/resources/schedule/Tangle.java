@@ -85,6 +85,20 @@ public final class Tangle {
         : new Knot(key, (int) Request.time().getEpochSecond()).key();
   }
 
+  /** Names so many keys that scouts go ahead, and then stops early, skips some and strays. */
+  @Workflow
+  public static int rollCall(List<String> keys, int knots) {
+    int sum = 0;
+    for (int i = 0; i < keys.size() && sum % 23 != 22; i += 1 + sum % 5) {
+      Knot named = Entity.find(Knot.class, keys.get(i)).orElse(null);
+      sum += named == null ? 1 : sum % 3 == 0 ? named.add(1) % 9 : named.read() % 9;
+    }
+    if (sum % 6 == 0) {
+      throw new IllegalStateException("miscounted " + sum);
+    }
+    return knot(sum, knots).add(1);
+  }
+
   /** Left and right are equal between transactions, and only speculation sees them differ. */
   @Workflow
   public static int balance(int mischief) {

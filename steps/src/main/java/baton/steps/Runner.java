@@ -1,5 +1,6 @@
 package baton.steps;
 
+import java.util.function.BiConsumer;
 import baton.Entity;
 
 /**
@@ -24,6 +25,9 @@ public interface Runner {
 
   /** A later visit. If the message came from an {@link Outcome.Call}, its target is here. */
   Outcome resume(Parking parking, Facts facts, byte[] message);
+
+  /** Names some of the entities that the last visit's transaction had in hand, as a hint. */
+  default void forEachReference(Parking parking, BiConsumer<EntityType, String> action) {}
 
   Undo undo();
 

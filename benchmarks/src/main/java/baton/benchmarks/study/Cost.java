@@ -6,8 +6,9 @@ package baton.benchmarks.study;
  * @param criticalPathWork the calls and messages of the busiest worker, added up round by round
  */
 record Cost(long rounds, long calls, long criticalPathWork) {
-  String perTransaction(int count) {
+  String perTransaction(int batchSize, int batchCount) {
+    double count = (double) batchSize * batchCount;
     return "%d / %.1f / %.1f"
-        .formatted(rounds, (double) calls / count, (double) criticalPathWork / count);
+        .formatted(Math.round((double) rounds / batchCount), calls / count, criticalPathWork / count);
   }
 }

@@ -22,7 +22,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
-/** One batch of a profile on a loaded state, which each scheduler gets its own copy of. */
+/** Some batches of a profile on a loaded state, which each scheduler gets its own copy of. */
 final class Study {
   private static final int LOADING_BATCH = 1_000;
 
@@ -30,32 +30,40 @@ final class Study {
   private final Placement placement;
   private final Map<StateKey, byte[]> loaded = new HashMap<>();
   private final List<Submission> submissions;
-  private final Batch batch;
+  private final int setupCount;
+  private final int batchSize;
   private final SerialRun serial;
 
-  Study(Profile profile, Plan plan, int batchSize, int workerCount) {
+  Study(Profile profile, Plan plan, int batchSize, int batchCount, int workerCount) {
+    this.batchSize = batchSize;
     Workload workload = profile.workload(plan);
     forms = BothForms.example(workload.application());
     placement = Placement.even(workerCount);
     List<Scenario.Request> requests = new ArrayList<>();
     workload.setup().forEach(phase -> phase.calls().forEach(call -> requests.add(requestOf(call))));
-    int setupCount = requests.size();
-    LongStream.range(0, batchSize).forEach(i -> requests.add(requestOf(workload.request(i))));
+    setupCount = requests.size();
+    for (int i = 0; i < batchSize * batchCount; i++) {
+      baton.workloads.Call companion = i % batchSize == batchSize / 2 ? workload.companion(i) : null;
+      requests.add(requestOf(companion == null ? workload.request(i) : companion));
+    }
     List<Submission> log =
         requests.stream().<Submission>map(it -> forms.submission(it.id(), it.call())).toList();
     load(log.subList(0, setupCount));
     submissions = log.subList(setupCount, log.size());
-    batch = SerialRun.batchOf(setupCount, log.size());
     serial = new SerialRun(new Scenario(profile.toString(), forms, requests));
   }
 
-  /** Runs the batch on the real engine, and checks every reply. */
-  BatchSimulator simulate(Tuning tuning) {
+  /** Runs the batches on the real engine, and checks every reply. */
+  BatchSimulator simulate(Tuning tuning, int mostRounds) {
     BatchSimulator cluster =
         new BatchSimulator(forms.program(), placement, tuning, loaded, new SplittableRandom(1));
-    BatchSimulator.Result result = cluster.run(batch, submissions);
-    for (int i = 0; i < submissions.size(); i++) {
-      serial.check((int) batch.firstPosition() + i, result.replies().get(i));
+    for (int from = 0; from < submissions.size(); from += batchSize) {
+      Batch batch = SerialRun.batchOf(setupCount + from, setupCount + from + batchSize);
+      BatchSimulator.Result result =
+          cluster.run(batch, submissions.subList(from, from + batchSize), mostRounds);
+      for (int i = 0; i < batchSize; i++) {
+        serial.check(setupCount + from + i, result.replies().get(i));
+      }
     }
     return cluster;
   }
@@ -67,17 +75,19 @@ final class Study {
         cluster.countAt(0, Counter.CRITICAL_PATH_WORK));
   }
 
+  /** Of the first batch, as is the textbook's cost. */
   long serialCalls() {
     IntFunction<SerialStore.Trace> commit = runner(new SerialStore(forms.program(), loaded), true);
-    return LongStream.range(0, submissions.size()).map(i -> commit.apply((int) i).calls()).sum();
+    return LongStream.range(0, batchSize).map(i -> commit.apply((int) i).calls()).sum();
   }
 
   Cost textbook() {
     SerialStore store = new SerialStore(forms.program(), loaded);
-    return Textbook.run(placement, submissions.size(), runner(store, false), runner(store, true));
+    return Textbook.run(placement, batchSize, runner(store, false), runner(store, true));
   }
 
   private IntFunction<SerialStore.Trace> runner(SerialStore store, boolean keepsEffects) {
+    Batch batch = SerialRun.batchOf(setupCount, setupCount + batchSize);
     return i ->
         store.run(
             (Submission.Call) submissions.get(i),

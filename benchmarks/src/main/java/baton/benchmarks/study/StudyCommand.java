@@ -7,7 +7,9 @@ import baton.simulator.batch.BatchSimulator;
 import baton.steps.RunnerThread;
 import baton.workloads.Plan;
 import baton.workloads.Profile;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.LongSummaryStatistics;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -33,6 +35,17 @@ public final class StudyCommand implements Callable<Integer> {
   @Option(names = "--batch", description = "Requests in the batch.")
   private int batchSize = 10_000;
 
+  @Option(
+      names = "--batches",
+      description = "More than one gives means, and a column for the choice among policies.")
+  private int batchCount = 1;
+
+  @Option(names = "--most-rounds", description = "Gives up on a batch after this many.")
+  private int mostRounds = 400;
+
+  @Option(names = "--sprints", description = "Sprints for each worker; 0 is pure lock-step.")
+  private int sprintsPerWorker = Tuning.DEFAULT.sprintsPerWorker();
+
   @Option(names = "--workers", description = "Simulated workers.")
   private int workerCount = 128;
 
@@ -56,27 +69,39 @@ public final class StudyCommand implements Callable<Integer> {
   }
 
   private void printTable() {
+    Map<String, List<Policy>> columns = new LinkedHashMap<>();
+    policies.forEach(policy -> columns.put(policy.name(), List.of(policy)));
+    if (batchCount > 1) {
+      columns.put("chosen", Tuning.DEFAULT.policies());
+    }
     StringJoiner heading = newRow().add("profile").add("serial calls").add("textbook");
-    policies.forEach(policy -> heading.add(policy.name()));
-    System.out.println(heading + "\n|" + " --- |".repeat(3 + policies.size()));
+    columns.keySet().forEach(heading::add);
+    System.out.println(heading + "\n|" + " --- |".repeat(3 + columns.size()));
     for (String profile : profiles) {
       Plan plan = Plan.of(seed, scale, stockRequests);
-      Study study = new Study(Profile.named(profile), plan, batchSize, workerCount);
+      Study study = new Study(Profile.named(profile), plan, batchSize, batchCount, workerCount);
       StringJoiner row = newRow().add(profile);
       row.add("%.1f".formatted((double) study.serialCalls() / batchSize));
-      row.add(study.textbook().perTransaction(batchSize));
-      for (Policy policy : policies) {
-        BatchSimulator cluster = study.simulate(Tuning.DEFAULT.withPolicies(List.of(policy)));
-        row.add(Study.costOf(cluster).perTransaction(batchSize));
-        if (printsCounters) {
-          printCounters(policy, cluster);
-        }
-      }
+      row.add(study.textbook().perTransaction(batchSize, 1));
+      columns.forEach((name, choices) -> row.add(cell(study, name, choices)));
       System.out.println(row);
     }
   }
 
-  private static void printCounters(Policy policy, BatchSimulator cluster) {
+  private String cell(Study study, String name, List<Policy> choices) {
+    Tuning tuning = Tuning.DEFAULT.withPolicies(choices).withSprintsPerWorker(sprintsPerWorker);
+    try {
+      BatchSimulator cluster = study.simulate(tuning, mostRounds);
+      if (printsCounters) {
+        printCounters(name, cluster);
+      }
+      return Study.costOf(cluster).perTransaction(batchSize, batchCount);
+    } catch (BatchSimulator.Unsettled _) {
+      return "over " + mostRounds;
+    }
+  }
+
+  private static void printCounters(String policy, BatchSimulator cluster) {
     for (Counter counter : Counter.values()) {
       LongSummaryStatistics counts = cluster.acrossWorkers(counter);
       System.out.printf("%s %-24s%,14d%,12d%n", policy, counter, counts.getSum(), counts.getMax());

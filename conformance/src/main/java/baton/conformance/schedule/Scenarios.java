@@ -114,11 +114,21 @@ public final class Scenarios {
           switch (random.nextInt(8)) {
             case 0 -> Call.of("Tangle", "sprout", from, knots);
             case 1 -> Call.of("Tangle", "balance", random.nextInt(40) == 0 ? 0 : 1 + from % 2);
+            case 5 -> random.nextInt(6) == 0 ? rollCall(from, knots) : walk(random, from, knots);
             case 2, 3, 4 -> Call.on("Knot", "k" + from, "pull", knots, random.nextInt(4));
-            default -> Call.of("Tangle", "walk", from, knots, 1 + random.nextInt(4));
+            default -> walk(random, from, knots);
           });
     }
     return numbered("tangle", TANGLE, calls);
+  }
+
+  private static Call walk(SplittableRandom random, int from, int knots) {
+    return Call.of("Tangle", "walk", from, knots, 1 + random.nextInt(4));
+  }
+
+  private static Call rollCall(int from, int knots) {
+    List<String> keys = IntStream.range(from, from + 70).mapToObj(n -> "k" + n).toList();
+    return Call.of("Tangle", "rollCall", keys, knots);
   }
 
   private static Scenario numbered(String name, BothForms forms, List<Call> calls) {

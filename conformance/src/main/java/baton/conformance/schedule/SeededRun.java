@@ -85,6 +85,7 @@ public final class SeededRun {
           tuning.withPolicies(List.of(Policy.values()[random.nextInt(Policy.values().length)]));
     }
     tuning = tuning.withSprintsPerWorker(SPRINTS_PER_WORKER[random.nextInt(3)]);
+    tuning = tuning.withTellingCount(1 + random.nextInt(20));
     switch (random.nextInt(12)) {
       case 0 -> tuning = tuning.withPrefixCount(1 + random.nextInt(50));
       case 1 -> tuning = tuning.withPrefixBytes(random.nextInt(50_000));

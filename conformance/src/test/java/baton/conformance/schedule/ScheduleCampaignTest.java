@@ -18,6 +18,8 @@ class ScheduleCampaignTest {
           Counter.MISSES,
           Counter.HUDDLE_CAPS,
           Counter.SPRINT_VISITS,
+          Counter.SCOUTS,
+          Counter.SHORT_GUESSES,
           Counter.COPIES,
           Counter.SPOILED_PREFIXES,
           Counter.OVERFULL_PREFIXES,

@@ -11,6 +11,8 @@ enum Alarm {
   OVERFULL,
   /** A sprint left visits to run in the next round. */
   UNFINISHED,
+  /** A transaction came to an object that it had not met, and that a huddle would need. */
+  FOUND,
   /** Some replies cannot be given until the closing round has arrived. */
   WAITING;
 

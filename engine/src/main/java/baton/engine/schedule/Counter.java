@@ -29,6 +29,10 @@ public enum Counter {
   HUDDLE_CAPS,
   /** Calls that left a huddle, because the guess had not found their object. */
   MISSES,
+  /** Objects claimed for a transaction that the guess had not taken there. */
+  SCOUTS,
+  /** Guesses that stopped at the round after which earlier ones found nothing new. */
+  SHORT_GUESSES,
   LOANS,
   /** Copies lent of objects that the guess only read. */
   COPIES,

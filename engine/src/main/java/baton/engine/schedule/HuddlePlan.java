@@ -44,21 +44,20 @@ final class HuddlePlan {
   private final int[] hosts;
   private final Group largest;
 
-  static byte[] report(List<Timeline> timelines) {
-    BitSet writtenTypes = new BitSet();
-    for (Timeline timeline : timelines) {
-      if (timeline.wasWritten) {
-        writtenTypes.set(timeline.type.number());
-      }
-    }
+  /** Each transaction that is {@code heldBack} is reported as if it had a hot object of its own.
+   * If the guess {@code isCutShort}, so is every shared object: its conflicts are yet to come. */
+  static byte[] report(Timelines timelines, BitSet heldBack, boolean isCutShort) {
+    BitSet writtenTypes = timelines.writtenTypes();
     ByteWriter out = new ByteWriter();
-    for (Timeline timeline : timelines) {
+    heldBack.stream()
+        .forEach(held -> out.writeBoolean(true).writeUnsigned(1).writeUnsigned(1).writeUnsigned(held));
+    for (Timeline timeline : timelines.inPrefix()) {
       int count = timeline.visitors.count();
       // The guess may have missed a write, and writing a copy spoils the whole prefix.
       timeline.wasWritten |=
           count <= FEW_READERS && !timeline.isCopied && writtenTypes.get(timeline.type.number());
       if (timeline.isHot || (timeline.wasWritten && count > 1)) {
-        out.writeBoolean(timeline.isHot);
+        out.writeBoolean(timeline.isHot || isCutShort);
         out.writeUnsigned(count + timeline.encodedBytes / BYTES_PER_VISITOR).writeUnsigned(count);
         for (int i = 0; i < count; i++) {
           out.writeUnsigned(timeline.visitors.get(i) - (i == 0 ? 0 : timeline.visitors.get(i - 1)));
@@ -68,7 +67,7 @@ final class HuddlePlan {
     return out.toByteArray();
   }
 
-  HuddlePlan(SortedMap<Integer, byte[]> reports, int transactionCount, int workerCount) {
+  HuddlePlan(SortedMap<Integer, byte[]> reports, int transactionCount, int workerCount, boolean takesEveryone) {
     parents = new int[transactionCount];
     Arrays.setAll(parents, transaction -> transaction);
     List<SharedObject> objects = new ArrayList<>();
@@ -81,7 +80,11 @@ final class HuddlePlan {
     hosts = new int[transactionCount];
     for (int transaction = 0; transaction < transactionCount; transaction++) {
       Group group = groupsByRoot[rootOf(transaction)];
-      hosts[transaction] = group != null && group.isHot ? group.host : NO_HOST;
+      if (group != null && group.isHot) {
+        hosts[transaction] = group.host;
+      } else {
+        hosts[transaction] = takesEveryone ? loneHost(transaction, workerCount) : NO_HOST;
+      }
     }
   }
 
@@ -101,6 +104,11 @@ final class HuddlePlan {
   /** Whether the largest huddle is much more than the visitors of its busiest object. */
   boolean isTiedByChance() {
     return 2 * largest.transactionCount > Math.max(3 * largest.mostVisitors, hosts.length / 2);
+  }
+
+  /** For a transaction that shares no written object. Any worker will do but the busiest. */
+  private int loneHost(int transaction, int workerCount) {
+    return (largest.host + 1 + transaction % Math.max(1, workerCount - 1)) % workerCount;
   }
 
   private void link(int holder, ByteReader report, List<SharedObject> objects) {

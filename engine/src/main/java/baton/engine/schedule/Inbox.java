@@ -15,11 +15,13 @@ final class Inbox {
   private final Speculation speculation;
   private final Ledger ledger;
   private final Lending lending;
+  private final Scouts scouts;
 
   /** Pairs of transaction and hop. Like visits, aborts must wait for the round's retractions. */
   private final IntList aborts = new IntArrayList();
 
-  Inbox(Worksite site, Speculation speculation, Ledger ledger, Lending lending) {
+  Inbox(Worksite site, Speculation speculation, Ledger ledger, Lending lending, Scouts scouts) {
+    this.scouts = scouts;
     this.site = site;
     this.speculation = speculation;
     this.ledger = ledger;
@@ -71,11 +73,9 @@ final class Inbox {
         String key = in.readString();
         ledger.inspect(asker, new StateKey(in.readString(), key));
       }
+      case SCOUT -> scouts.arrive(readNumber(in), readType(in), in.readString());
       case LOAN -> lending.borrow(readType(in), in.readString(), in.readBytes(), in.readBoolean());
-      case HOMECOMING -> {
-        StateKey name = new StateKey(readType(in).name(), in.readString());
-        site.timelines().replace(name, in.readBytes());
-      }
+      case HOMECOMING -> site.timelines().replace(readType(in), in.readString(), in.readBytes());
       case RECORD -> ledger.record(readNumber(in), RequestRecord.readReply(in));
       case REPLY -> ledger.reply(readNumber(in), RequestRecord.readReply(in));
       default -> throw new IllegalStateException(kind + " was not broadcast");

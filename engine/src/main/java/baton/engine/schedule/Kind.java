@@ -11,6 +11,7 @@ enum Kind {
   CLAIM,
   LOOKUP,
   INSPECT,
+  SCOUT,
   LOAN,
   HOMECOMING,
   RECORD,

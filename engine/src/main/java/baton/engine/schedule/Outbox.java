@@ -4,6 +4,7 @@ import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.grid.Exchange;
 import baton.engine.grid.Tally;
+import baton.steps.EntityType;
 import baton.steps.bytes.ByteWriter;
 
 /** Writes one round's messages, which {@link Inbox} reads. */
@@ -61,6 +62,10 @@ final class Outbox {
 
   void inspect(int owner, int transaction, Submission.Inspect inspect) {
     question(owner, Kind.INSPECT, transaction, inspect.key()).writeString(inspect.typeName());
+  }
+
+  void scout(int owner, int transaction, EntityType type, String key) {
+    to(owner, Kind.SCOUT).writeUnsigned(transaction).writeUnsigned(type.number()).writeString(key);
   }
 
   void loan(int worker, Timeline timeline, byte[] state) {

@@ -7,15 +7,15 @@ import java.util.List;
  * tallies, so every worker picks the same one.
  */
 final class PolicyChooser {
-  /** Below this, the rounds that any policy needs drown the differences between them. */
-  private static final int SMALLEST_TELLING_COUNT = 256;
-
   /** Trials are slow batches, so they must be too rare to show at the 99th percentile. */
   private static final int SHORTEST_TRIAL_GAP = 16;
 
   private static final int LONGEST_TRIAL_GAP = 4096;
   private static final double SMOOTHING = 0.25;
   private static final double CLEAR_WIN = 0.9;
+
+  /** Repair can take a hundred times its usual cost once the traffic changes. */
+  private static final double REPAIR_ALLOWANCE = 2.5;
 
   /** A trial gives way to the favourite once it has cost as much as that would have. */
   record Choice(Policy first, Policy fallback, double budget, double workPerRound) {
@@ -42,12 +42,14 @@ final class PolicyChooser {
   }
 
   private final List<Candidate> candidates;
+  private final int smallestTellingCount;
   private final double workPerRound;
   private Candidate favourite;
   private Candidate running;
   private long prefixNumber;
 
-  PolicyChooser(List<Policy> policies, int workerCount) {
+  PolicyChooser(List<Policy> policies, int smallestTellingCount, int workerCount) {
+    this.smallestTellingCount = smallestTellingCount;
     candidates = policies.stream().map(Candidate::new).toList();
     favourite = candidates.getFirst();
     workPerRound = 100 * Math.sqrt(workerCount); // A round's packets grow with the grid's side.
@@ -55,7 +57,7 @@ final class PolicyChooser {
 
   Choice choose(int transactionCount) {
     running = favourite;
-    if (transactionCount >= SMALLEST_TELLING_COUNT) {
+    if (transactionCount >= smallestTellingCount && favourite.rounds > 0) {
       for (Candidate candidate : candidates) {
         if (candidate != favourite && isDue(candidate, transactionCount)) {
           running = candidate;
@@ -63,13 +65,24 @@ final class PolicyChooser {
         }
       }
     }
-    return new Choice(
-        running.policy, favourite.policy, cost(favourite, transactionCount), workPerRound);
+    double usualCost = cost(favourite, transactionCount);
+    return favourite.policy == Policy.REPAIR_ALONE
+        ? new Choice(running.policy, safest().policy, REPAIR_ALLOWANCE * usualCost, workPerRound)
+        : new Choice(running.policy, favourite.policy, usualCost, workPerRound);
   }
 
   /** {@code work} adds up, round by round, the work of the busiest worker. */
   void learn(int transactionCount, int rounds, long work) {
-    if (transactionCount < SMALLEST_TELLING_COUNT) {
+    if (running == favourite
+        && favourite.policy == Policy.REPAIR_ALONE
+        && rounds * workPerRound + work > REPAIR_ALLOWANCE * cost(favourite, transactionCount)) {
+      favourite.trialGap = SHORTEST_TRIAL_GAP;
+      favourite.nextTrial = prefixNumber + SHORTEST_TRIAL_GAP;
+      favourite = safest();
+      favourite.rounds = 0; // What it cost before says nothing about this traffic.
+      return;
+    }
+    if (transactionCount < smallestTellingCount) {
       return;
     }
     prefixNumber++;
@@ -80,6 +93,10 @@ final class PolicyChooser {
     if (running != favourite) {
       judgeTrial(transactionCount);
     }
+  }
+
+  private Candidate safest() {
+    return candidates.getFirst();
   }
 
   private void judgeTrial(int transactionCount) {

@@ -33,15 +33,14 @@ final class Prefix {
     ANSWERING
   }
 
-  /** A round with sprints takes a guess about as far as this many without. */
-  private static final int SPRINT_ROUND_WEIGHT = 64;
-
   private final Worksite site;
   private final Window window;
   private final Outbox outbox;
   private final Sprints sprints;
   private final Tuning tuning;
   private final PolicyChooser.Choice choice;
+  private final Guess guess;
+  private final Scouts scouts;
   private final Speculation speculation;
   private final Ledger ledger;
   private final Lending lending;
@@ -50,8 +49,6 @@ final class Prefix {
   private int roundCount;
   private int huddleCount;
   private int roundsSinceHuddle;
-  private int roundsGuessing;
-  private long peakMessageCount;
   private long roundWork;
   private long criticalPathWork;
   private long digest;
@@ -63,6 +60,7 @@ final class Prefix {
       Exchange exchange,
       Tuning tuning,
       PolicyChooser.Choice choice,
+      Guess guess,
       boolean copies) {
     this.site = site;
     this.window = window;
@@ -70,10 +68,12 @@ final class Prefix {
     sprints = new Sprints(exchange, site.self());
     this.tuning = tuning;
     this.choice = choice;
-    speculation = new Speculation(site, window, outbox, tuning.prefixBytes(), this::turnsHot);
+    this.guess = guess;
+    scouts = new Scouts(site, outbox, tuning.mostHuddles() > 0);
+    speculation = new Speculation(site, window, outbox, scouts, tuning.prefixBytes(), this::turnsHot);
     ledger = new Ledger(site, window, outbox);
     lending = new Lending(site, outbox, copies);
-    inbox = new Inbox(site, speculation, ledger, lending);
+    inbox = new Inbox(site, speculation, ledger, lending, scouts);
   }
 
   int roundCount() {
@@ -88,11 +88,16 @@ final class Prefix {
     return wasTiedByChance;
   }
 
+  Guess guess() {
+    return guess;
+  }
+
   long digest() {
     return digest;
   }
 
   void start() {
+    site.tracker().beginRound();
     window.forEachOwnSubmission(
         (submission, transaction) -> {
           ledger.submit(submission, transaction);
@@ -136,7 +141,9 @@ final class Prefix {
           abandon();
           yield Alarm.OVERFULL.isRaisedIn(tally) ? Progress.OVERFULL : Progress.SPOILED;
         }
-        yield tally.messageCount() == 0 && tally.alarmBits() == 0 ? close() : run(delivery);
+        guess.follow(tally, roundCount);
+        int pendingBits = tally.alarmBits() & ~Alarm.FOUND.bitIf(true);
+        yield tally.messageCount() == 0 && pendingBits == 0 ? close() : run(delivery);
       }
       case CLOSING, ANSWERING -> finish(delivery);
     };
@@ -148,17 +155,23 @@ final class Prefix {
 
   private Progress run(Delivery delivery) {
     boolean isHuddling = phase == Phase.REPORTING;
+    site.tracker().beginRound();
+    if (Alarm.HOT.isRaisedIn(delivery.tally())) {
+      scouts.guessing();
+    }
     SortedMap<Integer, byte[]> reports = inbox.readBroadcasts(delivery);
     if (isHuddling) {
-      huddle(new HuddlePlan(reports, window.count(), site.placement().workerCount()));
+      huddle(new HuddlePlan(reports, window.count(), site.placement().workerCount(), guess.huddlesEveryone()));
     }
     roundWork = inbox.readMessages(delivery);
     ledger.judge();
-    phase = !isHuddling && endsGuess(delivery.tally()) ? Phase.REPORTING : Phase.RUNNING;
+    scouts.register();
+    boolean endsGuess = !isHuddling && guess.endsWith(delivery.tally(), roundCount, policy());
+    phase = endsGuess ? Phase.REPORTING : Phase.RUNNING;
     // A report must be the last word of its round, and loans must arrive before any visit to them.
     runVisits(phase == Phase.RUNNING && !isHuddling && isSparse(delivery.tally().messageCount()));
     if (phase == Phase.REPORTING) {
-      outbox.report(HuddlePlan.report(site.timelines().inPrefix()));
+      outbox.report(HuddlePlan.report(site.timelines(), scouts.heldBack(), guess.isBeingCutShort()));
     }
     finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
@@ -171,7 +184,9 @@ final class Prefix {
   private void runVisits(boolean maySprint) {
     speculation.runDue(maySprint ? sprints::launch : outbox::hop);
     roundWork += countCalls();
-    roundsGuessing += maySprint && roundsGuessing > 0 ? SPRINT_ROUND_WEIGHT : 0;
+    if (maySprint) {
+      guess.sprinted();
+    }
   }
 
   private long countCalls() {
@@ -186,20 +201,12 @@ final class Prefix {
     }
   }
 
-  private boolean endsGuess(Tally tally) {
-    long messageCount = tally.messageCount() + (Alarm.UNFINISHED.isRaisedIn(tally) ? 1 : 0);
-    peakMessageCount = Math.min(window.count(), Math.max(peakMessageCount, messageCount));
-    return Alarm.HOT.isRaisedIn(tally)
-        && policy().endsGuess(messageCount, peakMessageCount, ++roundsGuessing);
-  }
-
   private void huddle(HuddlePlan plan) {
     speculation.dropHuddled(plan);
     lending.lend(plan);
     window.forEachOwnSubmission(
         (submission, transaction) -> {
-          if (plan.isHuddled(transaction) && !speculation.isCancelled(transaction)) {
-            Submission.Call call = (Submission.Call) submission;
+          if (submission instanceof Submission.Call call && plan.isHuddled(transaction) && !speculation.isCancelled(transaction)) {
             outbox.hop(plan.hostOf(transaction), firstHop(call, transaction));
             site.counters().increment(Counter.REEXECUTIONS);
           }
@@ -207,8 +214,8 @@ final class Prefix {
     wasTiedByChance |= plan.isTiedByChance();
     huddleCount++;
     roundsSinceHuddle = 0;
-    roundsGuessing = 0;
-    peakMessageCount = 0;
+    guess.huddled();
+    scouts.huddled();
     site.counters().increment(Counter.HUDDLES);
     site.counters().add(Counter.SECOND_HUDDLES, huddleCount == 2 ? 1 : 0);
     site.counters().add(Counter.HUDDLE_CAPS, huddleCount == tuning.mostHuddles() ? 1 : 0);

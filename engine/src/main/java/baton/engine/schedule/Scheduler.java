@@ -39,6 +39,7 @@ public final class Scheduler {
   private final Exchange exchange;
   private final PolicyChooser chooser;
   private final PrefixSizer sizer;
+  private final Horizon horizon;
   private final Worksite site;
   private int prefixesUntilCopies;
   private boolean isAdvancing;
@@ -56,8 +57,9 @@ public final class Scheduler {
     this.tuning = tuning;
     this.effects = effects;
     exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
-    chooser = new PolicyChooser(tuning.policies(), placement.workerCount());
+    chooser = new PolicyChooser(tuning.policies(), tuning.tellingCount(), placement.workerCount());
     sizer = new PrefixSizer(tuning.prefixCount(), placement.workerCount());
+    horizon = new Horizon(tuning.tellingCount());
     site = Worksite.of(program, self, placement, new Overlay(store), counters);
   }
 
@@ -146,6 +148,7 @@ public final class Scheduler {
       }
       case SPOILED -> {
         counters.increment(Counter.SPOILED_PREFIXES);
+        horizon.failed();
         prefixesUntilCopies = PREFIXES_WITHOUT_COPIES;
         startPrefix(window.firstPosition(), window.count());
       }
@@ -161,7 +164,8 @@ public final class Scheduler {
   private void startPrefix(long position, int mostTransactions) {
     window = window.startingAt(position, mostTransactions);
     PolicyChooser.Choice choice = chooser.choose(window.count());
-    prefix = new Prefix(site, window, exchange, tuning, choice, prefixesUntilCopies == 0);
+    Guess guess = horizon.newGuess(window.count());
+    prefix = new Prefix(site, window, exchange, tuning, choice, guess, prefixesUntilCopies == 0);
     prefix.start();
   }
 
@@ -170,6 +174,8 @@ public final class Scheduler {
     counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
     sizer.learn(window.count(), prefix.wasTiedByChance());
+    horizon.learn(prefix.guess(), window.count(), prefix.roundCount());
+    counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
     digest += prefix.digest();
     if (!window.endsBatch()) {
       int remainingCount = (int) (window.batch().endPosition() - window.endPosition());

@@ -28,6 +28,7 @@ final class Speculation {
   private final Worksite site;
   private final Window window;
   private final Outbox outbox;
+  private final Scouts scouts;
   private final Carrier byRound;
   private final long mostBytes;
   private final Stay[] stays;
@@ -41,7 +42,8 @@ final class Speculation {
   private long visitBytes;
 
   Speculation(
-      Worksite site, Window window, Outbox outbox, long mostBytes, Predicate<Timeline> turnsHot) {
+      Worksite site, Window window, Outbox outbox, Scouts scouts, long mostBytes, Predicate<Timeline> turnsHot) {
+    this.scouts = scouts;
     this.site = site;
     this.window = window;
     this.outbox = outbox;
@@ -54,6 +56,8 @@ final class Speculation {
 
   int alarmBits() {
     return rewinder.alarmBits()
+        | scouts.alarmBits()
+        | Alarm.FOUND.bitIf(site.tracker().hasFound())
         | Alarm.OVERFULL.bitIf(isOverfull())
         | Alarm.UNFINISHED.bitIf(!due.isEmpty());
   }
@@ -199,7 +203,7 @@ final class Speculation {
     }
     while (stay.nextToRun != null) {
       Visit visit = stay.nextToRun;
-      publish(stay, visit, execute(stay, visit), newHops);
+      publish(stay, visit, scouts.after(stay, visit, execute(stay, visit)), newHops);
     }
     if (!stay.isUndone && isAborted(stay)) {
       rewinder.undoAborted(stay);
@@ -222,7 +226,7 @@ final class Speculation {
           case Visit.Call call -> site.runner().resume(stay.parking, facts, call.message());
           case Visit.Return(byte[] message) -> site.runner().resume(stay.parking, facts, message);
         };
-    site.tracker().endVisit();
+    site.tracker().endVisit(outcome);
     return outcome;
   }
 

@@ -31,6 +31,9 @@ final class Stay {
   /** The transaction aborted, so its writes here were taken back, although its outcomes stand. */
   boolean isUndone;
 
+  /** One bit, by hash, for each object that it has met here. */
+  private long metBits;
+
   Stay(int transaction, ReplyRoute route, Parking parking) {
     this.transaction = transaction;
     this.route = route;
@@ -84,6 +87,13 @@ final class Stay {
     hasRun = false;
     isStale = false;
     isUndone = false;
+  }
+
+  /** Whether that is surely the first time. */
+  boolean meets(Timeline timeline) {
+    long before = metBits;
+    metBits |= 1L << (timeline.key.hashCode() + timeline.type.number());
+    return metBits != before;
   }
 
   boolean endsInAbort() {

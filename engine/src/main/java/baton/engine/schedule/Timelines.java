@@ -7,6 +7,7 @@ import baton.engine.state.StateKey;
 import baton.steps.EntityType;
 import baton.steps.Runner;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Timelines {
   private final Map<StateKey, Timeline> cache = new HashMap<>();
   private final List<Timeline> inPrefix = new ArrayList<>();
   private final List<Timeline> unread = new ArrayList<>();
+  private final BitSet changedTypes = new BitSet();
   private TimelineTable table = new TimelineTable(0);
   private long prefixBytes;
   private long cachedBytes;
@@ -108,7 +110,9 @@ final class Timelines {
   }
 
   /** A lent object has come home changed. */
-  void replace(StateKey name, byte[] state) {
+  void replace(EntityType type, String key, byte[] state) {
+    StateKey name = new StateKey(type.name(), key);
+    changedTypes.set(type.number());
     cache.remove(name);
     overlay.write(name, state);
   }
@@ -121,6 +125,17 @@ final class Timelines {
 
   List<Timeline> inPrefix() {
     return inPrefix;
+  }
+
+  /** Those written in this prefix, and those of which an object has ever been changed here. */
+  BitSet writtenTypes() {
+    BitSet types = (BitSet) changedTypes.clone();
+    for (Timeline timeline : inPrefix) {
+      if (timeline.wasWritten) {
+        types.set(timeline.type.number());
+      }
+    }
+    return types;
   }
 
   long prefixBytes() {
@@ -139,6 +154,9 @@ final class Timelines {
   /** Makes the prefix's writes the settled state. Borrowed objects must have been sent home. */
   void commit(long cacheBytes) {
     for (Timeline timeline : inPrefix) {
+      if (timeline.lastWrite != null && timeline.encoded != Timeline.ABSENT) {
+        changedTypes.set(timeline.type.number());
+      }
       if (!timeline.isBorrowed) {
         commit(timeline);
       }

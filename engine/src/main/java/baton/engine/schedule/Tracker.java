@@ -3,6 +3,7 @@ package baton.engine.schedule;
 import baton.steps.Cell;
 import baton.steps.EntityType;
 import baton.steps.Host;
+import baton.steps.Outcome;
 import baton.steps.Undo;
 
 /** Follows a running visit from object to object, and shows it each as of its place in the log. */
@@ -14,6 +15,8 @@ final class Tracker implements Host {
   private Stay stay;
   private Timeline current;
   private int fromMark;
+  private boolean hasFound;
+  private boolean hasFoundAbsent;
 
   Tracker(int self) {
     this.self = self;
@@ -30,9 +33,21 @@ final class Tracker implements Host {
     this.rewinder = rewinder;
   }
 
-  void endVisit() {
+  /** A huddle can do without an object that nobody else visits, if it is created at the very end. */
+  void endVisit(Outcome outcome) {
     leave();
     stay = null;
+    hasFound |= hasFoundAbsent && !(outcome instanceof Outcome.Committed);
+    hasFoundAbsent = false;
+  }
+
+  /** Whether a transaction has come to a new object in this round. */
+  boolean hasFound() {
+    return hasFound;
+  }
+
+  void beginRound() {
+    hasFound = false;
   }
 
   @Override
@@ -63,6 +78,10 @@ final class Tracker implements Host {
     rewinder.beforeTouch(timeline, stay.transaction);
     timelines.decode(timeline);
     timeline.visitors.add(stay.transaction);
+    if (stay.meets(timeline)) {
+      hasFound |= timeline.entity != null || timeline.visitors.isShared();
+      hasFoundAbsent |= timeline.entity == null;
+    }
     current = timeline;
     fromMark = undo.mark();
   }

@@ -37,6 +37,10 @@ final class Visitors {
     return size;
   }
 
+  boolean isShared() {
+    return size > 1;
+  }
+
   /** In ascending order, for indexes below {@link #count}. */
   int get(int index) {
     return transactions == null ? last : transactions[index];

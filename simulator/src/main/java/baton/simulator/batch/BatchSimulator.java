@@ -23,6 +23,15 @@ import java.util.stream.IntStream;
 public final class BatchSimulator {
   public record Result(List<Reply> replies, long digest, int rounds) {}
 
+  /** A batch took more rounds than it was allowed. */
+  public static final class Unsettled extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    Unsettled() {
+      super("the batch does not settle");
+    }
+  }
+
   /** Enough for the longest transaction that the default limits allow, many times over. */
   private static final long MOST_ROUNDS = 2_000_000;
 
@@ -56,6 +65,11 @@ public final class BatchSimulator {
 
   /** Deals the submissions out in pieces, and returns their replies in order. */
   public Result run(Batch batch, List<Submission> submissions) {
+    return run(batch, submissions, MOST_ROUNDS);
+  }
+
+  /** The simulator cannot be used again after it has thrown {@link Unsettled}. */
+  public Result run(Batch batch, List<Submission> submissions, long mostRounds) {
     List<List<Piece>> pieces = deal(batch.firstPosition(), submissions);
     for (int number = 0; number < workers.size(); number++) {
       SimulatedWorker worker = workers.get(number);
@@ -65,12 +79,12 @@ public final class BatchSimulator {
         pending.add(worker::applyOldestCut);
       }
     }
-    long lastRound = workers.getFirst().scheduler.counters().get(Counter.ROUNDS) + MOST_ROUNDS;
+    long lastRound = workers.getFirst().scheduler.counters().get(Counter.ROUNDS) + mostRounds;
     while (!pending.isEmpty()) {
       Collections.swap(pending, random.nextInt(pending.size()), pending.size() - 1);
       pending.removeLast().run();
       if (workers.getFirst().scheduler.counters().get(Counter.ROUNDS) > lastRound) {
-        throw new AssertionError("the batch does not settle");
+        throw new Unsettled();
       }
     }
     return gather(batch, pieces);

@@ -83,6 +83,7 @@ public final class Execution extends Context {
   void beginVisit(Facts facts) {
     depthLimit = facts.limits().depth();
     values.beginVisit(facts);
+    references.clear();
     depth = 0;
     suspended = false;
     firstPushed = null;

@@ -66,7 +66,7 @@ public final class FrameReader {
     int tag = (int) in.readUnsigned();
     return tag == FrameWriter.NULL
         ? null
-        : execution.program.steps().shell(tag - 1, in.readString());
+        : execution.shell(execution.entityType(tag - 1), in.readString());
   }
 
   public Object readObject() {

@@ -1,5 +1,8 @@
 package baton.steps.run;
 
+import baton.Entity;
+import java.util.ArrayList;
+import java.util.List;
 import baton.steps.Cell;
 import baton.steps.Runner;
 
@@ -11,7 +14,23 @@ final class ParkedFrames implements Runner.Parking {
    */
   record Segment(ReturnAddress address, Cell cell, Frame top, ReturnAddress next, Segment older) {}
 
+  private static final int MOST_REFERENCES = 16;
+
   private Segment newest;
+  private List<Entity> references = List.of();
+
+  /** Notes what a visit had in hand, since parked frames may hold it. The earliest are kept. */
+  void remember(List<Entity> inHand) {
+    if (references.isEmpty() && newest != null) {
+      references = new ArrayList<>(inHand);
+    } else if (newest != null && references.size() < MOST_REFERENCES) {
+      references.addAll(inHand);
+    }
+  }
+
+  List<Entity> references() {
+    return references;
+  }
 
   void park(ReturnAddress address, Cell cell, Frame top, ReturnAddress next) {
     newest = new Segment(address, cell, top, next, newest);
@@ -29,6 +48,7 @@ final class ParkedFrames implements Runner.Parking {
 
   @Override
   public void clear() {
+    references = List.of();
     for (; newest != null; newest = newest.older) {
       FiberFrame.discardAll(newest.top);
     }

@@ -1,5 +1,7 @@
 package baton.steps.run;
 
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 import baton.Abort;
 import baton.Entity;
 import baton.steps.Context;
@@ -115,7 +117,9 @@ final class StepRunner implements Runner {
   /** A workflow's arguments are the only values that reach a message without having crossed. */
   private Outcome depart(ParkedFrames parking) {
     try {
-      return messages.call(rest, parking);
+      Outcome call = messages.call(rest, parking);
+      parking.remember(execution.references);
+      return call;
     } catch (Unencodable problem) {
       String reason = "an argument cannot be sent to another worker: " + problem.getMessage();
       return Finish.aborted(execution, execution.meter.unsupported(reason));
@@ -180,6 +184,11 @@ final class StepRunner implements Runner {
       throw error;
     }
     return execution.meter.verdict(execution.thrown);
+  }
+
+  @Override
+  public void forEachReference(Parking parking, BiConsumer<EntityType, String> action) {
+    Stream.concat(((ParkedFrames) parking).references().stream(), execution.references.stream()).distinct().forEach(entity -> action.accept(execution.typeOf(entity), entity.key()));
   }
 
   @Override

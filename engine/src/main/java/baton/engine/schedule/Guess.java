@@ -1,0 +1,84 @@
+package baton.engine.schedule;
+
+import baton.engine.grid.Tally;
+
+/** Follows one prefix's tallies, and decides when its guess has gone far enough to huddle. */
+final class Guess {
+  static final int UNKNOWN = Integer.MAX_VALUE;
+
+  /** A round with sprints takes a guess about as far as this many without. */
+  private static final int SPRINT_ROUND_WEIGHT = 64;
+
+  private final int transactionCount;
+  private final int horizonRound;
+  private final boolean hasLongTail;
+  private int roundsGuessing;
+  private long peakMessageCount;
+  private int lastFindRound;
+  private boolean hasSprinted;
+  private boolean hasHuddled;
+  private boolean wasCutShort;
+
+  /**
+   * @param horizonRound after which earlier guesses found nothing new
+   * @param hasLongTail whether they went on for longer after that than a huddle takes
+   */
+  Guess(int transactionCount, int horizonRound, boolean hasLongTail) {
+    this.hasLongTail = hasLongTail;
+    this.transactionCount = transactionCount;
+    this.horizonRound = horizonRound;
+  }
+
+  /** Takes the tally of the round before {@code round}. */
+  void follow(Tally tally, int round) {
+    if (!hasHuddled && Alarm.FOUND.isRaisedIn(tally)) {
+      lastFindRound = hasSprinted ? UNKNOWN : round - 1;
+    }
+  }
+
+  /** Whether this round's visits are the guess's last. */
+  boolean endsWith(Tally tally, int round, Policy policy) {
+    long messageCount = tally.messageCount() + (Alarm.UNFINISHED.isRaisedIn(tally) ? 1 : 0);
+    peakMessageCount = Math.min(transactionCount, Math.max(peakMessageCount, messageCount));
+    if (!Alarm.HOT.isRaisedIn(tally)) {
+      return false;
+    }
+    if (policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing)) {
+      return true;
+    }
+    boolean isAtHorizon = !hasHuddled && round == horizonRound && policy == Policy.HUDDLE_EARLY;
+    wasCutShort |= isAtHorizon;
+    return isAtHorizon;
+  }
+
+  void sprinted() {
+    hasSprinted = true;
+    roundsGuessing += roundsGuessing > 0 ? SPRINT_ROUND_WEIGHT : 0;
+  }
+
+  void huddled() {
+    hasHuddled = true;
+    roundsGuessing = 0;
+    peakMessageCount = 0;
+  }
+
+  /** Whether the first huddle came at the horizon, with most transactions still on their way. */
+  boolean wasCutShort() {
+    return wasCutShort;
+  }
+
+  /** Whether this huddle's plan must treat every shared object as hot. */
+  boolean isBeingCutShort() {
+    return wasCutShort && !hasHuddled;
+  }
+
+  /** Whether even a transaction without conflicts will finish sooner with its objects at hand. */
+  boolean huddlesEveryone() {
+    return isBeingCutShort() && hasLongTail;
+  }
+
+  /** The last round before the first huddle in which a transaction came to a new object. */
+  int lastFindRound() {
+    return hasHuddled ? lastFindRound : UNKNOWN;
+  }
+}

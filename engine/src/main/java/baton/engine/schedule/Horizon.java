@@ -1,0 +1,60 @@
+package baton.engine.schedule;
+
+/**
+ * Learns after how many rounds a guess finds nothing new.
+ *
+ * <p>A guess is only for finding each transaction's objects, and most transactions meet all of
+ * theirs early, and then go back and forth between them. So now and then a guess runs to its end,
+ * and the next ones stop at the round of its last find.
+ */
+final class Horizon {
+  private static final int SHORT_GUESSES_IN_A_ROW = 128;
+  private static final int FEW_SUCCESSES = 16;
+  private static final int LONGEST_PAUSE = 1024;
+  private static final int SLACK_ROUNDS = 2;
+
+  /** From the report to the settlement, if nothing goes wrong. */
+  private static final int HUDDLE_ROUNDS = 6;
+
+  private final int smallestTellingCount;
+  private int lastFindRound;
+  private int roundsWithFullGuess;
+  private int shortGuessesLeft;
+  private int fullGuessesLeft;
+  private int pauseCount;
+
+  /** A prefix smaller than {@code smallestTellingCount} may lack the rarer transactions. */
+  Horizon(int smallestTellingCount) {
+    this.smallestTellingCount = smallestTellingCount;
+  }
+
+  Guess newGuess(int transactionCount) {
+    return new Guess(
+        transactionCount,
+        shortGuessesLeft > 0 ? lastFindRound : Guess.UNKNOWN,
+        roundsWithFullGuess - lastFindRound > 2 * HUDDLE_ROUNDS);
+  }
+
+  /** {@code rounds} is what the whole prefix took. */
+  void learn(Guess guess, int transactionCount, int rounds) {
+    if (guess.wasCutShort() && rounds > roundsWithFullGuess + SLACK_ROUNDS) {
+      failed();
+    } else if (guess.wasCutShort()) {
+      shortGuessesLeft--;
+    } else if (fullGuessesLeft > 0) {
+      fullGuessesLeft--;
+    } else if (transactionCount >= smallestTellingCount && guess.lastFindRound() != Guess.UNKNOWN) {
+      lastFindRound = guess.lastFindRound();
+      roundsWithFullGuess = rounds;
+      shortGuessesLeft = SHORT_GUESSES_IN_A_ROW;
+    }
+  }
+
+  /** Backs off if short guesses keep failing soon, since each failure is a slow batch. */
+  void failed() {
+    boolean isSoon = shortGuessesLeft > SHORT_GUESSES_IN_A_ROW - FEW_SUCCESSES;
+    pauseCount = isSoon ? Math.min(LONGEST_PAUSE, 4 * pauseCount + 1) : 0;
+    fullGuessesLeft = pauseCount;
+    shortGuessesLeft = 0;
+  }
+}

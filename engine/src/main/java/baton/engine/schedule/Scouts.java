@@ -1,0 +1,112 @@
+package baton.engine.schedule;
+
+import baton.steps.EntityType;
+import baton.steps.Outcome;
+import baton.steps.calls.CallBytes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds objects for a huddle that the guess would reach late or never. A scout makes a transaction
+ * count as a visitor of an object, without running anything there. A wrong one costs only a loan.
+ */
+final class Scouts {
+  /** A transaction that names this many keys takes fewer rounds in a huddle than on the road. */
+  private static final int LEAST_NAMED_KEYS = 64;
+
+  private static final int LEAST_BYTES_PER_KEY = 4;
+
+  /** A larger object is not worth lending on a hunch. */
+  private static final int MOST_OBJECT_BYTES = 4096;
+
+  private record Arrival(int transaction, Timeline timeline) {}
+
+  private final Worksite site;
+  private final Outbox outbox;
+  private final List<Arrival> arrivals = new ArrayList<>();
+
+  /** Transactions that went no further than their first visit here, and wait for a huddle. */
+  private final BitSet heldBack = new BitSet();
+
+  private boolean mayHoldBack;
+  private boolean followsAborts;
+
+  Scouts(Worksite site, Outbox outbox, boolean mayHuddle) {
+    this.site = site;
+    this.outbox = outbox;
+    mayHoldBack = mayHuddle;
+  }
+
+  int alarmBits() {
+    return Alarm.HOT.bitIf(!heldBack.isEmpty());
+  }
+
+  BitSet heldBack() {
+    return heldBack;
+  }
+
+  /** Some object is hot, so an abort may be nothing but a wrong guess. */
+  void guessing() {
+    followsAborts = mayHoldBack;
+  }
+
+  void huddled() {
+    mayHoldBack = false;
+    followsAborts = false;
+    heldBack.clear();
+  }
+
+  /** Right after a visit that ran in a round. Returns the outcome to act on. */
+  Outcome after(Stay stay, Visit visit, Outcome outcome) {
+    int transaction = stay.transaction;
+    if (followsAborts && outcome instanceof Outcome.Aborted) {
+      site.runner()
+          .forEachReference(stay.parking, (type, key) -> send(transaction, type, key));
+    } else if (mayHoldBack
+        && visit.input instanceof Visit.Start start
+        && outcome instanceof Outcome.Call first
+        && (heldBack.get(transaction) || sendToNamedKeys(transaction, start.call(), first))) {
+      heldBack.set(transaction);
+      return new Outcome.Stranded();
+    }
+    return outcome;
+  }
+
+  void arrive(int transaction, EntityType type, String key) {
+    site.timelines().expect(type, key);
+    if (site.timelines().findHere(type, key) instanceof Timeline timeline) {
+      arrivals.add(new Arrival(transaction, timeline));
+    }
+  }
+
+  /** Follows a round's arrivals, so that their objects are read in bulk. */
+  void register() {
+    site.timelines().readExpected();
+    for (Arrival arrival : arrivals) {
+      if (arrival.timeline.encodedBytes <= MOST_OBJECT_BYTES) {
+        arrival.timeline.visitors.add(arrival.transaction);
+      }
+    }
+    arrivals.clear();
+  }
+
+  /** If the first call went to one of many strings among the arguments, so will the next ones. */
+  private boolean sendToNamedKeys(int transaction, byte[] call, Outcome.Call first) {
+    if (call.length < LEAST_NAMED_KEYS * LEAST_BYTES_PER_KEY) {
+      return false;
+    }
+    Set<String> keys = CallBytes.listedStrings(call, LEAST_NAMED_KEYS);
+    if (!keys.contains(first.key())) {
+      return false;
+    }
+    keys.forEach(key -> send(transaction, first.type(), key));
+    return true;
+  }
+
+  private void send(int transaction, EntityType type, String key) {
+    site.counters().increment(Counter.SCOUTS);
+    outbox.scout(site.placement().ownerOf(key), transaction, type, key);
+  }
+}
