@@ -1,7 +1,7 @@
 package baton.steps;
 
-import java.util.function.BiConsumer;
 import baton.Entity;
+import java.util.function.BiConsumer;
 
 /**
  * Runs a program's steps for one worker, on one thread at a time. Many runners may share a thread.

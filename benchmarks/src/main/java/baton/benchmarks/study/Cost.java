@@ -9,6 +9,7 @@ record Cost(long rounds, long calls, long criticalPathWork) {
   String perTransaction(int batchSize, int batchCount) {
     double count = (double) batchSize * batchCount;
     return "%d / %.1f / %.1f"
-        .formatted(Math.round((double) rounds / batchCount), calls / count, criticalPathWork / count);
+        .formatted(
+            Math.round((double) rounds / batchCount), calls / count, criticalPathWork / count);
   }
 }

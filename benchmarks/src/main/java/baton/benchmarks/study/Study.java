@@ -43,7 +43,8 @@ final class Study {
     workload.setup().forEach(phase -> phase.calls().forEach(call -> requests.add(requestOf(call))));
     setupCount = requests.size();
     for (int i = 0; i < batchSize * batchCount; i++) {
-      baton.workloads.Call companion = i % batchSize == batchSize / 2 ? workload.companion(i) : null;
+      baton.workloads.Call companion =
+          i % batchSize == batchSize / 2 ? workload.companion(i) : null;
       requests.add(requestOf(companion == null ? workload.request(i) : companion));
     }
     List<Submission> log =

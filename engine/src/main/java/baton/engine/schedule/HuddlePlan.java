@@ -44,13 +44,16 @@ final class HuddlePlan {
   private final int[] hosts;
   private final Group largest;
 
-  /** Each transaction that is {@code heldBack} is reported as if it had a hot object of its own.
-   * If the guess {@code isCutShort}, so is every shared object: its conflicts are yet to come. */
+  /**
+   * Each transaction that is {@code heldBack} is reported as if it had a hot object of its own. If
+   * the guess {@code isCutShort}, so is every shared object: its conflicts are yet to come.
+   */
   static byte[] report(Timelines timelines, BitSet heldBack, boolean isCutShort) {
     BitSet writtenTypes = timelines.writtenTypes();
     ByteWriter out = new ByteWriter();
     heldBack.stream()
-        .forEach(held -> out.writeBoolean(true).writeUnsigned(1).writeUnsigned(1).writeUnsigned(held));
+        .forEach(
+            held -> out.writeBoolean(true).writeUnsigned(1).writeUnsigned(1).writeUnsigned(held));
     for (Timeline timeline : timelines.inPrefix()) {
       int count = timeline.visitors.count();
       // The guess may have missed a write, and writing a copy spoils the whole prefix.
@@ -67,7 +70,11 @@ final class HuddlePlan {
     return out.toByteArray();
   }
 
-  HuddlePlan(SortedMap<Integer, byte[]> reports, int transactionCount, int workerCount, boolean takesEveryone) {
+  HuddlePlan(
+      SortedMap<Integer, byte[]> reports,
+      int transactionCount,
+      int workerCount,
+      boolean takesEveryone) {
     parents = new int[transactionCount];
     Arrays.setAll(parents, transaction -> transaction);
     List<SharedObject> objects = new ArrayList<>();

@@ -70,7 +70,8 @@ final class Prefix {
     this.choice = choice;
     this.guess = guess;
     scouts = new Scouts(site, outbox, tuning.mostHuddles() > 0);
-    speculation = new Speculation(site, window, outbox, scouts, tuning.prefixBytes(), this::turnsHot);
+    speculation =
+        new Speculation(site, window, outbox, scouts, tuning.prefixBytes(), this::turnsHot);
     ledger = new Ledger(site, window, outbox);
     lending = new Lending(site, outbox, copies);
     inbox = new Inbox(site, speculation, ledger, lending, scouts);
@@ -161,7 +162,9 @@ final class Prefix {
     }
     SortedMap<Integer, byte[]> reports = inbox.readBroadcasts(delivery);
     if (isHuddling) {
-      huddle(new HuddlePlan(reports, window.count(), site.placement().workerCount(), guess.huddlesEveryone()));
+      huddle(
+          new HuddlePlan(
+              reports, window.count(), site.placement().workerCount(), guess.huddlesEveryone()));
     }
     roundWork = inbox.readMessages(delivery);
     ledger.judge();
@@ -171,7 +174,8 @@ final class Prefix {
     // A report must be the last word of its round, and loans must arrive before any visit to them.
     runVisits(phase == Phase.RUNNING && !isHuddling && isSparse(delivery.tally().messageCount()));
     if (phase == Phase.REPORTING) {
-      outbox.report(HuddlePlan.report(site.timelines(), scouts.heldBack(), guess.isBeingCutShort()));
+      outbox.report(
+          HuddlePlan.report(site.timelines(), scouts.heldBack(), guess.isBeingCutShort()));
     }
     finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
@@ -206,7 +210,9 @@ final class Prefix {
     lending.lend(plan);
     window.forEachOwnSubmission(
         (submission, transaction) -> {
-          if (submission instanceof Submission.Call call && plan.isHuddled(transaction) && !speculation.isCancelled(transaction)) {
+          if (submission instanceof Submission.Call call
+              && plan.isHuddled(transaction)
+              && !speculation.isCancelled(transaction)) {
             outbox.hop(plan.hostOf(transaction), firstHop(call, transaction));
             site.counters().increment(Counter.REEXECUTIONS);
           }

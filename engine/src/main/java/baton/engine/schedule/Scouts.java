@@ -62,8 +62,7 @@ final class Scouts {
   Outcome after(Stay stay, Visit visit, Outcome outcome) {
     int transaction = stay.transaction;
     if (followsAborts && outcome instanceof Outcome.Aborted) {
-      site.runner()
-          .forEachReference(stay.parking, (type, key) -> send(transaction, type, key));
+      site.runner().forEachReference(stay.parking, (type, key) -> send(transaction, type, key));
     } else if (mayHoldBack
         && visit.input instanceof Visit.Start start
         && outcome instanceof Outcome.Call first

@@ -42,7 +42,12 @@ final class Speculation {
   private long visitBytes;
 
   Speculation(
-      Worksite site, Window window, Outbox outbox, Scouts scouts, long mostBytes, Predicate<Timeline> turnsHot) {
+      Worksite site,
+      Window window,
+      Outbox outbox,
+      Scouts scouts,
+      long mostBytes,
+      Predicate<Timeline> turnsHot) {
     this.scouts = scouts;
     this.site = site;
     this.window = window;

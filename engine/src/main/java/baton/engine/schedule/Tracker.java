@@ -33,7 +33,9 @@ final class Tracker implements Host {
     this.rewinder = rewinder;
   }
 
-  /** A huddle can do without an object that nobody else visits, if it is created at the very end. */
+  /**
+   * A huddle can do without an object that nobody else visits, if it is created at the very end.
+   */
   void endVisit(Outcome outcome) {
     leave();
     stay = null;

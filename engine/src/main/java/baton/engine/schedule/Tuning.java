@@ -34,36 +34,78 @@ public record Tuning(
 
   public Tuning withPolicies(List<Policy> policies) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 
   public Tuning withMostHuddles(int mostHuddles) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 
   public Tuning withSprintsPerWorker(int sprintsPerWorker) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 
   public Tuning withTellingCount(int tellingCount) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 
   public Tuning withPrefixCount(int prefixCount) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 
   public Tuning withPrefixBytes(long prefixBytes) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 
   public Tuning withCacheBytes(long cacheBytes) {
     return new Tuning(
-        policies, mostHuddles, sprintsPerWorker, tellingCount, prefixCount, prefixBytes, cacheBytes);
+        policies,
+        mostHuddles,
+        sprintsPerWorker,
+        tellingCount,
+        prefixCount,
+        prefixBytes,
+        cacheBytes);
   }
 }

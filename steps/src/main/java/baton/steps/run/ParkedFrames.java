@@ -1,10 +1,10 @@
 package baton.steps.run;
 
 import baton.Entity;
-import java.util.ArrayList;
-import java.util.List;
 import baton.steps.Cell;
 import baton.steps.Runner;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The frames that one transaction has left on this worker, newest first. */
 final class ParkedFrames implements Runner.Parking {

@@ -1,7 +1,5 @@
 package baton.steps.run;
 
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
 import baton.Abort;
 import baton.Entity;
 import baton.steps.Context;
@@ -12,6 +10,8 @@ import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.codec.Unencodable;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
 final class StepRunner implements Runner {
@@ -188,7 +188,9 @@ final class StepRunner implements Runner {
 
   @Override
   public void forEachReference(Parking parking, BiConsumer<EntityType, String> action) {
-    Stream.concat(((ParkedFrames) parking).references().stream(), execution.references.stream()).distinct().forEach(entity -> action.accept(execution.typeOf(entity), entity.key()));
+    Stream.concat(((ParkedFrames) parking).references().stream(), execution.references.stream())
+        .distinct()
+        .forEach(entity -> action.accept(execution.typeOf(entity), entity.key()));
   }
 
   @Override
