@@ -21,9 +21,10 @@ public final class Exchange {
   }
 
   /** The packets of one round. A neighbour can be one round ahead, but never two. */
-  private static final class Arrivals {
-    final List<Packet> alongRow = new ArrayList<>();
-    final List<Packet> downColumn = new ArrayList<>();
+  private final class Arrivals {
+    final LegArrivals alongRow = new LegArrivals(relayedCount);
+    final LegArrivals downColumn = new LegArrivals(ownColumn.length - 1);
+    final int[] earlyCountsByRow = new int[ownColumn.length];
     final Queue<Parcel> atOnce = new ArrayDeque<>();
     boolean isRelayed;
   }
@@ -36,11 +37,13 @@ public final class Exchange {
   private final Sender sender;
   private final int relayedCount;
   private final int[][] columns;
+  private final int[] ownColumn;
   private final ByteWriter[] outgoing;
   private ByteWriter broadcasts = new ByteWriter();
   private ByteWriter scratch = new ByteWriter();
-  private Arrivals present = new Arrivals();
-  private Arrivals next = new Arrivals();
+  private Arrivals present;
+  private Arrivals next;
+  private int earlyCount;
   private long round;
 
   public Exchange(Grid grid, int self, Sender sender) {
@@ -49,7 +52,10 @@ public final class Exchange {
     this.sender = sender;
     relayedCount = grid.relayedBy(self).length;
     columns = IntStream.range(0, grid.columnCount()).mapToObj(grid::column).toArray(int[][]::new);
+    ownColumn = columns[grid.columnOf(self)];
     outgoing = new ByteWriter[grid.workerCount()];
+    present = new Arrivals();
+    next = new Arrivals();
   }
 
   /** Where to write a message to that worker, which may be this one. */
@@ -65,10 +71,22 @@ public final class Exchange {
     return broadcasts;
   }
 
+  /** Sends what has been written so far, so that the network works while this worker does. */
+  public void sendEarly() {
+    earlyCount++;
+    sendAlongRow(Packet.EARLY, Tally.ZERO);
+  }
+
   public void finishRound(Tally tally) {
+    sendAlongRow(earlyCount, tally);
+    earlyCount = 0;
+  }
+
+  private void sendAlongRow(int earlyMark, Tally tally) {
     for (int turn = 1; turn <= columns.length; turn++) {
       int column = (grid.columnOf(self) + turn) % columns.length; // Staggered, with our own last.
-      post(grid.relay(self, column), new Packet(round, Leg.ROW, tally, parcelsFor(column)));
+      Packet packet = new Packet(round, Leg.ROW, earlyMark, tally, parcelsFor(column));
+      post(grid.relay(self, column), packet);
     }
     for (int worker = 0; worker < outgoing.length; worker++) {
       if (outgoing[worker] != null) {
@@ -86,7 +104,12 @@ public final class Exchange {
     }
     Arrivals arrivals = packet.round() == round ? present : next;
     switch (packet.leg()) {
-      case ROW -> arrivals.alongRow.add(packet);
+      case ROW -> {
+        arrivals.alongRow.add(packet);
+        if (packet.earlyCount() == Packet.EARLY) {
+          relayEarly(packet, arrivals);
+        }
+      }
       case COLUMN -> arrivals.downColumn.add(packet);
       case AT_ONCE -> {
         Parcel parcel = packet.parcels().getFirst();
@@ -101,7 +124,7 @@ public final class Exchange {
 
   /** Sends a message now. Some worker must hold the round open until it has been handled. */
   public void sendAtOnce(int worker, ByteWriter message) {
-    Packet packet = new Packet(round, Leg.AT_ONCE, Tally.ZERO, List.of(Parcel.of(worker, message)));
+    Packet packet = new Packet(round, Leg.AT_ONCE, 0, Tally.ZERO, List.of(Parcel.of(worker, message)));
     post(grid.relay(self, grid.columnOf(worker)), packet);
   }
 
@@ -112,16 +135,15 @@ public final class Exchange {
 
   /** Returns the round's delivery and begins the next round, or null if packets are missing. */
   public Delivery poll() {
-    int[] ownColumn = columns[grid.columnOf(self)];
-    if (!present.isRelayed && present.alongRow.size() == relayedCount) {
+    if (!present.isRelayed && present.alongRow.isComplete()) {
       present.isRelayed = true;
-      relayDown(ownColumn);
+      relayDown();
     }
-    if (!present.isRelayed || present.downColumn.size() < ownColumn.length - 1) {
+    if (!present.isRelayed || !present.downColumn.isComplete()) {
       return null;
     }
-    List<Packet> packets = present.alongRow;
-    packets.addAll(present.downColumn);
+    List<Packet> packets = present.alongRow.packets;
+    packets.addAll(present.downColumn.packets);
     present = next;
     next = new Arrivals();
     round++;
@@ -141,20 +163,37 @@ public final class Exchange {
     return parcels;
   }
 
-  private void relayDown(int[] column) {
-    Tally tally = total(present.alongRow);
-    for (int turn = 1; turn < column.length; turn++) {
-      int worker = column[(grid.rowOf(self) + turn) % column.length];
-      List<Parcel> parcels = new ArrayList<>();
-      for (Packet packet : present.alongRow) {
-        for (Parcel parcel : packet.parcels()) {
-          if (parcel.addressee() == worker || parcel.addressee() == Packet.EVERYONE) {
-            parcels.add(parcel);
-          }
+  private void relayEarly(Packet packet, Arrivals arrivals) {
+    for (int worker : ownColumn) {
+      List<Parcel> parcels = parcelsFor(worker, List.of(packet));
+      if (worker != self && !parcels.isEmpty()) {
+        arrivals.earlyCountsByRow[grid.rowOf(worker)]++;
+        post(worker, new Packet(packet.round(), Leg.COLUMN, Packet.EARLY, Tally.ZERO, parcels));
+      }
+    }
+  }
+
+  private void relayDown() {
+    List<Packet> unrelayed =
+        present.alongRow.packets.stream().filter(it -> it.earlyCount() != Packet.EARLY).toList();
+    Tally tally = total(unrelayed);
+    for (int turn = 1; turn < ownColumn.length; turn++) {
+      int row = (grid.rowOf(self) + turn) % ownColumn.length;
+      List<Parcel> parcels = parcelsFor(ownColumn[row], unrelayed);
+      post(ownColumn[row], new Packet(round, Leg.COLUMN, present.earlyCountsByRow[row], tally, parcels));
+    }
+  }
+
+  private static List<Parcel> parcelsFor(int worker, List<Packet> packets) {
+    List<Parcel> parcels = new ArrayList<>();
+    for (Packet packet : packets) {
+      for (Parcel parcel : packet.parcels()) {
+        if (parcel.addressee() == worker || parcel.addressee() == Packet.EVERYONE) {
+          parcels.add(parcel);
         }
       }
-      post(worker, new Packet(round, Leg.COLUMN, tally, parcels));
     }
+    return parcels;
   }
 
   private Delivery deliver(List<Packet> packets) {

@@ -5,8 +5,12 @@ import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One worker's traffic to one neighbour in one round. */
-record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
+/**
+ * One worker's traffic to one neighbour in one round.
+ *
+ * @param earlyCount how many packets went ahead of this one on the same leg, or {@link #EARLY}
+ */
+record Packet(long round, Leg leg, int earlyCount, Tally tally, List<Parcel> parcels) {
   enum Leg {
     ROW,
     COLUMN,
@@ -26,10 +30,14 @@ record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
   }
 
   static final int EVERYONE = -1;
+
+  /** Marks a packet that goes ahead of the one that ends the round. */
+  static final int EARLY = -1;
+
   private static final Leg[] LEGS = Leg.values();
 
   byte[] encode(ByteWriter scratch) {
-    scratch.clear().writeUnsigned(round).writeByte(leg.ordinal());
+    scratch.clear().writeUnsigned(round).writeByte(leg.ordinal()).writeSigned(earlyCount);
     tally.writeTo(scratch);
     for (Parcel parcel : parcels) {
       scratch.writeSigned(parcel.addressee).writeUnsigned(parcel.length);
@@ -42,6 +50,7 @@ record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
     ByteReader in = new ByteReader(bytes);
     long round = in.readUnsigned();
     Leg leg = LEGS[in.readBelow(LEGS.length)];
+    int earlyCount = (int) in.readSigned();
     Tally tally = Tally.readFrom(in);
     List<Parcel> parcels = new ArrayList<>(2);
     while (in.hasMore()) {
@@ -49,6 +58,6 @@ record Packet(long round, Leg leg, Tally tally, List<Parcel> parcels) {
       int length = in.readCount();
       parcels.add(new Parcel(addressee, bytes, in.skip(length), length));
     }
-    return new Packet(round, leg, tally, parcels);
+    return new Packet(round, leg, earlyCount, tally, parcels);
   }
 }

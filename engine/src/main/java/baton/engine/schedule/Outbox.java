@@ -9,6 +9,9 @@ import baton.steps.bytes.ByteWriter;
 
 /** Writes one round's messages, which {@link Inbox} reads. */
 final class Outbox {
+  /** A few milliseconds of work, and about half a megabyte. */
+  private static final int MESSAGES_PER_SENDING = 4096;
+
   private final Exchange exchange;
   private final int self;
   private final SchedulerCounters counters;
@@ -29,7 +32,7 @@ final class Outbox {
   }
 
   void hop(int worker, Hop hop) {
-    messageCount++;
+    countMessage();
     continuationCount++;
     hop.writeTo(exchange.to(worker));
   }
@@ -94,12 +97,19 @@ final class Outbox {
   }
 
   private ByteWriter to(int worker, Kind kind) {
-    messageCount++;
+    countMessage();
     return exchange.to(worker).writeByte(kind.ordinal());
   }
 
+  /** Comes before a message is written, since only whole messages may be sent. */
+  private void countMessage() {
+    if (++messageCount % MESSAGES_PER_SENDING == 0) {
+      exchange.sendEarly();
+    }
+  }
+
   private ByteWriter toEveryone(Kind kind) {
-    messageCount++;
+    countMessage();
     return exchange.toEveryone().writeByte(kind.ordinal());
   }
 }

@@ -54,6 +54,9 @@ class ExchangeTest {
     Exchange exchange = exchanges.get(worker);
     for (int to = 0; to < exchanges.size(); to++) {
       exchange.to(to).writeInt(worker).writeInt(to + roundsDone[worker]);
+      if (worker % 3 == 0 && (to == worker / 2 || to == worker)) {
+        exchange.sendEarly();
+      }
     }
     exchange.toEveryone().writeInt(worker).writeInt(roundsDone[worker]);
     exchange.finishRound(new Tally(1, 1 << (worker % 2), worker, -1));

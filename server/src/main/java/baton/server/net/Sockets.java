@@ -4,6 +4,11 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.WriteBufferWaterMark;
@@ -25,6 +30,18 @@ public final class Sockets {
 
   /** After a cut, TCP would back off for minutes, where a new connection works at once. */
   private static final int UNACKNOWLEDGED_MILLIS = 5_000;
+
+  /** Rounds are short bursts, which BBR paces by a stale guess at the bandwidth. */
+  private static final String CONGESTION_CONTROL = "cubic";
+
+  /** Every worker waits for one lost packet, and Linux's own least wait is 200 ms. */
+  private static final int LEAST_RETRANSMIT_MICROS = 30_000;
+
+  private static final int IPPROTO_TCP = 6;
+  private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, CONGESTION_CONTROL.length());
+  private static final ChannelOption<Integer> TCP_RTO_MIN_US =
+      new IntegerUnixChannelOption("TCP_RTO_MIN_US", IPPROTO_TCP, 45);
 
   private Sockets() {}
 
@@ -54,6 +71,17 @@ public final class Sockets {
         new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
     if (Epoll.isAvailable()) {
       channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+      byte[] name = CONGESTION_CONTROL.getBytes(StandardCharsets.US_ASCII);
+      setIfKnown(channel, TCP_CONGESTION, ByteBuffer.wrap(name));
+      setIfKnown(channel, TCP_RTO_MIN_US, LEAST_RETRANSMIT_MICROS);
+    }
+  }
+
+  private static <T> void setIfKnown(Channel channel, ChannelOption<T> option, T value) {
+    try {
+      channel.setOption(option, value);
+    } catch (ChannelException olderKernel) {
+      // Its default costs only time.
     }
   }
 }
