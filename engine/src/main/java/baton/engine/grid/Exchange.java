@@ -124,7 +124,8 @@ public final class Exchange {
 
   /** Sends a message now. Some worker must hold the round open until it has been handled. */
   public void sendAtOnce(int worker, ByteWriter message) {
-    Packet packet = new Packet(round, Leg.AT_ONCE, 0, Tally.ZERO, List.of(Parcel.of(worker, message)));
+    Packet packet =
+        new Packet(round, Leg.AT_ONCE, 0, Tally.ZERO, List.of(Parcel.of(worker, message)));
     post(grid.relay(self, grid.columnOf(worker)), packet);
   }
 
@@ -180,7 +181,9 @@ public final class Exchange {
     for (int turn = 1; turn < ownColumn.length; turn++) {
       int row = (grid.rowOf(self) + turn) % ownColumn.length;
       List<Parcel> parcels = parcelsFor(ownColumn[row], unrelayed);
-      post(ownColumn[row], new Packet(round, Leg.COLUMN, present.earlyCountsByRow[row], tally, parcels));
+      post(
+          ownColumn[row],
+          new Packet(round, Leg.COLUMN, present.earlyCountsByRow[row], tally, parcels));
     }
   }
 
