@@ -29,14 +29,13 @@ final class Dashboard {
     environment.count("recoveries", 1);
   }
 
-  Status status(Status.Phase phase, boolean accepting, Optional<Generation> current) {
+  Status status(Status.Phase phase, int room, Optional<Generation> current) {
     Map<String, Long> counters = environment.counters();
     Map<String, Long> gauges = new TreeMap<>();
     gauges.put("queued_submissions", (long) household.admission().queuedCount());
     gauges.put("unanswered_submissions", (long) household.admission().heldCount());
     if (current.isEmpty()) {
-      return new Status(
-          phase, accepting, -1, List.of(), List.of(), "", counters, gauges, List.of());
+      return new Status(phase, room, -1, List.of(), List.of(), "", counters, gauges, List.of());
     }
     Generation generation = current.get();
     Roster roster = generation.roster();
@@ -44,7 +43,7 @@ final class Dashboard {
     addGauges(generation, gauges);
     return new Status(
         phase,
-        accepting,
+        room,
         roster.generation(),
         roster.members(),
         roster.shares().stream().map(share -> share.owned().cardinality()).toList(),

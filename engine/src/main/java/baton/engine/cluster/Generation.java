@@ -61,6 +61,7 @@ final class Generation implements Channel, Scheduler.Effects {
             household
                 .post()
                 .send(roster.member(child), new Frame.Enter(roster, duties.latestSnapshot())));
+    household.admission().generationBegan(roster.size());
     household.shelf().suspendOthers();
     household.shelf().want(share().owned(), share().standby());
     household.shelf().follow(duties.latestSnapshot());

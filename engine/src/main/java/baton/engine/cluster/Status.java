@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * A worker's view at one moment, safe to hand to other threads.
  *
- * @param accepting false while a submission would be refused, so callers can skip parsing it
+ * @param room how many more submissions it would take, so callers can skip parsing the rest
  * @param generation -1 outside any
  * @param members the leader first
  * @param partitionCounts how many partitions each member owns
@@ -18,7 +18,7 @@ import java.util.Map;
  */
 public record Status(
     Phase phase,
-    boolean accepting,
+    int room,
     long generation,
     List<Member> members,
     List<Integer> partitionCounts,

@@ -104,7 +104,7 @@ public final class Worker {
    * submission was refused or timed out, and may or may not run.
    */
   public void submit(List<Submission> submissions, Consumer<Reply[]> replies) {
-    if (isAccepting() && !submissions.isEmpty()) {
+    if (room() > 0 && !submissions.isEmpty()) {
       admission.admit(submissions, replies);
     } else {
       environment.count("submissions_refused", submissions.size());
@@ -139,11 +139,11 @@ public final class Worker {
   }
 
   public Status status() {
-    return dashboard.status(phase(), isAccepting(), career.generation());
+    return dashboard.status(phase(), room(), career.generation());
   }
 
-  private boolean isAccepting() {
-    return career.isInside() && leaveCallbacks.isEmpty() && admission.hasRoom();
+  private int room() {
+    return career.isInside() && leaveCallbacks.isEmpty() ? admission.room() : 0;
   }
 
   private void route(String fromAddress, Frame frame) {

@@ -206,6 +206,7 @@ final class Prefix {
   }
 
   private void huddle(HuddlePlan plan) {
+    noteHottestKeys();
     speculation.dropHuddled(plan);
     lending.lend(plan);
     window.forEachOwnSubmission(
@@ -234,7 +235,7 @@ final class Prefix {
     lending.sendHome();
     outbox.finishRound(Alarm.WAITING.bitIf(ledger.hasWaiting()), 0, ownDigest);
     phase = Phase.CLOSING;
-    site.counters().noteHottestKeys(site.timelines().hottestKeys());
+    noteHottestKeys();
     site.timelines().commit(tuning.cacheBytes());
     return Progress.CLOSING;
   }
@@ -248,6 +249,13 @@ final class Prefix {
     outbox.finishRound(0, 0, 0);
     phase = Phase.ANSWERING;
     return Progress.CLOSING;
+  }
+
+  /** Before anything is lent, so that only its owner names an object. */
+  private void noteHottestKeys() {
+    if (huddleCount == 0) {
+      site.counters().noteHottestKeys(site.timelines().hottestKeys());
+    }
   }
 
   private void abandon() {

@@ -10,6 +10,9 @@ public interface Backend {
   /** Whether transactions are being served. */
   boolean isReady();
 
+  /** False if a parcel would be refused now, and so is not worth parsing. */
+  boolean hasRoom();
+
   /** Takes all of the parcel, or returns false and takes none of it. */
   boolean submit(Parcel parcel);
 

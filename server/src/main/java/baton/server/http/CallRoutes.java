@@ -57,6 +57,9 @@ final class CallRoutes {
 
   void batch(Exchange exchange) {
     exchange.id = null;
+    if (!backend.hasRoom()) {
+      throw turnAway(1); // Counting its entries would take the time that this saves.
+    }
     List<BatchReader.Entry> entries = BatchReader.read(program().catalogue(), exchange);
     List<Submission> calls = new ArrayList<>(entries.size());
     long sizeBytes = 0;
@@ -100,11 +103,15 @@ final class CallRoutes {
         new Parcel(
             submissions, sizeBytes, done -> exchange.respondLater(() -> responder.apply(done)));
     if (!backend.submit(parcel)) {
-      metrics.turnedAway(submissions.size());
-      throw Refusal.unavailable(
-          backend.isReady() ? "this worker is overloaded" : "this worker is not serving");
+      throw turnAway(submissions.size());
     }
     exchange.onTimeout = parcel::retryRest;
+  }
+
+  private Refusal turnAway(int count) {
+    metrics.turnedAway(count);
+    return Refusal.unavailable(
+        backend.isReady() ? "this worker is overloaded" : "this worker is not serving");
   }
 
   private static Response single(String id, Parcel parcel) {

@@ -31,7 +31,7 @@ public final class RunningWorker {
     this.engine = engine;
     ProcessEffects effects = new ProcessEffects(engine, sender);
     Admin admin = new WorkerAdmin(engine, self, survey, effects.events());
-    backend = new WorkerBackend(engine, effects, admin, parts.settings().maxHeldSubmissions);
+    backend = new WorkerBackend(engine, effects, admin);
     Ports ports = new Ports(effects, parts.log(), parts.disk(), new LoadedPrograms());
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
   }

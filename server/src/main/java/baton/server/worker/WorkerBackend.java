@@ -13,15 +13,12 @@ final class WorkerBackend implements Backend {
   private final Engine engine;
   private final ProcessEffects effects;
   private final Admin admin;
-  private final int maxInInbox;
   private final AtomicInteger inInbox = new AtomicInteger();
 
-  /** The bound counts submissions, and one parcel may overshoot it. */
-  WorkerBackend(Engine engine, ProcessEffects effects, Admin admin, int maxInInbox) {
+  WorkerBackend(Engine engine, ProcessEffects effects, Admin admin) {
     this.admin = admin;
     this.engine = engine;
     this.effects = effects;
-    this.maxInInbox = maxInInbox;
   }
 
   @Override
@@ -35,10 +32,16 @@ final class WorkerBackend implements Backend {
     return status != null && status.ready();
   }
 
+  /** One parcel may overshoot the room. */
+  @Override
+  public boolean hasRoom() {
+    Status status = engine.status();
+    return status != null && inInbox.get() < status.room();
+  }
+
   @Override
   public boolean submit(Parcel parcel) {
-    Status status = engine.status();
-    if (status == null || !status.accepting() || inInbox.get() >= maxInInbox) {
+    if (!hasRoom()) {
       return false;
     }
     int count = parcel.submissions().size();

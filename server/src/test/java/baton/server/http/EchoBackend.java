@@ -90,6 +90,11 @@ class EchoBackend implements Backend, Admin, Program {
   volatile boolean isReady = true;
 
   @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
   public boolean submit(Parcel parcel) {
     if (!isReady) {
       return false;

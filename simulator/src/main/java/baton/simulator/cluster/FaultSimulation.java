@@ -132,7 +132,7 @@ public final class FaultSimulation {
     Settings settings = new Settings();
     settings.expectedWorkers = random.nextBoolean() ? workerCount : 1;
     settings.maxBatchSize = 2 << random.nextInt(7);
-    settings.minBatchLimit = 2 << random.nextInt(7);
+    settings.maxQueueMillis = 50 << random.nextInt(7);
     settings.maxUndurableBatches = 1 + random.nextInt(4);
     settings.maxHeldSubmissions = 8 << random.nextInt(8);
     settings.maxUnsnapshotted = 32 << random.nextInt(8);

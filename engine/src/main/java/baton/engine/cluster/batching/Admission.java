@@ -3,6 +3,7 @@ package baton.engine.cluster.batching;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Ticket.Slice;
+import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  * when one ends is queued again, which request IDs make safe, so a failover is only a wait.
  */
 public final class Admission {
-  private static final long MAX_PIECE_BYTES = 8 << 20;
+  private static final int PIECES_IN_HELD_BYTES = 8;
 
   private final Environment environment;
   private final ArrayDeque<Slice> queued = new ArrayDeque<>();
@@ -23,20 +24,29 @@ public final class Admission {
   private int offeredCount;
   private int heldCount;
   private long heldBytes;
-
-  /** Whether the last batch left behind something that was waiting when it was sealed. */
-  private boolean backlogged;
+  private Quotas quotas;
 
   public Admission(Environment environment) {
     this.environment = environment;
+    quotas = Quotas.of(environment.settings, 1);
   }
 
-  /** A long wait alone is no reason to refuse: it takes batches that cannot keep up. */
-  public boolean hasRoom() {
-    boolean overloaded = backlogged && oldestWaitMillis() > environment.settings.maxQueueMillis;
-    return !overloaded
-        && heldCount < environment.settings.maxHeldSubmissions
-        && heldBytes < environment.settings.maxHeldBytes;
+  public void generationBegan(int workerCount) {
+    quotas = Quotas.of(environment.settings, workerCount);
+  }
+
+  /**
+   * How many more submissions it would take. A long wait is no reason to refuse what the next batch
+   * has room for, since a batch that is short of work takes nearly as long as a full one.
+   */
+  public int room() {
+    Settings settings = environment.settings;
+    if (heldBytes >= settings.maxHeldBytes) {
+      return 0;
+    }
+    boolean isStale = oldestWaitMillis() > settings.maxQueueMillis;
+    int mostQueued = isStale ? quotas.shareCount() : quotas.queueCount();
+    return Math.max(0, Math.min(mostQueued - queuedCount, settings.maxHeldSubmissions - heldCount));
   }
 
   public void admit(List<Submission> submissions, Consumer<Reply[]> callback) {
@@ -71,7 +81,6 @@ public final class Admission {
       }
     }
     offeredCount = 0;
-    backlogged = false;
   }
 
   /** Tells every waiting client to try elsewhere. No batch may be holding any. */
@@ -87,22 +96,22 @@ public final class Admission {
 
   /** Promises that many submissions to the next {@link #take}. */
   int offer() {
+    long mostBytes = environment.settings.maxHeldBytes / PIECES_IN_HELD_BYTES;
     long bytes = 0;
     offeredCount = 0;
     for (Slice slice : queued) {
-      if (bytes >= MAX_PIECE_BYTES || offeredCount >= environment.settings.maxBatchSize) {
+      if (bytes > mostBytes || offeredCount >= quotas.pieceCount()) {
         break;
       }
       offeredCount += slice.size();
       bytes += slice.ticket().bytes * slice.size() / slice.ticket().submissions.size();
     }
-    backlogged = offeredCount < queuedCount;
+    offeredCount = Math.min(offeredCount, quotas.pieceCount());
     return offeredCount;
   }
 
   /** Unless the count is zero, one later call of {@link #answer} belongs to this one. */
   List<Submission> take(int count) {
-    backlogged |= count < offeredCount;
     offeredCount = 0;
     queuedCount -= count;
     List<Submission> submissions = new ArrayList<>(count);

@@ -44,7 +44,7 @@ public final class Sequencer {
   private final Chain chain;
   private final Marks marks;
   private final ReplayPlan replay;
-  private final BatchSizer sizer;
+  private final int mostInBatch;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
 
   /** By settled position, the sum of all digests up to there. */
@@ -78,7 +78,7 @@ public final class Sequencer {
     this.chain = chain;
     this.marks = marks;
     replay = new ReplayPlan(history);
-    sizer = new BatchSizer(environment.settings, channel.roster().size());
+    mostInBatch = Quotas.of(environment.settings, channel.roster().size()).batchCount();
     opened = closing = settled = snapshotted = snapshot.position();
     digests.put(settled, snapshot.digest());
     timeMillis = snapshot.timeMillis();
@@ -89,7 +89,7 @@ public final class Sequencer {
     }
     durable = opened;
     replay
-        .batches((long) BATCHES_JOINED_AT_REPLAY * environment.settings.maxBatchSize)
+        .batches((long) BATCHES_JOINED_AT_REPLAY * mostInBatch)
         .forEach(batch -> channel.send(Tree.LEADER, batch));
     if (opened > snapshotted) {
       environment.count("positions_replayed", opened - snapshotted);
@@ -165,7 +165,7 @@ public final class Sequencer {
     int count = offer.count();
     needsCut = offer.needsCut() && count > 0;
     sealing = false;
-    int taken = sizer.take(count, environment.effects.monotonicNanos());
+    int taken = Math.min(count, mostInBatch);
     if (taken > 0) {
       open(taken);
     }

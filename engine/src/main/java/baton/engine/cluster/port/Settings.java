@@ -16,14 +16,11 @@ public final class Settings {
   /** A cluster that starts from cold waits a little longer while it has fewer workers than this. */
   public int expectedWorkers = 1;
 
-  /** Submissions in one batch, from all workers together. */
-  public int maxBatchSize = 32_768;
-
   /**
-   * Under a backlog, the leader looks for the fastest limit between this and the largest size. By
-   * default there is no room to look; 512 is a good value to try.
+   * Submissions in one batch, from all workers together. Zero lets it grow with the cluster. Each
+   * worker's queue holds three times its share of this.
    */
-  public int minBatchLimit = Integer.MAX_VALUE;
+  public int maxBatchSize;
 
   /** Batches that may be open while their manifests are not yet durable. */
   public int maxUndurableBatches = 3;
@@ -33,8 +30,8 @@ public final class Settings {
 
   public long maxHeldBytes = 64 << 20;
 
-  /** A serving worker refuses new submissions while its oldest has queued for this long. */
-  public int maxQueueMillis = 400;
+  /** While its oldest submission has waited this long, a worker queues only for one batch. */
+  public int maxQueueMillis = 2_000;
 
   /** A submission that has found no batch for this long is handed back, to be retried. */
   public int giveUpMillis = 8_000;

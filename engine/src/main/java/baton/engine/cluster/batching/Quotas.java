@@ -1,0 +1,43 @@
+package baton.engine.cluster.batching;
+
+import baton.engine.cluster.port.Settings;
+
+/**
+ * How many submissions a cluster of some size takes at once. Each round waits for its busiest
+ * worker, so no worker may fill a batch, or queue for one, with much more than an even share.
+ *
+ * @param batchCount in one batch, from all workers together
+ * @param shareCount one worker's even share of a full batch
+ * @param pieceCount the most that one worker puts into a batch
+ * @param queueCount a worker with this many waiting for a batch refuses more
+ */
+record Quotas(int batchCount, int shareCount, int pieceCount, int queueCount) {
+  private static final int LEAST_BATCH = 32_768;
+  private static final int MOST_BATCH = 500_000;
+
+  /** More workers mean dearer rounds, which only a larger batch pays for. */
+  private static final int BATCH_FOR_EACH_WORKER = 1_280;
+
+  /** A piece of this size holds nobody up, however small an even share is. */
+  private static final int HARMLESS_PIECE = 2_048;
+
+  private static final int SHARES_IN_A_PIECE = 2;
+  private static final int SHARES_IN_A_QUEUE = 3;
+
+  static Quotas of(Settings settings, int workerCount) {
+    int batch =
+        settings.maxBatchSize > 0
+            ? settings.maxBatchSize
+            : Math.clamp((long) BATCH_FOR_EACH_WORKER * workerCount, LEAST_BATCH, MOST_BATCH);
+    int share = Math.ceilDiv(batch, workerCount);
+    return new Quotas(
+        batch,
+        share,
+        Math.min(batch, shares(SHARES_IN_A_PIECE, share)),
+        shares(SHARES_IN_A_QUEUE, share));
+  }
+
+  private static int shares(long howMany, int share) {
+    return Math.clamp(howMany * share, HARMLESS_PIECE, Integer.MAX_VALUE);
+  }
+}
