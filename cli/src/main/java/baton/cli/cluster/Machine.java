@@ -13,6 +13,7 @@ record Machine(int cores, long memoryMegabytes) {
   static final int LEAST_WORKER_MEGABYTES = 256;
   private static final int MOST_WORKER_MEGABYTES = 12_288;
   private static final int SMALL_WORKER_MEGABYTES = 512;
+  private static final int MOST_YOUNG_MEGABYTES = 2_048;
 
   static Machine thisOne() {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -34,13 +35,27 @@ record Machine(int cores, long memoryMegabytes) {
       options.add("-XX:ReservedCodeCacheSize=32m");
       options.add("-XX:-UseTransparentHugePages");
     } else {
-      options.add("-Xmx" + megabytesEach * 3 / 5 + "m");
+      options.addAll(steadyHeap(megabytesEach * 3 / 5));
     }
     if (megabytesEach < SMALL_WORKER_MEGABYTES || workerCount > 4 * cores) {
       // The optimising compiler would do the same work in every one of them.
       options.add("-XX:TieredStopAtLevel=1");
     }
     return options;
+  }
+
+  /**
+   * One worker's pause stops every worker's rounds, so collections must be rare. Left to itself the
+   * JVM keeps the young generation small, and grows the old one by collecting all of it.
+   */
+  private static List<String> steadyHeap(int megabytes) {
+    return List.of(
+        "-Xms" + megabytes + "m",
+        "-Xmx" + megabytes + "m",
+        "-Xmn" + Math.min(megabytes / 2, MOST_YOUNG_MEGABYTES) + "m",
+        "-XX:-UseAdaptiveSizePolicy",
+        "-XX:SurvivorRatio=14",
+        "-XX:MaxTenuringThreshold=2");
   }
 
   /** Where workers queue for cores, silence means less, and every ping takes a core from work. */
