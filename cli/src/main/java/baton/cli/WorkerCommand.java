@@ -2,6 +2,7 @@ package baton.cli;
 
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
+import baton.server.http.HttpServer;
 import baton.server.http.HttpSettings;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
@@ -137,9 +138,10 @@ final class WorkerCommand implements Callable<Integer> {
       RunningWorker worker =
           RunningWorker.inCluster(
               name, identity, new RunningWorker.Parts(settings, code, log, disk));
-      Serving.overHttp(worker, httpSettings);
+      HttpServer server = Serving.overHttp(worker, httpSettings);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "leave"));
       Serving.awaitEnd(worker);
+      server.close();
     }
     return 0;
   }

@@ -70,9 +70,11 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  /** The replies that its threads have already been given are written first. */
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
+    threads.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly());
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
