@@ -18,6 +18,7 @@ pages were written along the way and are not kept up to date, and many of their 
 ## Scheduling and speed
 
 - [How large a batch should be under overload](batch-size-under-overload.md)
+- [The main job on 128 machines](fleet.md)
 - [The state store](state-store.md)
 - [Between workers](transport.md)
 - [The load driver, and an audit that scales](load-driver.md)

@@ -1,5 +1,6 @@
 package baton.engine.schedule;
 
+import baton.engine.grid.Grid;
 import java.util.List;
 
 /**
@@ -52,7 +53,9 @@ final class PolicyChooser {
     this.smallestTellingCount = smallestTellingCount;
     candidates = policies.stream().map(Candidate::new).toList();
     favourite = candidates.getFirst();
-    workPerRound = 100 * Math.sqrt(workerCount); // A round's packets grow with the grid's side.
+    // A round's packets grow with the grid's side, and a grid of several rows spans machines.
+    boolean hasOneRow = Grid.of(workerCount).columnCount() == workerCount;
+    workPerRound = (hasOneRow ? 100 : 1000) * Math.sqrt(workerCount);
   }
 
   Choice choose(int transactionCount) {

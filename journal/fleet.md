@@ -1,0 +1,65 @@
+# The main job on 128 machines
+
+Every figure here is from one run on rented virtual machines: 4 cores for each worker, with traffic through a
+user-space tunnel that uses those cores too. Their processors differ by up to a factor of two. The raw output
+is in [docs/results/fleet](../docs/results/fleet).
+
+## The hot worker, on 8 machines
+
+The first run (3371be6, scale 0.1) sold 99,679 a second under overload. One worker's engine thread had 1,440
+profile samples and the others 450 to 640. We had budgeted 8 µs for a huddled checkout, and it took about 15.
+The profile was flat, and mostly cache misses: a quarter was the scheduler's own tables.
+
+| change (all in a946064) | why |
+| --- | --- |
+| an open-addressed table for the prefix, thrown away whole | a look-up followed four pointers, and commit removed each entry |
+| an object that a transaction creates last is not lent to a large huddle | the order and its JSON are then made elsewhere, for one more round |
+| a prefix shrinks when chance ties its groups together | shared buyers grow with the square of the batch |
+
+Together: 113,512 a second, and the hot worker's samples fell to 984. We did not measure them one by one.
+
+## 128 machines, scale 1
+
+Loading 140 million entities took 93 s, then 63 s with a fixed heap, then 54 s.
+
+| run | offered | sold a second | p50 | p99 | what happened |
+| --- | --- | --- | --- | --- | --- |
+| first, 70c0c05, 15 s each, audited | 100,000 | 93,523 | 211 ms | 3,801 ms | a 3 s stall as the hot event moved to another worker |
+| | 160,000 | 151,327 | 281 ms | 1,004 ms | |
+| | 213,000 | 145,705 | 2,802 ms | 20,054 ms | one eviction, and the backlog never cleared |
+
+Batches of 14,000 took 122 ms and batches of 100,000 took 443 ms. So a batch costs about 70 ms for its 14
+rounds, and 3.7 µs for each request, of which the hot worker's engine explains about 2.7. That left a ceiling
+near 225,000 requests a second, with no room to catch up after a stall.
+
+### The stalls
+
+Every 5 to 20 s, all sales stopped for one or two seconds. In the first run, 27 healthy workers were evicted as
+silent.
+
+1. *"It is the collector."* Wrong. The longest pause was 318 ms. But each heap had stayed small and was
+   collected about once a second, and with 128 workers some worker was nearly always paused. A worker's heap
+   now starts at its full size.
+2. *"Three machines are sick."* Partly. Three had 15 of the 27 evictions, and we replaced them. The stalls stayed.
+3. *"The machines freeze."* Wrong, in the 15 s that we watched: no machine overslept by 100 ms.
+4. *"An engine thread blocks on its store."* Wrong. We sampled every engine thread for 15 s with stalls in it,
+   and none was away from its sockets for 400 ms.
+5. *"It is TCP."* In that same sample, some machines had unsent bytes for 500 to 870 ms on several connections at
+   once. We moved the sockets from BBR to CUBIC and cut the least retransmission wait to 30 ms (b3bd8fd). The
+   stalls stayed, so this is unproven. They were more frequent while a 10 GB base went to the log.
+
+Our best reading is that one machine's tunnel pauses now and then, and lock-step rounds make all 128 wait for
+it. We could not look inside the tunnel. Evicting that worker does not help, because a recovery takes as long as
+the pause. What helps is room to catch up.
+
+### Making room
+
+- **Sending early** (b3bd8fd). The hot worker wrote a whole round's messages and then sent them, so its core and
+  its network took turns. It now sends every 4,096 messages. In the next run the seconds between stalls sold
+  about 260,000 while draining. That run was stopped early and not audited, and it also had the fixed heap and a
+  faster runner, so the gain is not separated.
+- **Even queues** (f095482) and **a guess that stops at its horizon**, 11 rounds for 14 (e7130ef).
+- **The chooser's price for a round.** It took a round to cost 1,100 units of work at 128 workers, and we
+  measured over 10,000. A trial of repair could then have run for hundreds of rounds within its budget.
+
+A second run is no result: the driver failed, and we had already started other load on the same cluster.
