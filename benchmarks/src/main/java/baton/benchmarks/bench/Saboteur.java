@@ -13,10 +13,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /** Causes one run's fault, and leaves it in force until the run is over. */
 final class Saboteur {
   private static final Duration RETURN_PATIENCE = Duration.ofMinutes(5);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+  private static final int MOST_LOOKS = 100;
 
   private final Cluster cluster;
   private final Progress progress;
@@ -65,15 +68,11 @@ final class Saboteur {
     }
   }
 
-  private Node choose(Fault.Victim whom, String hottestKey) throws IOException {
+  private Node choose(Fault.Victim whom, String hottestKey)
+      throws IOException, InterruptedException {
     return switch (whom) {
-      case HOT ->
-          at(whom, Metrics.scrape(cluster.urls()).highest(series -> names(series, hottestKey)));
-      case LEADER ->
-          at(
-              whom,
-              Metrics.scrape(cluster.urls())
-                  .highest(series -> series.matches("baton_leader(\\{.*)?")));
+      case HOT -> showing(series -> names(series, hottestKey), whom);
+      case LEADER -> showing(series -> series.matches("baton_leader(\\{.*)?"), whom);
       case WORKER, LOG -> {
         List<Node> kind =
             cluster.nodes().stream()
@@ -88,11 +87,19 @@ final class Saboteur {
     return series.contains("\"" + key + "\"") || series.contains("/" + key + "\"");
   }
 
-  private Node at(Fault.Victim whom, Optional<URI> url) throws IOException {
-    return cluster.nodes().stream()
-        .filter(node -> url.isPresent() && url.get().equals(node.http()))
-        .findFirst()
-        .orElseThrow(() -> new Mistake("No worker's /metrics shows it to be " + whom + "."));
+  /** It may take several looks, since a worker's hottest keys are a sample of one batch. */
+  private Node showing(Predicate<String> series, Fault.Victim whom)
+      throws IOException, InterruptedException {
+    for (int look = 0; look < MOST_LOOKS; look++) {
+      Optional<URI> url = Metrics.scrape(cluster.urls()).highest(series);
+      for (Node node : cluster.nodes()) {
+        if (url.isPresent() && url.get().equals(node.http())) {
+          return node;
+        }
+      }
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+    throw new Mistake("No worker's /metrics shows it to be " + whom + ".");
   }
 
   private String describe(Fault.Victim whom) {
