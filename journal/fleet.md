@@ -41,16 +41,16 @@ silent.
    collected about once a second, and with 128 workers some worker was nearly always paused. A worker's heap
    now starts at its full size.
 2. *"Three machines are sick."* Partly. Three had 15 of the 27 evictions, and we replaced them. The stalls stayed.
-3. *"The machines freeze."* Wrong, in the 15 s that we watched: no machine overslept by 100 ms.
-4. *"An engine thread blocks on its store."* Wrong. We sampled every engine thread for 15 s with stalls in it,
-   and none was away from its sockets for 400 ms.
-5. *"It is TCP."* In that same sample, some machines had unsent bytes for 500 to 870 ms on several connections at
-   once. We moved the sockets from BBR to CUBIC and cut the least retransmission wait to 30 ms (b3bd8fd). The
-   stalls stayed, so this is unproven. They were more frequent while a 10 GB base went to the log.
+3. *"The machines freeze."* Not seen: in 15 s under load, no machine overslept by 100 ms,
+   and the longest round trip to a neighbour was 258 ms.
+4. *"An engine thread blocks on its store."* Not seen: in two samples of every engine thread, none was away from
+   its sockets for 400 ms. But neither sample held one of the long stalls, so we added a watchdog that logs it.
+5. *"It is TCP."* In the second sample, some machines had unsent bytes for 500 to 870 ms on several connections
+   at once. That was already after we had moved the sockets from BBR to CUBIC and cut the least retransmission
+   wait to 30 ms (b3bd8fd), so that change is unproven. Stalls were more frequent while a 10 GB base went to the log.
 
-Our best reading is that one machine's tunnel pauses now and then, and lock-step rounds make all 128 wait for
-it. We could not look inside the tunnel. Evicting that worker does not help, because a recovery takes as long as
-the pause. What helps is room to catch up.
+Whatever pauses one machine, lock-step rounds make all 128 wait for it. Evicting that worker does not help,
+because a recovery takes as long as the pause. What helps is room to catch up.
 
 ### Making room
 

@@ -32,9 +32,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
   private final ChannelFuture connected;
+  private final EventLoop loop;
   private Listener listener;
 
   Connection(EventLoop loop, URI url) {
+    this.loop = loop;
     boolean isSecure = "https".equals(url.getScheme());
     int usualPort = isSecure ? 443 : 80;
     connected =
@@ -77,7 +79,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             connected.channel().writeAndFlush(request, connected.channel().voidPromise());
           } else {
             request.release();
-            abort();
+            loop.execute(this::abort); // With no socket at all, Netty calls from another thread.
           }
         });
   }

@@ -153,7 +153,11 @@ final class Workers {
     @Override
     public void responded(int status, ByteBuf body) {
       end();
-      worker.idle.push(connection);
+      if (worker.idle.size() * all.size() < mostCalls) {
+        worker.idle.push(connection);
+      } else {
+        connection.abort();
+      }
       if (parcel == null) {
         worker.shun(status != 200);
         return;

@@ -35,6 +35,7 @@ final class Engine {
         }
       };
 
+  private final Watchdog watchdog = new Watchdog();
   private volatile Status status;
 
   void start(Supplier<Worker> worker) {
@@ -43,6 +44,7 @@ final class Engine {
     thread.setUncaughtExceptionHandler((_, problem) -> fail(problem));
     sockets.setOwningThread(thread);
     thread.start();
+    watchdog.watch(thread);
   }
 
   /** Any thread may post. The event never runs inside another. */
@@ -88,6 +90,7 @@ final class Engine {
         tickDueNanos = polledNanos + TICK_NANOS;
       }
       worker.flush();
+      watchdog.passed();
     }
   }
 
