@@ -12,12 +12,9 @@ public final class Partitions {
 
   /**
    * The class plays no part, so entities that share a key, and the record of a request with that
-   * ID, are always on one worker. Nor does anything from the first dot on, so that "b7" and "b7.0"
-   * stay together for good.
+   * ID, are always on one worker.
    */
   public static int of(String key) {
-    int dot = key.indexOf('.');
-    String family = dot < 0 ? key : key.substring(0, dot);
-    return HashCommon.murmurHash3(family.hashCode()) & (COUNT - 1);
+    return HashCommon.murmurHash3(key.hashCode()) & (COUNT - 1);
   }
 }
