@@ -62,6 +62,12 @@ class SchedulerTest {
                   return leftCount;
                 }
 
+                @Workflow public static long addToAll(List<String> keys) {
+                  long sum = 0;
+                  for (String key : keys) sum += get(Relay.class, key).add();
+                  return sum;
+                }
+
                 static Relay first(List<String> keys) { return get(Relay.class, keys.get(0)); }
                 static List<String> rest(List<String> keys) {
                   return List.copyOf(keys.subList(1, keys.size()));
@@ -138,6 +144,20 @@ class SchedulerTest {
 
     assertThat(replies).allMatch(reply -> bodyOf(reply).equals("6"));
     assertThat(cluster.acrossWorkers(Counter.RETURNS_RECEIVED).getSum()).isZero();
+  }
+
+  @Test
+  void aTransactionThatListsItsKeysHasThemBroughtToIt() {
+    start(8, Policy.REPAIR_ALONE);
+    open(300);
+    List<String> keys = IntStream.range(0, 300).mapToObj(n -> "r" + n).toList();
+    Call early = Call.on("Relay", "r299", "add");
+    List<Reply> replies =
+        run(Stream.of(early, Call.of("Relay", "addToAll", keys), early).map(this::fresh));
+
+    assertThat(replies.stream().map(SchedulerTest::bodyOf)).containsExactly("1", "301", "3");
+    assertThat(cluster.acrossWorkers(Counter.RETURNS_RECEIVED).getSum()).isZero();
+    assertThat(cluster.acrossWorkers(Counter.LOANS).getSum()).isGreaterThan(200);
   }
 
   private void start(int workerCount, Policy policy) {

@@ -11,7 +11,9 @@ final class Horizon {
   private static final int SHORT_GUESSES_IN_A_ROW = 128;
   private static final int FEW_SUCCESSES = 16;
   private static final int LONGEST_PAUSE = 1024;
-  private static final int SLACK_ROUNDS = 2;
+
+  /** Rounds saved long ago do not excuse losses now. */
+  private static final int MOST_CREDIT_ROUNDS = 16;
 
   /** From the report to the settlement, if nothing goes wrong. */
   private static final int HUDDLE_ROUNDS = 6;
@@ -22,6 +24,7 @@ final class Horizon {
   private int shortGuessesLeft;
   private int fullGuessesLeft;
   private int pauseCount;
+  private int creditRounds;
 
   /** A prefix smaller than {@code smallestTellingCount} may lack the rarer transactions. */
   Horizon(int smallestTellingCount) {
@@ -37,10 +40,13 @@ final class Horizon {
 
   /** {@code rounds} is what the whole prefix took. */
   void learn(Guess guess, int transactionCount, int rounds) {
-    if (guess.wasCutShort() && rounds > roundsWithFullGuess + SLACK_ROUNDS) {
-      failed();
-    } else if (guess.wasCutShort()) {
+    if (guess.wasCutShort()) {
+      // A short guess huddles more transactions, so it must save a round to break even.
+      creditRounds = Math.min(MOST_CREDIT_ROUNDS, creditRounds + roundsWithFullGuess - rounds - 1);
       shortGuessesLeft--;
+      if (creditRounds < 0) {
+        failed();
+      }
     } else if (fullGuessesLeft > 0) {
       fullGuessesLeft--;
     } else if (transactionCount >= smallestTellingCount && guess.lastFindRound() != Guess.UNKNOWN) {
@@ -55,6 +61,7 @@ final class Horizon {
     boolean isSoon = shortGuessesLeft > SHORT_GUESSES_IN_A_ROW - FEW_SUCCESSES;
     pauseCount = isSoon ? Math.min(LONGEST_PAUSE, 4 * pauseCount + 1) : 0;
     fullGuessesLeft = pauseCount;
+    creditRounds = 0;
     shortGuessesLeft = 0;
   }
 }

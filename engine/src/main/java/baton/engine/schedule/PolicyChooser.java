@@ -120,10 +120,15 @@ final class PolicyChooser {
   private boolean isDue(Candidate candidate, int transactionCount) {
     double costThen =
         cost(candidate.rivalRounds, candidate.rivalWorkPerTransaction, transactionCount);
-    boolean trafficGotHarder = cost(favourite, transactionCount) > 2 * costThen;
+    boolean trafficChanged =
+        differsTwofold(cost(favourite, transactionCount), costThen)
+            || differsTwofold(favourite.rounds, candidate.rivalRounds);
     long lastTrial = candidate.nextTrial - candidate.trialGap;
-    return prefixNumber
-        >= (trafficGotHarder ? lastTrial + SHORTEST_TRIAL_GAP : candidate.nextTrial);
+    return prefixNumber >= (trafficChanged ? lastTrial + SHORTEST_TRIAL_GAP : candidate.nextTrial);
+  }
+
+  private static boolean differsTwofold(double first, double second) {
+    return first > 2 * second || second > 2 * first;
   }
 
   private double cost(Candidate candidate, int transactionCount) {

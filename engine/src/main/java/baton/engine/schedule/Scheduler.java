@@ -59,7 +59,7 @@ public final class Scheduler {
     exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
     chooser = new PolicyChooser(tuning.policies(), tuning.tellingCount(), placement.workerCount());
     sizer = new PrefixSizer(tuning.prefixCount(), placement.workerCount());
-    horizon = new Horizon(tuning.tellingCount());
+    horizon = new Horizon(tuning.tellingCount() / 4);
     site = Worksite.of(program, self, placement, new Overlay(store), counters);
   }
 

@@ -1,0 +1,41 @@
+package baton.engine.schedule;
+
+import static baton.engine.schedule.Policy.HUDDLE_EARLY;
+import static baton.engine.schedule.Policy.REPAIR_ALONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PolicyChooserTest {
+  private static final int COUNT = 1_000;
+
+  private final PolicyChooser chooser =
+      new PolicyChooser(List.of(HUDDLE_EARLY, REPAIR_ALONE), 256, 4);
+
+  @Test
+  void triesALoserAgainOnceTheTrafficIsLighter() {
+    run(2_000, 100, 100);
+    run(40, 10, 5);
+
+    assertThat(chooser.choose(COUNT).first()).isEqualTo(REPAIR_ALONE);
+  }
+
+  @Test
+  void givesUpRepairWithinTheBatchInWhichItRunsAway() {
+    run(20, 10, 5);
+    PolicyChooser.Choice choice = chooser.choose(COUNT);
+
+    assertThat(choice.policyAfter(5, 5 * COUNT)).isEqualTo(REPAIR_ALONE);
+    assertThat(choice.policyAfter(20, 20 * COUNT)).isEqualTo(HUDDLE_EARLY);
+    chooser.learn(COUNT, 30, 30 * COUNT);
+    assertThat(chooser.choose(COUNT).first()).isEqualTo(HUDDLE_EARLY);
+  }
+
+  private void run(int prefixCount, int huddleRounds, int repairRounds) {
+    for (int i = 0; i < prefixCount; i++) {
+      int rounds = chooser.choose(COUNT).first() == REPAIR_ALONE ? repairRounds : huddleRounds;
+      chooser.learn(COUNT, rounds, (long) rounds * COUNT);
+    }
+  }
+}
