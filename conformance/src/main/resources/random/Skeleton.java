@@ -46,14 +46,6 @@ public class Main {
     }
   }
 
-  /**
-   * What ArrayList's removeIf and replaceAll do when their lambda changes the list depends on its
-   * spare capacity, which no state shows. So there they work on a copy.
-   */
-  static List<Integer> steady(List<Integer> list) {
-    return list instanceof ArrayList ? new ArrayList<>(list) : list;
-  }
-
   static String clip(String text) {
     return text.substring(Math.max(0, text.length() - 12));
   }
@@ -242,5 +234,24 @@ class Blue extends Node {
     if (fuel <= 0) Main.push(list, arg);
     if (fuel <= 0) return;
     [[entity ]]
+  }
+}
+
+/**
+ * Once its lambda has changed an ArrayList, removeIf or replaceAll will throw. What it does until
+ * then depends on the list's spare capacity, which no state shows. So the lambda throws at once.
+ */
+final class Watched {
+  final List<Integer> list;
+  private final List<Integer> witness;
+
+  Watched(List<Integer> list) {
+    this.list = list;
+    witness = list instanceof ArrayList ? list.subList(0, 0) : List.of();
+  }
+
+  <T> T ifUnchanged(T answer) {
+    witness.size();
+    return answer;
   }
 }

@@ -26,6 +26,7 @@ import baton.compiler.split.SplitMethod;
 import baton.compiler.split.SplitProgram;
 import baton.compiler.split.Splitter;
 import baton.compiler.values.ValuePasses;
+import baton.steps.run.Linkage;
 import baton.steps.run.ProgramIndex;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -92,7 +93,9 @@ public final class Compiler {
 
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());
     resources.put(ProgramIndex.RESOURCE, index.toBytes());
-    return new Result(JarWriter.write(application, resources), explanation);
+    byte[] jar = JarWriter.write(application, resources);
+    Linkage.check(jar);
+    return new Result(jar, explanation);
   }
 
   private void run(Pass... passes) {

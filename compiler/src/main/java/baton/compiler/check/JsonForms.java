@@ -28,7 +28,7 @@ final class JsonForms {
       Pattern.compile(
           "java/lang/Iterable|java/util/(Optional(Int|Long|Double)?|(Sequenced)?Collection"
               + "|(Array|Linked)?List|(Sequenced|Sorted|Navigable|Hash|LinkedHash|Tree)?Set"
-              + "|(Priority)?Queue|(Array)?Deque)");
+              + "|(Priority)?Queue|(Array)?Deque|Vector|Stack)");
   private static final Pattern MAPS =
       Pattern.compile("java/util/(Sequenced|Sorted|Navigable|Hash|LinkedHash|Tree)?Map");
 
@@ -51,6 +51,11 @@ final class JsonForms {
     String name = type.name();
     if (isScalar(name) || hierarchy.isEntity(name)) {
       return Optional.empty();
+    }
+    if (name.equals("java/util/EnumSet") || name.equals("java/util/EnumMap")) {
+      return type.arguments().isEmpty() || !isEnum(type.arguments().getFirst().name())
+          ? Optional.of(Names.simple(name) + " does not say which enum it holds")
+          : firstIn(type.arguments());
     }
     if (MAPS.matcher(name).matches() && !type.arguments().isEmpty()) {
       String key = type.arguments().getFirst().name();
@@ -105,6 +110,10 @@ final class JsonForms {
         || name.equals(TypeUse.VARIABLE)
         || SCALARS.matcher(name).matches()
         || ANY_VALUE.matcher(name).matches()
-        || (!name.equals("java/lang/Enum") && hierarchy.isSubtype(name, "java/lang/Enum"));
+        || isEnum(name);
+  }
+
+  private boolean isEnum(String name) {
+    return !name.equals("java/lang/Enum") && hierarchy.isSubtype(name, "java/lang/Enum");
   }
 }

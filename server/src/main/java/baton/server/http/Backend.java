@@ -1,11 +1,16 @@
 package baton.server.http;
 
 import baton.steps.Program;
+import baton.steps.calls.Catalogue;
+import java.util.List;
 
 /** What the HTTP API needs from its worker. Network threads call it, so nothing here may block. */
 public interface Backend {
   /** The deployed application, or null until it is known. */
   Program program();
+
+  /** The workflows that deploys have replaced while this worker ran, the latest first. */
+  List<Catalogue> earlierCatalogues();
 
   /** Whether transactions are being served. */
   boolean isReady();

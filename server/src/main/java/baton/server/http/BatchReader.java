@@ -19,27 +19,33 @@ import java.util.List;
 final class BatchReader {
   static final int MAX_ENTRIES = 10_000;
 
-  /** Either a call or a refusal. The ID of a refused entry may be null. */
-  record Entry(String id, Submission.Call call, Refusal refusal) {}
+  /** A call, a refusal, or both for one of the {@link OldCalls}. A refused ID may be null. */
+  record Entry(String id, Submission.Call call, Refusal refusal) {
+    boolean isOld() {
+      return call != null && refusal != null;
+    }
+  }
 
   private static final int CHARGE_EVERY_BYTES = 1 << 20;
   private static final Refusal TOO_LARGE =
       new Refusal(Refusal.Kind.TOO_LARGE, "the arguments or the key are over 1 MB");
 
   private final Catalogue catalogue;
+  private final Backend backend;
   private final Exchange exchange;
   private final JsonParser json;
 
-  private BatchReader(Catalogue catalogue, Exchange exchange, JsonParser json) {
+  private BatchReader(Catalogue catalogue, Backend backend, Exchange exchange, JsonParser json) {
     this.catalogue = catalogue;
+    this.backend = backend;
     this.exchange = exchange;
     this.json = json;
   }
 
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
-  static List<Entry> read(Catalogue catalogue, Exchange exchange) {
+  static List<Entry> read(Catalogue catalogue, Backend backend, Exchange exchange) {
     try (JsonParser json = Catalogue.JSON.createParser(exchange.body(), 0, exchange.bodyLength())) {
-      return new BatchReader(catalogue, exchange, json).entries();
+      return new BatchReader(catalogue, backend, exchange, json).entries();
     } catch (IOException e) {
       throw Refusal.of(Catalogue.notJson(e));
     }
@@ -90,7 +96,8 @@ final class BatchReader {
     try {
       return new Entry(draft.id, finish(draft), null);
     } catch (BadCall e) {
-      return refuse(draft, Refusal.of(e));
+      Submission.Call old = OldCalls.encode(backend, draft.id, earlier -> encode(earlier, draft));
+      return new Entry(draft.id, old, Refusal.of(e));
     } catch (Refusal e) {
       return refuse(draft, e);
     }
@@ -153,18 +160,18 @@ final class BatchReader {
         || (draft.key != null && draft.key.length() > CallRoutes.MAX_CALL_BYTES)) {
       throw TOO_LARGE;
     }
-    byte[] call = draft.call;
-    if (call == null) {
-      call =
-          catalogue.encode(
-              draft.className,
-              draft.key,
-              draft.method,
-              exchange.body(),
-              draft.argumentsStart,
-              draft.argumentsLength);
-    }
-    return new Submission.Call(draft.id, call);
+    return new Submission.Call(
+        draft.id, draft.call != null ? draft.call : encode(catalogue, draft));
+  }
+
+  private byte[] encode(Catalogue workflows, Draft draft) {
+    return workflows.encode(
+        draft.className,
+        draft.key,
+        draft.method,
+        exchange.body(),
+        draft.argumentsStart,
+        draft.argumentsLength);
   }
 
   /** What is known of an entry so far. */

@@ -3,10 +3,13 @@ package baton.server.http;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.steps.Program;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
 import baton.steps.calls.JsonWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The routes that run workflows and look up their replies. */
@@ -32,11 +35,32 @@ final class CallRoutes {
     if (exchange.id == null) {
       exchange.id = UUID.randomUUID().toString();
     }
-    byte[] call =
-        program()
-            .catalogue()
-            .encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
-    exchange.hold(call.length);
+    Function<Catalogue, byte[]> encoder =
+        catalogue ->
+            catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
+    try {
+      byte[] call = encoder.apply(program().catalogue());
+      exchange.hold(call.length);
+      submitCall(exchange, call);
+    } catch (BadCall misfit) {
+      Submission.Call old = OldCalls.encode(backend, exchange.id, encoder);
+      if (old == null) {
+        throw misfit;
+      }
+      exchange.hold(old.call().length);
+      lookUpFirst(
+          exchange,
+          List.of(exchange.id),
+          found -> {
+            if (!OldCalls.isRetry(found.reply(0))) {
+              throw misfit;
+            }
+            submitCall(exchange, old.call());
+          });
+    }
+  }
+
+  private void submitCall(Exchange exchange, byte[] call) {
     submit(
         exchange,
         List.of(new Submission.Call(exchange.id, call)),
@@ -60,7 +84,35 @@ final class CallRoutes {
     if (!backend.hasRoom()) {
       throw turnAway(1); // Counting its entries would take the time that this saves.
     }
-    List<BatchReader.Entry> entries = BatchReader.read(program().catalogue(), exchange);
+    List<BatchReader.Entry> entries = BatchReader.read(program().catalogue(), backend, exchange);
+    List<String> oldIds =
+        entries.stream().filter(BatchReader.Entry::isOld).map(BatchReader.Entry::id).toList();
+    if (oldIds.isEmpty()) {
+      submitBatch(exchange, entries);
+    } else {
+      lookUpFirst(exchange, oldIds, found -> submitBatch(exchange, settleOld(entries, found)));
+    }
+  }
+
+  private static List<BatchReader.Entry> settleOld(List<BatchReader.Entry> entries, Parcel found) {
+    List<BatchReader.Entry> settled = new ArrayList<>(entries.size());
+    int index = 0;
+    for (BatchReader.Entry entry : entries) {
+      boolean isRefused = entry.isOld() && !OldCalls.isRetry(found.reply(index++));
+      settled.add(isRefused ? new BatchReader.Entry(entry.id(), null, entry.refusal()) : entry);
+    }
+    return settled;
+  }
+
+  private void lookUpFirst(Exchange exchange, List<String> ids, Consumer<Parcel> next) {
+    List<Submission> lookups = ids.stream().<Submission>map(Submission.Lookup::new).toList();
+    long sizeBytes = ids.stream().mapToLong(String::length).sum();
+    hand(
+        exchange,
+        new Parcel(lookups, sizeBytes, done -> exchange.continueLater(() -> next.accept(done))));
+  }
+
+  private void submitBatch(Exchange exchange, List<BatchReader.Entry> entries) {
     List<Submission> calls = new ArrayList<>(entries.size());
     long sizeBytes = 0;
     for (BatchReader.Entry entry : entries) {
@@ -98,12 +150,16 @@ final class CallRoutes {
       List<Submission> submissions,
       long sizeBytes,
       Function<Parcel, Response> responder) {
-    exchange.hold((long) OVERHEAD_BYTES * submissions.size());
-    Parcel parcel =
+    hand(
+        exchange,
         new Parcel(
-            submissions, sizeBytes, done -> exchange.respondLater(() -> responder.apply(done)));
+            submissions, sizeBytes, done -> exchange.respondLater(() -> responder.apply(done))));
+  }
+
+  private void hand(Exchange exchange, Parcel parcel) {
+    exchange.hold((long) OVERHEAD_BYTES * parcel.submissions().size());
     if (!backend.submit(parcel)) {
-      throw turnAway(submissions.size());
+      throw turnAway(parcel.submissions().size());
     }
     exchange.onTimeout = parcel::retryRest;
   }

@@ -129,17 +129,22 @@ final class Exchange {
 
   /** Any thread may call this. The response is made on the connection's. */
   void respondLater(Supplier<Response> maker) {
+    continueLater(() -> respond(maker.get()));
+  }
+
+  /** Any thread may call this. The step runs on the connection's, unless there is a response. */
+  void continueLater(Runnable step) {
     try {
-      thread.execute(() -> respondWith(maker));
+      thread.execute(() -> continueWith(step));
     } catch (RejectedExecutionException e) {
       LOG.debug("A reply came after the HTTP server had closed.");
     }
   }
 
-  private void respondWith(Supplier<Response> maker) {
+  private void continueWith(Runnable step) {
     try {
       if (response == null) {
-        respond(maker.get());
+        step.run();
       }
     } catch (RuntimeException e) {
       refuse(e);

@@ -4,16 +4,22 @@ import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.steps.Program;
+import baton.steps.calls.Catalogue;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Real threads, clocks and randomness for the worker's state machine. */
 final class ProcessEffects implements Effects {
+  /** Each keeps its application's classes loaded. */
+  private static final int MAX_EARLIER_CATALOGUES = 8;
+
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
   private final Engine engine;
@@ -22,6 +28,7 @@ final class ProcessEffects implements Effects {
   private final RecentEvents events = new RecentEvents();
   private final Executor jobs;
   private volatile Program program;
+  private volatile List<Catalogue> earlierCatalogues = List.of();
 
   ProcessEffects(Engine engine, BiConsumer<String, byte[]> sender) {
     this.engine = engine;
@@ -42,6 +49,10 @@ final class ProcessEffects implements Effects {
   /** Null until the code is known. */
   Program program() {
     return program;
+  }
+
+  List<Catalogue> earlierCatalogues() {
+    return earlierCatalogues;
   }
 
   @Override
@@ -75,6 +86,12 @@ final class ProcessEffects implements Effects {
 
   @Override
   public void programChanged(Program next, byte[] code) {
+    if (program != null && program != next) {
+      earlierCatalogues =
+          Stream.concat(Stream.of(program.catalogue()), earlierCatalogues.stream())
+              .limit(MAX_EARLIER_CATALOGUES)
+              .toList();
+    }
     program = next;
   }
 

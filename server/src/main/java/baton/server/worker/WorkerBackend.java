@@ -6,6 +6,8 @@ import baton.server.http.Admin;
 import baton.server.http.Backend;
 import baton.server.http.Parcel;
 import baton.steps.Program;
+import baton.steps.calls.Catalogue;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Takes parcels from the HTTP threads to the engine thread. HTTP bounds their bytes. */
@@ -24,6 +26,11 @@ final class WorkerBackend implements Backend {
   @Override
   public Program program() {
     return effects.program();
+  }
+
+  @Override
+  public List<Catalogue> earlierCatalogues() {
+    return effects.earlierCatalogues();
   }
 
   @Override

@@ -86,6 +86,7 @@ class EchoBackend implements Backend, Admin, Program {
 
   final AtomicLong submitted = new AtomicLong();
   final BlockingQueue<Parcel> kept = new LinkedBlockingQueue<>();
+  volatile List<Catalogue> earlierCatalogues = List.of();
   volatile boolean keepsParcels;
   volatile boolean isReady = true;
 
@@ -140,6 +141,11 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public Program program() {
     return this;
+  }
+
+  @Override
+  public List<Catalogue> earlierCatalogues() {
+    return earlierCatalogues;
   }
 
   @Override

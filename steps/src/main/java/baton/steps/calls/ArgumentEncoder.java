@@ -188,7 +188,10 @@ final class ArgumentEncoder {
     tag(isSet ? CallBytes.SET : CallBytes.LIST, kind != null || shape.form == Form.ARRAY, shape);
     for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
       try {
-        if (json.currentToken() == JsonToken.VALUE_NULL && kind != null && !kind.allowsNull()) {
+        if (json.currentToken() == JsonToken.VALUE_NULL
+            && kind != null
+            && !kind.allowsNull()
+            && shape.element().form != Form.OPTIONAL) {
           throw mismatch(shape.element());
         }
         value(shape.element());

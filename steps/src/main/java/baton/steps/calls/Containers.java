@@ -2,15 +2,20 @@ package baton.steps.calls;
 
 import baton.steps.util.ArrayDeque;
 import baton.steps.util.ArrayList;
+import baton.steps.util.EnumMap;
+import baton.steps.util.EnumSet;
 import baton.steps.util.LinkedHashMap;
 import baton.steps.util.LinkedHashSet;
 import baton.steps.util.LinkedList;
 import baton.steps.util.PriorityQueue;
+import baton.steps.util.Stack;
 import baton.steps.util.TreeMap;
 import baton.steps.util.TreeSet;
+import baton.steps.util.Vector;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -18,7 +23,12 @@ import java.util.function.Supplier;
  * a class that has not been compiled can name one of the JDK's own.
  */
 final class Containers {
-  record Kind<T>(Class<?> type, Supplier<T> maker, boolean allowsNull) {}
+  /** The maker is given the class of the elements or keys. */
+  record Kind<T>(Class<?> type, boolean allowsNull, Function<Class<?>, T> maker) {
+    Kind(Class<?> type, Supplier<T> maker, boolean allowsNull) {
+      this(type, allowsNull, _ -> maker.get());
+    }
+  }
 
   private static final List<Kind<Collection<Object>>> COLLECTIONS =
       List.of(
@@ -28,6 +38,9 @@ final class Containers {
           new Kind<>(TreeSet.class, TreeSet::new, false),
           new Kind<>(LinkedList.class, LinkedList::new, true),
           new Kind<>(PriorityQueue.class, PriorityQueue::new, false),
+          new Kind<>(Vector.class, Vector::new, true),
+          new Kind<>(Stack.class, Stack::new, true),
+          new Kind<>(EnumSet.class, false, Containers::enumSet),
           new Kind<>(java.util.ArrayList.class, java.util.ArrayList::new, true),
           new Kind<>(java.util.LinkedHashSet.class, java.util.LinkedHashSet::new, true),
           new Kind<>(java.util.ArrayDeque.class, java.util.ArrayDeque::new, false),
@@ -39,6 +52,7 @@ final class Containers {
       List.of(
           new Kind<>(LinkedHashMap.class, LinkedHashMap::new, true),
           new Kind<>(TreeMap.class, TreeMap::new, true),
+          new Kind<>(EnumMap.class, true, Containers::enumMap),
           new Kind<>(java.util.LinkedHashMap.class, java.util.LinkedHashMap::new, true),
           new Kind<>(java.util.TreeMap.class, java.util.TreeMap::new, true));
 
@@ -52,6 +66,16 @@ final class Containers {
   /** Null if no kind fits. */
   static Kind<Map<Object, Object>> mapFor(Class<?> declared) {
     return firstFit(MAPS, declared);
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // The compiler has seen that it is an enum.
+  private static Collection<Object> enumSet(Class<?> type) {
+    return EnumSet.noneOf((Class) type);
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // The compiler has seen that it is an enum.
+  private static Map<Object, Object> enumMap(Class<?> type) {
+    return new EnumMap(type);
   }
 
   private static <T> Kind<T> firstFit(List<Kind<T>> kinds, Class<?> declared) {

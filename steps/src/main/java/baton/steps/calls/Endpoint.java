@@ -22,6 +22,7 @@ public final class Endpoint {
   private final Method method;
   private final EntityType targetType;
   private final Shape result;
+  private volatile Boolean runsConstructors;
 
   final Member[] parameters;
 
@@ -92,6 +93,14 @@ public final class Endpoint {
         .flatMap(shape -> shape.declaredConstructor().stream())
         .distinct()
         .toList();
+  }
+
+  /** Whether the arguments may hold more than the client sent. */
+  public boolean runsConstructors() {
+    if (runsConstructors == null) {
+      runsConstructors = !constructors().isEmpty();
+    }
+    return runsConstructors;
   }
 
   private static void reach(Shape shape, Set<Shape> reached) {

@@ -7,6 +7,9 @@ import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /** How a Java class looks in JSON. */
 public enum Form {
@@ -53,6 +56,9 @@ public enum Form {
           Map.entry(Character.class, CHAR),
           Map.entry(String.class, STRING),
           Map.entry(java.util.UUID.class, UUID),
+          Map.entry(OptionalInt.class, OPTIONAL),
+          Map.entry(OptionalLong.class, OPTIONAL),
+          Map.entry(OptionalDouble.class, OPTIONAL),
           Map.entry(Optional.class, OPTIONAL));
 
   static Form of(Class<?> boxed, boolean isApplicationClass) {

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** A logged call whose workflow has been found, and whose arguments can now be built. */
 public final class OpenCall {
@@ -71,7 +70,7 @@ public final class OpenCall {
     if (tag == CallBytes.NULL) {
       return absent(shape);
     } else if (shape.form == Form.OPTIONAL) {
-      return Optional.of(value(tag, in, shape.element(), resolver));
+      return Optionals.of(shape.raw, value(tag, in, shape.element(), resolver));
     }
     Object value =
         switch (tag) {
@@ -95,7 +94,7 @@ public final class OpenCall {
     if (shape.raw.isPrimitive()) {
       throw stale(shape);
     }
-    return shape.form == Form.OPTIONAL ? Optional.empty() : null;
+    return shape.form == Form.OPTIONAL ? Optionals.of(shape.raw, null) : null;
   }
 
   private static Object fraction(double value, Shape shape) {
@@ -125,7 +124,7 @@ public final class OpenCall {
       return array;
     }
     var kind = Containers.collectionFor(shape.raw);
-    return kind == null ? null : fill(kind.maker().get(), in, shape, resolver);
+    return kind == null ? null : fill(kind.maker().apply(shape.element().raw), in, shape, resolver);
   }
 
   private Object fill(Collection<Object> values, ByteReader in, Shape shape, Resolver resolver) {
@@ -140,7 +139,7 @@ public final class OpenCall {
     if (kind == null) {
       return null;
     }
-    Map<Object, Object> map = kind.maker().get();
+    Map<Object, Object> map = kind.maker().apply(shape.key().raw);
     while (!CallBytes.takeEnd(in)) {
       map.put(value(in, shape.key(), resolver), value(in, shape.element(), resolver));
     }

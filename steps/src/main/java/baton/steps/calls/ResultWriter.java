@@ -5,10 +5,6 @@ import java.lang.reflect.Array;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
 
 /**
  * Writes one result as JSON. A value's own class picks its form. The declared type only says
@@ -45,7 +41,7 @@ final class ResultWriter {
       case BOOLEAN, BIG_INTEGER, BIG_DECIMAL -> out.ascii(value.toString());
       case FLOAT, DOUBLE -> fraction((Number) value);
       case CHAR, STRING, UUID, TIME, ENUM, ENTITY -> out.string(text(value, declared));
-      case OPTIONAL -> write(((Optional<?>) value).orElse(null), declared.element());
+      case OPTIONAL -> write(Optionals.valueIn(value), declared.element());
       case ARRAY -> array(value, declared.element());
       case COLLECTION -> collection((Collection<?>) value, declared.element());
       case MAP -> map((Map<?, ?>) value, declared);
@@ -149,9 +145,6 @@ final class ResultWriter {
     switch (value) {
       case CharSequence text -> out.string(text.toString());
       case Number number -> fraction(number);
-      case OptionalInt number -> write(number.isEmpty() ? null : number.getAsInt(), any);
-      case OptionalLong number -> write(number.isEmpty() ? null : number.getAsLong(), any);
-      case OptionalDouble number -> write(number.isEmpty() ? null : number.getAsDouble(), any);
       case BitSet bits -> array(bits.stream().toArray(), any);
       case Map.Entry<?, ?> entry -> entry(entry, any, any);
       case Throwable error -> out.raw(Errors.json(error));

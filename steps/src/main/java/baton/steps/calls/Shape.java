@@ -67,7 +67,10 @@ public final class Shape {
       element =
           switch (form) {
             case ARRAY -> arguments.getFirst();
-            case OPTIONAL -> shapes.argument(this, Optional.class, 0);
+            case OPTIONAL ->
+                raw == Optional.class
+                    ? shapes.argument(this, Optional.class, 0)
+                    : shapes.of(Optionals.numberIn(raw));
             case MAP -> shapes.argument(this, Map.class, 1);
             default -> shapes.argument(this, Iterable.class, 0);
           };

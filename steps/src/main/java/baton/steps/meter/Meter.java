@@ -15,6 +15,8 @@ public final class Meter {
   /** Sums and differences of anything up to this cannot overflow. */
   static final long HUGE = Long.MAX_VALUE / 4;
 
+  final Chains chains = new Chains();
+
   private Limits limits;
   private long ticksLeft;
   private long bytesLeft;

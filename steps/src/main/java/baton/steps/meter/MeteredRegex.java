@@ -32,6 +32,9 @@ public final class MeteredRegex {
 
   public static void compiled(Object regex, Meter meter) {
     meter.spendTicks(Sizes.count(regex) * TICKS_PER_COMPILED_CHARACTER);
+    if (regex instanceof String text) {
+      EmptyMatches.requireFew(text, meter);
+    }
   }
 
   public static boolean matches(String text, String regex) {

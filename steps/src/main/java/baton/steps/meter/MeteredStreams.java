@@ -30,6 +30,12 @@ public final class MeteredStreams {
 
   /** Filtering hides the size, so that nothing is allocated for it before it is paid for. */
   public static Object buffered(Object stream) {
+    Object paying = paying(stream);
+    Chains.link(paying, stream, Context.current().meter);
+    return paying;
+  }
+
+  private static Object paying(Object stream) {
     return switch (stream) {
       case Stream<?> objects -> objects.filter(_ -> keep());
       case IntStream ints -> ints.filter(_ -> keep());

@@ -14,6 +14,8 @@ public final class Work {
 
   private static final int TICKS_PER_COMPARISON = 4;
 
+  private static final int MOVED_ENTRIES_PER_TICK = 32;
+
   private Work() {}
 
   public static void each(Object container, Meter meter) {
@@ -85,6 +87,14 @@ public final class Work {
     Context context = Context.current();
     if (context != null) {
       context.meter.spendTicks(Meter.TICKS_PER_TURN);
+    }
+  }
+
+  /** A sorted map has gained or lost an entry, and moved those on the shorter side of it. */
+  public static void resorted(int index, int count) {
+    int ticks = Math.min(index, count - index) / MOVED_ENTRIES_PER_TICK;
+    if (ticks > 0 && Context.current() != null) {
+      Context.current().meter.spendTicks(ticks);
     }
   }
 

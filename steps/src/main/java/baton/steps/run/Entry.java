@@ -15,7 +15,7 @@ final class Entry extends Frame implements OpenCall.Resolver {
   private static final int MAX_TRAVELLING_CALL_BYTES = 400;
 
   private byte[] call;
-  private boolean isLarge;
+  private boolean staysHere;
   private Object[] arguments;
   private Throwable failure;
   private List<Entity> named = List.of();
@@ -52,7 +52,7 @@ final class Entry extends Frame implements OpenCall.Resolver {
 
   private void buildArguments(Execution execution) {
     OpenCall open = execution.program.catalogue().open(call);
-    isLarge = call.length > MAX_TRAVELLING_CALL_BYTES;
+    staysHere = call.length > MAX_TRAVELLING_CALL_BYTES;
     call = null;
     execution.transaction.endpoint = open.endpoint().number();
     try {
@@ -63,9 +63,24 @@ final class Entry extends Frame implements OpenCall.Resolver {
       }
       failure = thrown;
     }
+    if (failure == null && !named.isEmpty() && open.endpoint().runsConstructors()) {
+      checkSendable(execution, open.endpoint().isStatic());
+    }
     if (failure == null && !open.endpoint().isStatic() && named.size() == 1) {
       checked = 1; // Only the target is named, and going there checks it.
     }
+  }
+
+  /**
+   * A constructor may have put anything into an argument. That is judged now, and not when a
+   * message is written, because whether one is written depends on placement.
+   */
+  private void checkSendable(Execution execution, boolean isStatic) {
+    String obstacle = execution.values.obstacleToSending(arguments);
+    if (obstacle != null && !isStatic) {
+      throw execution.meter.unsupported("an argument cannot be sent to its entity: " + obstacle);
+    }
+    staysHere |= obstacle != null;
   }
 
   /** Notes an entity that the call names, to be checked later. */
@@ -84,7 +99,7 @@ final class Entry extends Frame implements OpenCall.Resolver {
 
   @Override
   public boolean canTravel(Luggage luggage) {
-    return !isLarge && failure == null;
+    return !staysHere && failure == null;
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -29,6 +30,10 @@ final class JarLoader extends ClassLoader {
   /** Null if there is no such entry. */
   byte[] entry(String name) {
     return entries.get(name);
+  }
+
+  Set<String> entryNames() {
+    return entries.keySet();
   }
 
   @Override

@@ -1,10 +1,12 @@
 package baton.steps.util;
 
+import baton.steps.Context;
 import baton.steps.codec.Coded;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Tracked;
+import baton.steps.run.Execution;
 import baton.steps.values.Identity;
 import java.util.Comparator;
 import java.util.Map;
@@ -74,6 +76,23 @@ public abstract class Composed implements Tracked, Coded {
     return this;
   }
 
+  /**
+   * A chain of these is as deep as it is long, so each link counts as a call. The last gives zero.
+   */
+  final int descend() {
+    if ((first instanceof Composed || second instanceof Composed)
+        && Context.current() instanceof Execution execution) {
+      return execution.descend();
+    }
+    return 0;
+  }
+
+  static void ascend(int depth) {
+    if (depth > 0) {
+      Execution.current().depth = depth - 1;
+    }
+  }
+
   /** Null stands for the natural order. */
   static int compareBy(Object order, Object left, Object right) {
     return order == null
@@ -116,6 +135,15 @@ public abstract class Composed implements Tracked, Coded {
   static final class Ordering extends Composed implements Comparator<Object> {
     @Override
     public int compare(Object left, Object right) {
+      int depth = descend();
+      try {
+        return compareByParts(left, right);
+      } finally {
+        ascend(depth);
+      }
+    }
+
+    private int compareByParts(Object left, Object right) {
       return switch (how) {
         case BY_KEY -> compareBy(second, key(left), key(right));
         case BY_INT -> Integer.compare(intKey(left), intKey(right));
@@ -166,18 +194,45 @@ public abstract class Composed implements Tracked, Coded {
       implements Function<Object, Object>, Predicate<Object>, Consumer<Object> {
     @Override
     public Object apply(Object value) {
+      int depth = descend();
+      try {
+        return applyParts(value);
+      } finally {
+        ascend(depth);
+      }
+    }
+
+    private Object applyParts(Object value) {
       Object between = ((Function<Object, Object>) first).apply(value);
       return ((Function<Object, Object>) second).apply(between);
     }
 
     @Override
     public void accept(Object value) {
+      int depth = descend();
+      try {
+        offerToParts(value);
+      } finally {
+        ascend(depth);
+      }
+    }
+
+    private void offerToParts(Object value) {
       ((Consumer<Object>) first).accept(value);
       ((Consumer<Object>) second).accept(value);
     }
 
     @Override
     public boolean test(Object value) {
+      int depth = descend();
+      try {
+        return testByParts(value);
+      } finally {
+        ascend(depth);
+      }
+    }
+
+    private boolean testByParts(Object value) {
       return switch (how) {
         case AND -> holds(first, value) && holds(second, value);
         case OR -> holds(first, value) || holds(second, value);

@@ -97,6 +97,21 @@ public final class Values {
     return Sizes.ofFree(value, 0) < Sizes.UNKNOWN;
   }
 
+  /** What keeps these values out of a message, or null if nothing does. */
+  public String obstacleToSending(Object[] values) {
+    try {
+      ValueWriter writer = stateWriter.begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE);
+      for (Object value : values) {
+        if (!canTravel(value)) {
+          writer.writeValue(value);
+        }
+      }
+      return null;
+    } catch (Unencodable problem) {
+      return problem.getMessage();
+    }
+  }
+
   /** Whether an exception that only one frame refers to may be copied along with that frame. */
   public boolean canTravelAlone(Throwable exception) {
     return crossing.holdsOnlyValues(exception);

@@ -14,15 +14,22 @@ import java.lang.reflect.Parameter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
+import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.Vector;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,7 +46,9 @@ public final class Arguments {
           TreeSet::new,
           ArrayDeque::new,
           LinkedList::new,
-          PriorityQueue::new);
+          PriorityQueue::new,
+          Vector::new,
+          Stack::new);
 
   private final Types types = new Types();
   private final Function<String, Class<? extends Entity>> entityClasses;
@@ -76,6 +85,14 @@ public final class Arguments {
     Class<?> raw = type.getRawClass();
     if (raw == Optional.class) {
       return Optional.ofNullable(value(node, type.containedTypeOrUnknown(0)));
+    } else if (raw == OptionalInt.class) {
+      return node.isNumber() ? OptionalInt.of(node.intValue()) : OptionalInt.empty();
+    } else if (raw == OptionalLong.class) {
+      return node.isNumber() ? OptionalLong.of(node.longValue()) : OptionalLong.empty();
+    } else if (raw == OptionalDouble.class) {
+      return value(node, types.of(Double.class)) instanceof Double number
+          ? OptionalDouble.of(number)
+          : OptionalDouble.empty();
     } else if ((node.isNull() || node.isMissingNode()) && !raw.isPrimitive()) {
       return null;
     } else if (Scalars.includes(raw)) {
@@ -115,23 +132,30 @@ public final class Arguments {
     return array;
   }
 
+  @SuppressWarnings({"unchecked", "rawtypes"})
   private Object collection(JsonNode node, JavaType type) throws ReflectiveOperationException {
     Collection<Object> collection =
-        COLLECTIONS.stream()
-            .map(Supplier::get)
-            .filter(type.getRawClass()::isInstance)
-            .findFirst()
-            .orElseThrow(() -> new IllegalArgumentException(type + " has no JSON form"));
+        type.hasRawClass(EnumSet.class)
+            ? EnumSet.noneOf((Class) type.getContentType().getRawClass())
+            : COLLECTIONS.stream()
+                .map(Supplier::get)
+                .filter(type.getRawClass()::isInstance)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(type + " has no JSON form"));
     for (JsonNode element : node) {
       collection.add(value(element, types.argument(type, Iterable.class, 0)));
     }
     return collection;
   }
 
+  @SuppressWarnings({"unchecked", "rawtypes"})
   private Object map(JsonNode node, JavaType type) throws ReflectiveOperationException {
     boolean sorted = !type.getRawClass().isAssignableFrom(LinkedHashMap.class);
-    Map<Object, Object> map = sorted ? new TreeMap<>() : new LinkedHashMap<>();
     Class<?> keyClass = types.argument(type, Map.class, 0).getRawClass();
+    Map<Object, Object> map =
+        type.hasRawClass(EnumMap.class)
+            ? new EnumMap(keyClass)
+            : sorted ? new TreeMap<>() : new LinkedHashMap<>();
     for (Map.Entry<String, JsonNode> member : node.properties()) {
       map.put(
           keyClass == Object.class ? member.getKey() : Scalars.read(member.getKey(), keyClass),

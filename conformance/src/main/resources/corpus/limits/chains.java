@@ -1,0 +1,109 @@
+/** Chains are counted, since the length at which one overflows the stack depends on the JIT. */
+public class Main extends Boxes {
+  // > exceeds
+  @Workflow
+  public static Object functions() {
+    Function<Integer, Integer> chain = x -> x;
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = chain.andThen(x -> x + 1);
+    }
+    return chain.apply(0);
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object predicates() {
+    Predicate<Integer> chain = x -> true;
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = chain.negate();
+    }
+    return chain.test(0);
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object comparators() {
+    Comparator<Integer> chain = Comparator.naturalOrder();
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = chain.thenComparing(x -> x);
+    }
+    return chain.compare(1, 1);
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object operators() {
+    IntUnaryOperator chain = x -> x;
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = chain.compose(x -> x + 1);
+    }
+    return chain.applyAsInt(0);
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object stages() {
+    Stream<Integer> chain = Stream.of(1);
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = chain.map(x -> x + (int) Stream.of(x).filter(y -> y > 0).count());
+    }
+    return chain.toList();
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object sortedStages() {
+    IntStream chain = IntStream.of(1);
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = chain.boxed().sorted().mapToInt(x -> x);
+    }
+    return chain.sum();
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object concatenations() {
+    Stream<Integer> chain = Stream.of(1);
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = Stream.concat(Stream.of(i).limit(1), chain);
+    }
+    return chain.toList();
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object collectors() {
+    Collector<Integer, ?, Long> chain = Collectors.counting();
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = Collectors.filtering(x -> true, chain);
+    }
+    return Stream.of(1).collect(chain);
+  }
+
+  @Workflow
+  public static Object shortFunctions() {
+    Function<Integer, Integer> chain = x -> b().tick();
+    for (int i = a().pass(900); i > 0; i--) {
+      chain = chain.andThen(x -> x + 1);
+    }
+    return chain.apply(0) + chain.apply(0) + chain.apply(0);
+  }
+
+  @Workflow
+  public static Object shortStages() {
+    Stream<Integer> chain = Stream.of(1);
+    for (int i = a().pass(900); i > 0; i--) {
+      chain = chain.map(x -> x + 1);
+    }
+    return chain.toList();
+  }
+
+  @Workflow
+  public static Object manyShortStreams() {
+    long sum = 0;
+    for (int i = a().pass(5_000); i > 0; i--) {
+      sum += Stream.of(i).map(x -> x + 1).sorted().toList().size();
+    }
+    return sum;
+  }
+}

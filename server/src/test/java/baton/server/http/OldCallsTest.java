@@ -1,0 +1,98 @@
+package baton.server.http;
+
+import static baton.server.http.RawClient.post;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.Workflow;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.steps.calls.Catalogue;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Calls of a workflow that a deploy has removed. */
+class OldCallsTest extends ServerFixture {
+  static final class Gone {
+    @Workflow
+    public static void pay(long cents) {}
+  }
+
+  private static final Catalogue OLD = Catalogue.of(List.of(Gone.class), List.of());
+  private static final Reply FIRST =
+      new Reply(Reply.Status.COMMITTED, 3, 99, "null".getBytes(StandardCharsets.UTF_8));
+  private static final Reply NONE = new Reply(Reply.Status.UNKNOWN, 0, 0, new byte[0]);
+
+  @BeforeEach
+  void deploy() {
+    backend.earlierCatalogues = List.of(OLD);
+    backend.keepsParcels = true;
+  }
+
+  @Test
+  void aRetryIsSubmittedAsItWasLogged() throws Exception {
+    var answer = send("/v1/call/Gone/pay", "[5]");
+    next(1).answer(0, FIRST);
+    Parcel retry = next(1);
+    retry.answer(0, FIRST);
+
+    assertThat(((Submission.Call) retry.submissions().getFirst()).call())
+        .isEqualTo(OLD.encode("Gone", null, "pay", "[5]"));
+    assertThat(answer.get().json().get("position").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aNewIdIsOnlyLookedUp() throws Exception {
+    var answer = send("/v1/call/Gone/pay", "[5]");
+    Parcel lookup = next(1);
+    lookup.answer(0, NONE);
+
+    assertThat(lookup.submissions().getFirst()).isInstanceOf(Submission.Lookup.class);
+    assertThat(answer.get().status()).isEqualTo(404);
+    assertThat(backend.kept).isEmpty();
+  }
+
+  @Test
+  void aBatchMayMixThem() throws Exception {
+    var answer =
+        send(
+            "/v1/batch",
+            """
+            [{"id":"new","class":"Gone","method":"pay","args":[5]},
+             {"id":"present","class":"Echo","method":"say","args":["a"]},
+             {"id":"retry","class":"Gone","method":"pay","args":[5]}]
+            """);
+    Parcel lookups = next(2);
+    lookups.answer(0, NONE);
+    lookups.answer(1, FIRST);
+    Parcel calls = next(2);
+    calls.answer(0, new Reply(Reply.Status.ABORTED, 4, 99, FIRST.body()));
+    calls.answer(1, FIRST);
+
+    assertThat(answer.get().json().findValuesAsText("status"))
+        .containsExactly("rejected", "aborted", "committed");
+  }
+
+  private CompletableFuture<RawClient.Answer> send(String path, String body) throws Exception {
+    RawClient client = connect();
+    var answer = new CompletableFuture<RawClient.Answer>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            answer.complete(client.ask(post(path, body, "Idempotency-Key: retry")));
+          } catch (Exception e) {
+            answer.completeExceptionally(e);
+          }
+        });
+    return answer;
+  }
+
+  private Parcel next(int size) throws InterruptedException {
+    Parcel parcel = backend.kept.poll(1, TimeUnit.MINUTES);
+    assertThat(parcel.submissions()).hasSize(size);
+    return parcel;
+  }
+}
