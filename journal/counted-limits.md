@@ -54,6 +54,7 @@ instruction. The abort is also remembered in the meter, in case the JDK swallows
 ## What is still not counted
 
 - A `StackOverflowError` wholly inside the JDK becomes `LimitExceeded`. For nested collections and regular expressions we count
-  the depth first. For a chain of some 100,000 composed functions, comparators or stream stages we do not, so a chain of just the wrong length
-  could overflow on one worker and not on another.
-- A regular expression pays for the characters that it reads, so one that backtracks without reading any is free.
+  the depth first. Chains of functions, comparators, collectors, stream stages and list views are counted too (see
+  `independent-check-compiler.md`, which also lists the chains that are not).
+- A regular expression pays for the characters that it reads. One that could backtrack far without reading any is refused by an
+  estimate from its text, which comments in the pattern can fool.

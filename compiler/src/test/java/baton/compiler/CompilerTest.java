@@ -1,11 +1,13 @@
 package baton.compiler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.explain.Explanation;
 import baton.steps.run.Programs;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CompilerTest {
@@ -81,6 +83,19 @@ class CompilerTest {
     assertThat(RESULT.explanation().mermaid("Till.both"))
         .startsWith("flowchart TD")
         .containsSubsequence("m0start --> m0s0", "m0s0 --> m0s1", "m0s1 --> m0end");
+  }
+
+  @Test
+  void aConstantMayNotHideAGenerator() {
+    String source =
+        """
+        public class Dice {
+          static final java.util.function.IntSupplier NEXT = new java.util.Random(1)::nextInt;
+          @baton.Workflow public static int roll() { return NEXT.getAsInt(); }
+        }
+        """;
+    byte[] jar = Compiler.compile(ApplicationReader.fromSources(Map.of("Dice.java", source)));
+    assertThatThrownBy(() -> Programs.load(jar)).hasMessageContaining("Dice.NEXT");
   }
 
   @Test

@@ -106,4 +106,30 @@ public class Main extends Boxes {
     }
     return sum;
   }
+
+  // > exceeds
+  @Workflow
+  public static Object viewsOfViews() {
+    List<Integer> chain = new ArrayList<>(List.of(1, 2));
+    for (int i = a().pass(1_500); i > 0; i--) {
+      chain = Collections.unmodifiableList(chain.reversed());
+    }
+    return chain.get(0);
+  }
+
+  @Workflow
+  public static Object viewsThatTheJdkDoesNotNest() {
+    List<Integer> whole = new ArrayList<>(Collections.nCopies(20_000, 1));
+    List<Integer> first = whole.subList(1, whole.size());
+    List<Integer> rest = first;
+    Map<Integer, Integer> map = new HashMap<>(Map.of(1, 2));
+    Set<Integer> set = new HashSet<>(Set.of(3));
+    while (rest.size() > 2) {
+      rest = rest.subList(1, rest.size());
+      map = Collections.unmodifiableMap(map);
+      set = Collections.unmodifiableSet(set);
+    }
+    rest.add(1, a().tick());
+    return List.of("" + rest + map + set, first.size(), whole.size(), first.get(19_998));
+  }
 }

@@ -9,20 +9,45 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
+import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.StringJoiner;
+import java.util.StringTokenizer;
+import java.util.random.RandomGenerator;
+import java.util.stream.BaseStream;
+import java.util.zip.Checksum;
 
 /**
  * Finds what the application's statics hold. Every worker shares those objects among its entities,
  * so they are frozen, and are written by name: the field's, and a number for what lies beneath it.
  */
 final class Constants implements Walk {
+  private static final List<Class<?>> STATEFUL =
+      List.of(
+          RandomGenerator.class,
+          Iterator.class,
+          Spliterator.class,
+          BaseStream.class,
+          Checksum.class,
+          StringJoiner.class,
+          StringBuffer.class,
+          StringTokenizer.class,
+          IntSummaryStatistics.class,
+          LongSummaryStatistics.class,
+          DoubleSummaryStatistics.class);
+
   private final Catalog catalog;
   private final ValueWriter writer;
   private final Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Object> found = new ArrayList<>();
+  private Object declaredMutable;
 
   private Constants(Catalog catalog) {
     this.catalog = catalog;
@@ -43,6 +68,8 @@ final class Constants implements Walk {
   private void add(Field field) {
     Object value = read(field, null);
     if (!field.isEnumConstant()) {
+      // The compiler refuses a request that reads such a field, if its type gives it away.
+      declaredMutable = changesUnseen(field.getType()) ? value : null;
       addBeneath(value, namesOf(field));
       return;
     }
@@ -59,6 +86,11 @@ final class Constants implements Walk {
       catalog.addConstant(root, names);
     }
     for (int i = 0; i < found.size(); i++) {
+      if (found.get(i) != declaredMutable && changesUnseen(found.get(i).getClass())) {
+        throw new IllegalArgumentException(
+            "The static field %s holds a %s, which changes as it is used. Make one where it is needed."
+                .formatted(names.getFirst(), found.get(i).getClass().getName()));
+      }
       List<String> own = i == 0 ? names : suffixed(names, "#" + i);
       Marks.set(found.get(i), nameOf(own.getFirst()));
       catalog.addConstant(found.get(i), own);
@@ -74,6 +106,13 @@ final class Constants implements Walk {
   public boolean tolerate(Object value) {
     meet(value, null);
     return true;
+  }
+
+  /** Such an object of the JDK's has no barriers, so freezing it would do nothing. */
+  private static boolean changesUnseen(Class<?> type) {
+    return type.getClassLoader() == null
+        && (type.getPackageName().equals("java.util.concurrent.atomic")
+            || STATEFUL.stream().anyMatch(stateful -> stateful.isAssignableFrom(type)));
   }
 
   private static long nameOf(String name) {

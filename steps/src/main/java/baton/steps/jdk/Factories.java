@@ -101,33 +101,45 @@ public final class Factories {
 
   @Replaces(Collections.class)
   public static <E> Collection<E> unmodifiableCollection(Collection<E> elements) {
-    return new ReadOnlyCollection<>(elements, Style.VIEW);
+    return ReadOnlyCollection.isView(elements, ReadOnlyCollection.class)
+        ? elements
+        : new ReadOnlyCollection<>(elements, Style.VIEW);
   }
 
   @Replaces(Collections.class)
   public static <E> SequencedCollection<E> unmodifiableSequencedCollection(
       SequencedCollection<E> elements) {
-    return new ReadOnlyCollection<>(elements, Style.VIEW);
+    return ReadOnlyCollection.isView(elements, ReadOnlyCollection.class)
+        ? elements
+        : new ReadOnlyCollection<>(elements, Style.VIEW);
   }
 
   @Replaces(Collections.class)
   public static <E> Set<E> unmodifiableSet(Set<E> set) {
-    return new ReadOnlySet<>(set, Style.VIEW);
+    return ReadOnlyCollection.isView(set, ReadOnlySet.class)
+        ? set
+        : new ReadOnlySet<>(set, Style.VIEW);
   }
 
   @Replaces(Collections.class)
   public static <E> SequencedSet<E> unmodifiableSequencedSet(SequencedSet<E> set) {
-    return new ReadOnlySet<>(set, Style.VIEW);
+    return ReadOnlyCollection.isView(set, ReadOnlySet.class)
+        ? set
+        : new ReadOnlySet<>(set, Style.VIEW);
   }
 
   @Replaces(Collections.class)
   public static <K, V> Map<K, V> unmodifiableMap(Map<K, V> map) {
-    return new ReadOnlyMap<>(map, false);
+    return map instanceof ReadOnlyMap<K, V> view && !view.isImmutable()
+        ? map
+        : new ReadOnlyMap<>(map, false);
   }
 
   @Replaces(Collections.class)
   public static <K, V> SequencedMap<K, V> unmodifiableSequencedMap(SequencedMap<K, V> map) {
-    return new ReadOnlyMap<>(map, false);
+    return map instanceof ReadOnlyMap<K, V> view && !view.isImmutable()
+        ? map
+        : new ReadOnlyMap<>(map, false);
   }
 
   @Replaces(Collections.class)

@@ -98,6 +98,11 @@ public final class Execution extends Context {
     return ++depth;
   }
 
+  /** The calls and look-ups so far, each of which may have ended a visit. */
+  public long possibleHops() {
+    return (long) transaction.calls + transaction.lookups;
+  }
+
   public Cell cell() {
     return cell;
   }

@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.steps.Context;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Journal;
@@ -11,6 +12,9 @@ import java.util.Objects;
 public final class ListView<E> extends TrackedList<E> {
   private static final int WHOLE = -1;
 
+  /** Each view of a view adds frames to every use, so their nesting is counted. */
+  private static final int DEEPEST = 200;
+
   private List<E> backing;
   private int offset;
   private int length = WHOLE;
@@ -20,10 +24,20 @@ public final class ListView<E> extends TrackedList<E> {
   /** For a range, the backing list's changes when the view last agreed with it. */
   private int expectedChanges;
 
+  /** The range that this one was cut from. Both are backed by the same list. */
+  private ListView<E> outer;
+
   ListView() {}
 
   private ListView(List<E> backing) {
     this.backing = Objects.requireNonNull(backing);
+    int depth = 0;
+    for (List<E> list = backing; list instanceof ListView<E> view; list = view.backing) {
+      depth++;
+    }
+    if (depth > DEEPEST) {
+      throw Context.current().meter.tooDeep();
+    }
   }
 
   public static <E> List<E> readOnly(List<E> list) {
@@ -52,8 +66,10 @@ public final class ListView<E> extends TrackedList<E> {
     } else if (from > to) {
       throw new IllegalArgumentException("fromIndex(" + from + ") > toIndex(" + to + ")");
     }
-    ListView<E> view = new ListView<>(list);
-    view.offset = from;
+    ListView<E> outer = list instanceof ListView<E> range && range.length != WHOLE ? range : null;
+    ListView<E> view = new ListView<>(outer == null ? list : outer.backing);
+    view.outer = outer;
+    view.offset = outer == null ? from : outer.offset + from;
     view.length = to - from;
     view.expectedChanges = list.changes();
     return view;
@@ -121,13 +137,14 @@ public final class ListView<E> extends TrackedList<E> {
   }
 
   private void resized(int growth) {
-    if (length != WHOLE) {
+    for (ListView<E> range = this; range != null && length != WHOLE; range = range.outer) {
       Journal journal = Journal.current();
-      if (journal.isOld(mark, this)) {
-        journal.record(this, length, expectedChanges, null);
+      if (journal.isOld(range.mark, range)) {
+        journal.record(range, range.length, range.expectedChanges, null);
       }
-      length += growth;
-      expectedChanges = changes();
+      range.length += growth;
+      range.expectedChanges = changes();
+      Context.current().meter.spendTicks(1);
     }
   }
 
@@ -140,6 +157,7 @@ public final class ListView<E> extends TrackedList<E> {
   @Override
   public void writeContents(ValueWriter out) {
     out.writeValue(backing);
+    out.writeValue(outer);
     out.writeInt(offset);
     out.writeInt(length);
     out.writeBoolean(backwards);
@@ -150,6 +168,7 @@ public final class ListView<E> extends TrackedList<E> {
   @Override
   public void readContents(ValueReader in) {
     backing = in.read();
+    outer = in.read();
     offset = in.readInt();
     length = in.readInt();
     backwards = in.readBoolean();

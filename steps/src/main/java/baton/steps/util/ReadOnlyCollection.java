@@ -41,6 +41,12 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
     this.style = style;
   }
 
+  /** Whether that is a read-only view of this very class, which needs no second one around it. */
+  public static boolean isView(Object collection, Class<?> type) {
+    return collection.getClass() == type
+        && ((ReadOnlyCollection<?>) collection).style == Style.VIEW;
+  }
+
   @Override
   public long batonMark() {
     return mark;

@@ -170,7 +170,13 @@ final class Calls {
         .handedOver()
         .forEach(
             (origin, handover) -> changes.handOver(state, binding.translate(origin), handover));
-    Origin result = summary.result() == null ? unknown(binding.site()) : null;
+    // An entity that returns a field's old value, and replaces it, has let go of it.
+    boolean isGivenUp =
+        actor != null
+            && summary.result() instanceof Member field
+            && summary.stores().containsKey(field)
+            && !field.equals(summary.stores().get(field));
+    Origin result = summary.result() == null || isGivenUp ? unknown(binding.site()) : null;
     Map<Member, Origin> stores = new LinkedHashMap<>();
     for (Map.Entry<Member, Origin> store : summary.stores().entrySet()) {
       Member member = binding.place(store.getKey());
