@@ -62,7 +62,7 @@ final class Lane implements Workers.Listener {
         workers.send(retries.poll().parcel(), now);
       }
       while (gather(now) && workers.canSend()) {
-        workers.send(new Parcel(gathered, pace.batchSize() == 1, 0), now);
+        workers.send(new Parcel(gathered, pace.batchSize() == 1), now);
         gathered = new ArrayList<>(gathered.size());
       }
       if (inFlight == 0
@@ -107,7 +107,7 @@ final class Lane implements Workers.Listener {
       }
     }
     if (!refused.isEmpty()) {
-      lost(new Parcel(refused, parcel.single(), parcel.attempts()));
+      lost(parcel.only(refused));
     }
     return refused.size() < replies.size();
   }

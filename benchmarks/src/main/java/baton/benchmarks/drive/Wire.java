@@ -53,13 +53,20 @@ public final class Wire {
       Call call = parcel.errands().getFirst().call();
       String key = call.key() == null ? "" : segment(call.key());
       String path = "/v1/call" + segment(call.type()) + key + segment(call.method());
-      return post(worker, path, "Idempotency-Key: " + call.id() + "\r\n", call.args());
+      return post(worker, path, "Idempotency-Key: " + call.id() + "\r\n", parcel.body());
     }
-    StringBuilder body = new StringBuilder(128 * parcel.errands().size());
-    for (Errand errand : parcel.errands()) {
+    return post(worker, "/v1/batch", "", parcel.body());
+  }
+
+  static byte[] body(List<Errand> errands, boolean single) {
+    if (single) {
+      return errands.getFirst().call().args().getBytes(UTF_8);
+    }
+    StringBuilder body = new StringBuilder(128 * errands.size());
+    for (Errand errand : errands) {
       appendEntry(body.append(body.isEmpty() ? '[' : ','), errand.call());
     }
-    return post(worker, "/v1/batch", "", body.append(']').toString());
+    return body.append(']').toString().getBytes(UTF_8);
   }
 
   /** Writes a call as an entry of {@code /v1/batch}. */
@@ -77,8 +84,7 @@ public final class Wire {
     return "/" + URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
-  private static ByteBuf post(URI worker, String path, String headers, String body) {
-    byte[] content = body.getBytes(UTF_8);
+  private static ByteBuf post(URI worker, String path, String headers, byte[] content) {
     String head = "POST " + path + " HTTP/1.1\r\nHost: " + worker.getAuthority() + "\r\n" + headers;
     return bytes(
         head + "Content-Type: application/json\r\nContent-Length: " + content.length + "\r\n\r\n",
