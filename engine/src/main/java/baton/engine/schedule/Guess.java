@@ -9,10 +9,14 @@ final class Guess {
   /** A round with sprints takes a guess about as far as this many without. */
   private static final int SPRINT_ROUND_WEIGHT = 64;
 
+  /** A hot object undoes nothing, so a visit that runs there again may never stop changing. */
+  private static final int MOST_FRUITLESS_ROUNDS = 32;
+
   private final int transactionCount;
   private final int horizonRound;
   private final boolean hasLongTail;
   private int roundsGuessing;
+  private int fruitlessRounds;
   private long peakMessageCount;
   private int lastFindRound;
   private boolean hasSprinted;
@@ -43,7 +47,9 @@ final class Guess {
     if (!Alarm.HOT.isRaisedIn(tally)) {
       return false;
     }
-    if (policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing)) {
+    fruitlessRounds = Alarm.FOUND.isRaisedIn(tally) ? 0 : fruitlessRounds + 1;
+    if (policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing)
+        || fruitlessRounds > MOST_FRUITLESS_ROUNDS) {
       return true;
     }
     boolean isAtHorizon = !hasHuddled && round == horizonRound && policy == Policy.HUDDLE_EARLY;
@@ -59,7 +65,12 @@ final class Guess {
   void huddled() {
     hasHuddled = true;
     roundsGuessing = 0;
+    fruitlessRounds = 0;
     peakMessageCount = 0;
+  }
+
+  boolean hasHuddled() {
+    return hasHuddled;
   }
 
   /** Whether the first huddle came at the horizon, with most transactions still on their way. */

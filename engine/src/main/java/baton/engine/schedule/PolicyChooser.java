@@ -75,7 +75,10 @@ final class PolicyChooser {
   }
 
   /** {@code work} adds up, round by round, the work of the busiest worker. */
-  void learn(int transactionCount, int rounds, long work) {
+  void learn(int transactionCount, int rounds, long work, boolean hasHuddled) {
+    if (running == favourite && favourite.policy != Policy.REPAIR_ALONE && !hasHuddled) {
+      return; // Without a conflict all policies do the same, so a trial would be won by luck.
+    }
     if (running == favourite
         && favourite.policy == Policy.REPAIR_ALONE
         && rounds * workPerRound + work > REPAIR_ALLOWANCE * cost(favourite, transactionCount)) {

@@ -171,6 +171,9 @@ final class Prefix {
     scouts.register();
     boolean endsGuess = !isHuddling && guess.endsWith(delivery.tally(), roundCount, policy());
     phase = endsGuess ? Phase.REPORTING : Phase.RUNNING;
+    if (guess.isBeingCutShort()) {
+      scouts.atHorizon();
+    }
     // A report must be the last word of its round, and loans must arrive before any visit to them.
     runVisits(phase == Phase.RUNNING && !isHuddling && isSparse(delivery.tally().messageCount()));
     if (phase == Phase.REPORTING) {

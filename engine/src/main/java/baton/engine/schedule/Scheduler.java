@@ -170,7 +170,11 @@ public final class Scheduler {
   }
 
   private void settlePrefix() {
-    chooser.learn(window.count(), prefix.roundCount(), prefix.criticalPathWork());
+    chooser.learn(
+        window.count(),
+        prefix.roundCount(),
+        prefix.criticalPathWork(),
+        prefix.guess().hasHuddled());
     counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
     sizer.learn(window.count(), prefix.wasTiedByChance());

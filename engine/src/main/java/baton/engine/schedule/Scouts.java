@@ -32,6 +32,7 @@ final class Scouts {
 
   private boolean mayHoldBack;
   private boolean followsAborts;
+  private boolean isLastRound;
 
   Scouts(Worksite site, Outbox outbox, boolean mayHuddle) {
     this.site = site;
@@ -52,7 +53,27 @@ final class Scouts {
     followsAborts = mayHoldBack;
   }
 
+  /** Earlier guesses found nothing beyond the objects that this round's calls are for. */
+  void atHorizon() {
+    isLastRound = true;
+  }
+
+  /**
+   * Counts the transaction as a visitor in place of running its call, if nothing more could be
+   * learned. Every visitor of a hot object starts again, so nobody misses the answer.
+   */
+  boolean standsInFor(int transaction, Visit.Call call) {
+    if (isLastRound
+        && site.timelines().findHere(call.type(), call.key()) instanceof Timeline timeline
+        && timeline.isHot) {
+      timeline.visitors.add(transaction);
+      return true;
+    }
+    return false;
+  }
+
   void huddled() {
+    isLastRound = false;
     mayHoldBack = false;
     followsAborts = false;
     heldBack.clear();

@@ -228,6 +228,8 @@ final class Speculation {
               site.runner().start(stay.parking, facts, requestId, call);
           case Visit.Call call when site.timelines().findHere(call.type(), call.key()) == null ->
               new Outcome.Call(call.type(), call.key(), call.message());
+          case Visit.Call call when scouts.standsInFor(stay.transaction, call) ->
+              new Outcome.Stranded();
           case Visit.Call call -> site.runner().resume(stay.parking, facts, call.message());
           case Visit.Return(byte[] message) -> site.runner().resume(stay.parking, facts, message);
         };

@@ -28,14 +28,15 @@ class PolicyChooserTest {
 
     assertThat(choice.policyAfter(5, 5 * COUNT)).isEqualTo(REPAIR_ALONE);
     assertThat(choice.policyAfter(20, 20 * COUNT)).isEqualTo(HUDDLE_EARLY);
-    chooser.learn(COUNT, 30, 30 * COUNT);
+    chooser.learn(COUNT, 30, 30 * COUNT, true);
     assertThat(chooser.choose(COUNT).first()).isEqualTo(HUDDLE_EARLY);
   }
 
   private void run(int prefixCount, int huddleRounds, int repairRounds) {
     for (int i = 0; i < prefixCount; i++) {
-      int rounds = chooser.choose(COUNT).first() == REPAIR_ALONE ? repairRounds : huddleRounds;
-      chooser.learn(COUNT, rounds, (long) rounds * COUNT);
+      boolean huddles = chooser.choose(COUNT).first() != REPAIR_ALONE;
+      int rounds = huddles ? huddleRounds : repairRounds;
+      chooser.learn(COUNT, rounds, (long) rounds * COUNT, huddles);
     }
   }
 }
