@@ -45,7 +45,7 @@ cases return those in their replies.
 One rule of the grammar was wrong, and was replaced. Program 130 changed an `ArrayList` from inside its own
 `removeIf`. The JDK always ends that with `ConcurrentModificationException`, but which elements the lambda
 sees before then depends on the list's spare capacity, which is no part of any state. Random lambdas in
-`removeIf` and `replaceAll` now work on the list itself if it is linked, and otherwise on a copy. Baton may
+`removeIf` and `replaceAll` then worked on the list itself if it was linked, and otherwise on a copy (but see the last section). Baton may
 differ from a plain run there.
 
 ## Campaigns
@@ -77,3 +77,12 @@ The target was 2. It is met like for like by CPU time (by the wall clock, 2.2 an
   first version called one wallet and sent one message in all: the frame moved in with the wallet.
 - A hold and its undoing take 3.6 ± 2.7 us on 40 sections and 3.0 ± 1.4 us on 36,000, by the wall clock, and
   journal the same number of entries.
+
+## Two changes to the tests, checked by someone who did not make them
+
+- **The identity-hash cases** (`sharing/hidden-identity`, c550a6a) are stricter than before. They accepted the plain
+  answer or `Unsupported`, and now accept only `Unsupported`. The file may not be refused, so all four still run.
+- **The copy in `removeIf` and `replaceAll`** was less strict, and has been mended. With the copy, no random lambda that made a
+  remote call ever ran over an entity's own `ArrayList`, so its writes, its undo and its re-entrant changes went untested.
+  The lambdas run on the list itself again. `Watched` only makes a lambda throw `ConcurrentModificationException` as soon as it has
+  changed the list's size, which the JDK would have thrown later. What stays untested is just what depends on spare capacity.
