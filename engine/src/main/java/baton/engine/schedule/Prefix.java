@@ -33,6 +33,9 @@ final class Prefix {
     ANSWERING
   }
 
+  /** A repeated visit reads and writes its frames again, as if it took a message in and out. */
+  private static final int WORK_PER_REPEAT = 2;
+
   private final Worksite site;
   private final Window window;
   private final Outbox outbox;
@@ -189,8 +192,10 @@ final class Prefix {
   }
 
   private void runVisits(boolean maySprint) {
+    long repeatsBefore = site.counters().get(Counter.REEXECUTIONS);
     speculation.runDue(maySprint ? sprints::launch : outbox::hop);
-    roundWork += countCalls();
+    long repeats = site.counters().get(Counter.REEXECUTIONS) - repeatsBefore;
+    roundWork += countCalls() + WORK_PER_REPEAT * repeats;
     if (maySprint) {
       guess.sprinted();
     }
