@@ -17,6 +17,7 @@ pages were written along the way and are not kept up to date, and many of their 
 
 ## Scheduling and speed
 
+- [Scheduling a batch with a hot object](scheduling.md)
 - [How large a batch should be under overload](batch-size-under-overload.md)
 - [The main job on 128 machines](fleet.md)
 - [The state store](state-store.md)
