@@ -21,6 +21,9 @@ import java.util.Optional;
 
 /** The work of every member of a generation: restoring, batches and snapshots. */
 final class Duties {
+  /** New standbys wait for the backlog of a recovery to clear, but no longer than this. */
+  private static final long BACKLOG_PATIENCE_MILLIS = 8_000;
+
   private final Household household;
   private final Environment environment;
   private final Channel channel;
@@ -37,6 +40,7 @@ final class Duties {
   private Snapshot latestSnapshot;
   private boolean going;
   private boolean serving;
+  private long servingSince;
 
   Duties(
       Household household,
@@ -80,6 +84,11 @@ final class Duties {
   }
 
   void tick(Links.Trouble trouble) {
+    if (serving
+        && (!household.admission().hasBacklog()
+            || environment.now() - servingSince >= BACKLOG_PATIENCE_MILLIS)) {
+      household.shelf().resumeOthersSoon();
+    }
     baseWriter.tick();
     reports.blameLaggards(trouble);
   }
@@ -156,7 +165,7 @@ final class Duties {
   private void serve() {
     serving = true;
     household.standing().served();
-    household.shelf().resumeOthersSoon();
+    servingSince = environment.now();
     environment.notice(Notice.SERVING, "in generation " + channel.roster().generation());
   }
 }

@@ -12,6 +12,10 @@ final class PolicyChooser {
   private static final int SHORTEST_TRIAL_GAP = 16;
 
   private static final int LONGEST_TRIAL_GAP = 4096;
+
+  /** A budget is checked only between rounds, and one round of a large bad trial takes seconds. */
+  private static final int LARGEST_TRIAL_COUNT = 4096;
+
   private static final double SMOOTHING = 0.25;
   private static final double CLEAR_WIN = 0.9;
 
@@ -49,6 +53,9 @@ final class PolicyChooser {
   private Candidate running;
   private long prefixNumber;
 
+  /** The size of prefix that the running trial stands for. */
+  private int wantedCount;
+
   PolicyChooser(List<Policy> policies, int smallestTellingCount, int workerCount) {
     this.smallestTellingCount = smallestTellingCount;
     candidates = policies.stream().map(Candidate::new).toList();
@@ -58,7 +65,9 @@ final class PolicyChooser {
     workPerRound = (hasOneRow ? 100 : 1000) * Math.sqrt(workerCount);
   }
 
-  Choice choose(int transactionCount) {
+  /** Picks the next prefix's policy, and returns how many of those transactions it should take. */
+  int pick(int transactionCount) {
+    wantedCount = transactionCount;
     running = favourite;
     if (transactionCount >= smallestTellingCount && favourite.rounds > 0) {
       for (Candidate candidate : candidates) {
@@ -68,6 +77,12 @@ final class PolicyChooser {
         }
       }
     }
+    int mostInTrial = Math.max(LARGEST_TRIAL_COUNT, smallestTellingCount);
+    return running == favourite ? transactionCount : Math.min(transactionCount, mostInTrial);
+  }
+
+  /** What was last picked, for a prefix of that size. */
+  Choice choice(int transactionCount) {
     double usualCost = cost(favourite, transactionCount);
     return favourite.policy == Policy.REPAIR_ALONE
         ? new Choice(running.policy, safest().policy, REPAIR_ALLOWANCE * usualCost, workPerRound)
@@ -97,7 +112,7 @@ final class PolicyChooser {
     running.workPerTransaction +=
         weight * ((double) work / transactionCount - running.workPerTransaction);
     if (running != favourite) {
-      judgeTrial(transactionCount);
+      judgeTrial(wantedCount);
     }
   }
 

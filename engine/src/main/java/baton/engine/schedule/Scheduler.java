@@ -163,7 +163,8 @@ public final class Scheduler {
 
   private void startPrefix(long position, int mostTransactions) {
     window = window.startingAt(position, mostTransactions);
-    PolicyChooser.Choice choice = chooser.choose(window.count());
+    window = window.startingAt(position, chooser.pick(window.count()));
+    PolicyChooser.Choice choice = chooser.choice(window.count());
     Guess guess = horizon.newGuess(window.count());
     prefix = new Prefix(site, window, exchange, tuning, choice, guess, prefixesUntilCopies == 0);
     prefix.start();

@@ -18,23 +18,37 @@ class PolicyChooserTest {
     run(2_000, 100, 100);
     run(40, 10, 5);
 
-    assertThat(chooser.choose(COUNT).first()).isEqualTo(REPAIR_ALONE);
+    assertThat(choose().first()).isEqualTo(REPAIR_ALONE);
   }
 
   @Test
   void givesUpRepairWithinTheBatchInWhichItRunsAway() {
     run(20, 10, 5);
-    PolicyChooser.Choice choice = chooser.choose(COUNT);
+    PolicyChooser.Choice choice = choose();
 
     assertThat(choice.policyAfter(5, 5 * COUNT)).isEqualTo(REPAIR_ALONE);
     assertThat(choice.policyAfter(20, 20 * COUNT)).isEqualTo(HUDDLE_EARLY);
     chooser.learn(COUNT, 30, 30 * COUNT, true);
-    assertThat(chooser.choose(COUNT).first()).isEqualTo(HUDDLE_EARLY);
+    assertThat(choose().first()).isEqualTo(HUDDLE_EARLY);
+  }
+
+  @Test
+  void triesAnotherPolicyOnOnlyASmallPartOfALargeBatch() {
+    run(16, 10, 100);
+
+    int count = chooser.pick(100 * COUNT);
+
+    assertThat(chooser.choice(count).first()).isEqualTo(REPAIR_ALONE);
+    assertThat(count).isLessThan(5 * COUNT);
+  }
+
+  private PolicyChooser.Choice choose() {
+    return chooser.choice(chooser.pick(COUNT));
   }
 
   private void run(int prefixCount, int huddleRounds, int repairRounds) {
     for (int i = 0; i < prefixCount; i++) {
-      boolean huddles = chooser.choose(COUNT).first() != REPAIR_ALONE;
+      boolean huddles = choose().first() != REPAIR_ALONE;
       int rounds = huddles ? huddleRounds : repairRounds;
       chooser.learn(COUNT, rounds, (long) rounds * COUNT, huddles);
     }

@@ -57,6 +57,11 @@ public final class Admission {
     heldBytes += ticket.bytes;
   }
 
+  /** Whether more is waiting than this worker's share of a full batch. */
+  public boolean hasBacklog() {
+    return queuedCount > quotas.shareCount();
+  }
+
   public int queuedCount() {
     return queuedCount;
   }

@@ -25,6 +25,12 @@ import java.util.TreeMap;
 public final class Sequencer {
   private static final int BATCHES_JOINED_AT_REPLAY = 4;
 
+  /**
+   * A generation starts with small batches. After a stall, clients that hear nothing for the whole
+   * of a full one give up and send again, and all of that work is then done twice.
+   */
+  private static final int FIRST_BATCH_DIVISOR = 8;
+
   /** A batch whose pieces are on their way to the log. */
   private static final class Unlogged {
     final Open open;
@@ -44,7 +50,7 @@ public final class Sequencer {
   private final Chain chain;
   private final Marks marks;
   private final ReplayPlan replay;
-  private final int mostInBatch;
+  private final int fullBatchCount;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
 
   /** By settled position, the sum of all digests up to there. */
@@ -58,6 +64,7 @@ public final class Sequencer {
   private long snapshotted;
 
   private long timeMillis;
+  private int mostInBatch;
   private int undurableCount;
   private long round;
   private long wantedRound = -1;
@@ -78,7 +85,8 @@ public final class Sequencer {
     this.chain = chain;
     this.marks = marks;
     replay = new ReplayPlan(history);
-    mostInBatch = Quotas.of(environment.settings, channel.roster().size()).batchCount();
+    fullBatchCount = Quotas.of(environment.settings, channel.roster().size()).batchCount();
+    mostInBatch = Math.ceilDiv(fullBatchCount, FIRST_BATCH_DIVISOR);
     opened = closing = settled = snapshotted = snapshot.position();
     digests.put(settled, snapshot.digest());
     timeMillis = snapshot.timeMillis();
@@ -89,7 +97,7 @@ public final class Sequencer {
     }
     durable = opened;
     replay
-        .batches((long) BATCHES_JOINED_AT_REPLAY * mostInBatch)
+        .batches((long) BATCHES_JOINED_AT_REPLAY * fullBatchCount)
         .forEach(batch -> channel.send(Tree.LEADER, batch));
     if (opened > snapshotted) {
       environment.count("positions_replayed", opened - snapshotted);
@@ -168,6 +176,7 @@ public final class Sequencer {
     int taken = Math.min(count, mostInBatch);
     if (taken > 0) {
       open(taken);
+      mostInBatch = (int) Math.min(fullBatchCount, 2L * mostInBatch);
     }
     if (taken < count) {
       wantedRound = round;
