@@ -14,6 +14,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [What the checks refuse, and what they leave to the run](what-the-checks-refuse.md)
 - [Counting loops, allocation and the JDK's work](counted-limits.md)
 - [Judging the compiler](judging-the-compiler.md)
+- [An independent check of the compiler](independent-check-compiler.md)
 
 ## Scheduling and speed
 

@@ -154,7 +154,9 @@ public final class Text {
   }
 
   private static String after(double seconds) {
-    return Double.isInfinite(seconds) ? "not within the run" : format("in %.2f s", seconds);
+    return Double.isInfinite(seconds)
+        ? "only after the run, if at all"
+        : format("in %.2f s", seconds);
   }
 
   static String format(String pattern, Object... values) {
