@@ -32,6 +32,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Snapshots: deltas in the log, copies to the standbys](snapshots.md)
 - [Failover: quick, without throwing out the healthy](failover.md)
 - [What the fault simulator found](simulator-findings.md)
+- [An independent check of the promises under faults](independent-check-faults.md)
 - [A deploy, a join and a leave under load](changes-under-load.md)
 
 ## The ways in
