@@ -2,7 +2,7 @@
 
 Someone who wrote none of the compiler wrote 121 applications from the contract and ran them with `bin/baton differ --app`.
 Seven were whole ones (a bank, an order book, a social graph, a game, a shop, JSON forms, stored values). The rest each
-tried one thing that is harmless, hostile or forbidden. The first 80 were written before reading any of the compiler.
+tried one thing that is harmless, hostile or forbidden. The first 79 were written before reading any of the compiler.
 Six also ran through `bin/baton dev` under an outside judge, with 300 to 1,500 concurrent requests each.
 The machine was at a load of 70 to 105 on 32 cores throughout, so nothing here is a measurement of speed.
 
@@ -56,3 +56,4 @@ The machine was at a load of 70 to 105 on 32 cores throughout, so nothing here i
 | command | result |
 | --- | --- |
 | `bin/baton differ` | 0 of 160 applications differ |
+| `bin/baton differ --programs 10000 --seed 1 --threads 10` | 0 of 10,000 differ, in 791 s: 183,010 commits, 26,990 aborts, 16,142 over a limit, none unsupported or refused, 1.9 million messages |
