@@ -25,4 +25,6 @@ take over 300 ms.
 ## What we chose
 
 The runs do not support the guess, and the host was too busy for them to refute it. So the limit stays
-fixed by default. `--set minBatchLimit=512` turns the search on, and needs measuring on a quiet host.
+fixed by default. `--set minBatchLimit=512` turned the search on.
+
+It was later removed, with `BatchSizer`. [Operations](../docs/operations.md#sizing) gives the rule for the limit now.
