@@ -24,7 +24,35 @@ take over 300 ms.
 
 ## What we chose
 
-The runs do not support the guess, and the host was too busy for them to refute it. So the limit stays
-fixed by default. `--set minBatchLimit=512` turned the search on.
+The runs did not support the guess, so the search stayed off, and was then deleted without a run on a
+quiet host. Its last version is in the parent of f095482.
 
-It was later removed, with `BatchSizer`. [Operations](../docs/operations.md#sizing) gives the rule for the limit now.
+## The second look: uneven queues
+
+On 128 workers, one 2 s eviction at 213,000 a second left sales at 146,000 for the rest of the run. One
+worker answered 123,000 requests while the mean was 21,000. Admission went by the age of a queue, so a
+worker took any burst for 400 ms, and a batch was divided in proportion to the queues. Every round then
+waits for the worker with the largest piece. Retries make such bursts, since they all go to whichever
+worker is accepting.
+
+`Quotas` now bounds counts. A full batch is 1,280 for each worker, from 32,768 to 500,000. A worker gives
+it at most two even shares, queues at most three, and refuses the rest before parsing it. The wait in a
+full queue is then about three batches, however long those take. **This has not been run on the fleet.**
+
+Six workers on 12 cores of a busy host (load 60 to 125), scale 0.1, 10 s each:
+
+| version | best sold/s below overload | overloaded: offered, and sold/s |
+| --- | --- | --- |
+| before | 41,164, already saturated | 120,000: 40,417 |
+| quotas | 57,604, not saturated | 120,000: 52,456 |
+| quotas, batches of at most 8,192 | 70,841 | 150,000: 48,597 |
+| quotas, again | 56,409 | 150,000: 55,542 |
+| quotas, and a driver that keeps bodies for retries | 67,806 | 150,000: 64,805 and 67,883 |
+
+The host's other work moved the peak more than any change did, so compare only along a row. Queues were
+even: the six workers answered 91,100 to 100,000 each. Smaller batches did worse under overload, at 69%
+of their peak: their queues are shorter, so refusals doubled, and the driver spent 3.5 of the 12 cores
+on writing them again. It now keeps each body, which changes nothing that is sent.
+
+Not done: dropping queued requests whose client has hung up, since a client that has only closed its
+sending side still wants its reply.

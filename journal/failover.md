@@ -48,7 +48,41 @@ With 26 workers, which use a tree of two levels, a kill stalled 750 requests/s f
 and a freeze for 1.49 s, on the same busy host. 1,000 workers have been run only in the simulator, for one
 seed, in which they formed and came through two joins and an old disk.
 
+## At 70% of peak
+
+The first five freezes of the hot worker at that load all missed: none got its p99 back, and in four the
+worst stall, of 2 to 4 s, came about 12 to 15 s **after** the fault. [The numbers](../docs/results/failover/README.md).
+
+- **Wrong guess: the disk.** New standbys write a gigabyte then, and the log syncs to the same disk. But
+  in a stall one engine thread was running and the others were idle.
+- **A policy's trial.** Each generation has a new scheduler, which tries another policy after 16 batches.
+  With a backlog that is a full batch, and the budget is checked only between rounds. The hot worker had
+  60,000 retractions against 500 on the others. A trial now takes at most 4,096 transactions.
+- **The first batch was a full one,** so clients heard nothing for still longer, and some hung up and sent
+  again: about 77,000 duplicates ran in one run, of which 8,000 were the workers' own requeues. A generation's
+  first batch is now an eighth of a full one, and each next one may double.
+- **New standbys** now wait until the backlog is under one batch, for at most 8 s. The price is a longer
+  time in which a second death needs a restore from the log.
+
+The three went in together and the host's load changed meanwhile, so their separate worth is not measured.
+The late stalls did not come back in the next five freezes.
+
+`--fault kill:hot` could also pick the worker that ran the hot object's huddle instead of its owner. The
+hottest keys are now counted before anything is lent.
+
 ## Not solved
+
+**The drain is slow when a sixth of the workers is gone.** After a freeze five workers sold about 61,000 a
+second against arrivals of 49,000, and less while new standbys were filled, so p99 took up to 15 s.
+
+**The leader's death is not shown at 70% of peak.** In four of its five runs the cluster was saturated before
+the fault, and it stalled again for up to 3 s, seconds after recovering. We did not find out how much
+of that was the host's other work.
+
+**A log node that freezes just after a blackout can stall calls for the whole freeze.** We saw it again, once
+in 7 freezes among blackouts: 6.2 s, from a freeze 0.5 s after the workers began to serve. No worker
+reported a failed append, and we have not found the cause. Without blackouts, the worst of 28 kills and
+freezes at 1,000 a second was 2.85 s.
 
 Two workers that cannot reach each other, while both reach the leader, are parted again each time the
 evicted one returns. Its wait doubles up to 16 s, so a lasting cut of that kind costs a stall about that often.
