@@ -160,8 +160,21 @@ class SchedulerTest {
     assertThat(cluster.acrossWorkers(Counter.LOANS).getSum()).isGreaterThan(200);
   }
 
+  @Test
+  void aHuddleThatWouldOverfillItsHostIsGivenUpBeforeItRuns() {
+    start(16, Tuning.DEFAULT.withPolicies(List.of(Policy.HUDDLE_FIRST)).withPrefixBytes(4 << 20));
+    open(2_001);
+    run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
+
+    assertThat(cluster.acrossWorkers(Counter.HUDDLES).getMax()).isPositive();
+    assertThat(cluster.acrossWorkers(Counter.OVERFULL_PREFIXES).getMax()).isPositive();
+  }
+
   private void start(int workerCount, Policy policy) {
-    Tuning tuning = Tuning.DEFAULT.withPolicies(List.of(policy));
+    start(workerCount, Tuning.DEFAULT.withPolicies(List.of(policy)));
+  }
+
+  private void start(int workerCount, Tuning tuning) {
     cluster =
         new BatchSimulator(
             RELAYS.program(), Placement.even(workerCount), tuning, new HashMap<>(), random);

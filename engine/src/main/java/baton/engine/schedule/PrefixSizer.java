@@ -27,9 +27,14 @@ final class PrefixSizer {
     return Math.ceilDiv(remainingCount, Math.ceilDiv(remainingCount, limit));
   }
 
+  /** Memory comes before rounds, so this may go below the least count. */
+  void overfilled(int count) {
+    limit = Math.clamp(count / 2, 1, limit);
+  }
+
   void learn(int count, boolean wasTiedByChance) {
     if (wasTiedByChance) {
-      limit = Math.clamp(2L * count / 3, leastCount, limit);
+      limit = Math.clamp(2L * count / 3, Math.min(leastCount, limit), limit);
     } else if (2L * count > limit) {
       limit = (int) Math.min(mostCount, limit + limit / 8L + 1);
     }

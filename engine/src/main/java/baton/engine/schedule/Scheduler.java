@@ -154,6 +154,7 @@ public final class Scheduler {
       }
       case OVERFULL -> {
         counters.increment(Counter.OVERFULL_PREFIXES);
+        sizer.overfilled(window.count());
         fittingCount = window.count() / 2;
         startPrefix(window.firstPosition(), fittingCount);
       }

@@ -23,6 +23,10 @@ final class Speculation {
 
   private static final int NEVER = Integer.MAX_VALUE;
   private static final int BYTES_PER_VISIT = 200;
+
+  /** Charged when a huddle is planned, so that one too large is given up before it is unpacked. */
+  private static final int BYTES_PER_HUDDLED = 3000;
+
   private static final int BYTES_PER_JOURNAL_ENTRY = 32;
 
   private final Worksite site;
@@ -116,6 +120,7 @@ final class Speculation {
         drop(transaction);
         droppedThisRound.set(transaction);
         huddledHere.set(transaction, plan.hostOf(transaction) == site.self());
+        visitBytes += huddledHere.get(transaction) ? BYTES_PER_HUDDLED : 0;
       }
     }
     abortHops.keySet().removeIf(plan::isHuddled);
