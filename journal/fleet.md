@@ -63,3 +63,39 @@ because a recovery takes as long as the pause. What helps is room to catch up.
   measured over 10,000. A trial of repair could then have run for hundreds of rounds within its budget.
 
 A second run is no result: the driver failed, and we had already started other load on the same cluster.
+
+## The last run, at 8ad4f48
+
+Scale 1, three runs of 60 s at 213,500 requests a second, audited. Loading took 66 s.
+
+| run | sold a second | p50 | p99 | p99.9 | worst second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 201,219 | 406 ms | 7,864 ms | 11,076 ms | 0 |
+| 2 | 200,853 | 406 ms | 2,556 ms | 4,031 ms | 19,958 |
+| 3 | 201,530 | 346 ms | 1,892 ms | 3,179 ms | 6,473 |
+
+The rate is met and the p99 of 1 s is not. Between stalls a second's p99 is 250 to 700 ms, and each stall is now
+caught up within a few seconds. In the first run one worker and four of its neighbours accused each other of being
+slow, and it was replaced. Up to then the watchdog had logged nothing on any worker, so the engines were not what stalled.
+That points at the network between the machines, but we have no proof. Two of the 128 machines never came up
+properly, and two others took their places.
+
+Two settings were not the defaults: the heap was touched at the start, since these machines are slow to fault
+memory in, and `silenceMillis` was 2,000. The second trades away the 2 s target for a frozen worker.
+
+## 1,000 workers on 16 machines
+
+They formed one cluster in under a minute, and loaded 7 million entities in 93 s. On the host that we looked at, a worker peaked
+at 171 MB (186 MB at most) and held about 200 sockets. 128 workers on the same hosts sold 152,895 a second.
+
+- **First try.** Under checkouts, the hot huddle's host ran out of its 96 MB heap. Replay then gave the same huddle
+  to the next worker, which died too. Memory was counted only as a huddle ran, not as it was unpacked. It is now
+  charged when the huddle is planned (faf6098). No answer was wrong, but a small heap could take the cluster down.
+- **Second try.** The cluster stayed in one generation, but one of 20 measured seconds had nearly all the sales:
+  about 2,500 a second, against a target of 76,000. We ran out of time before its audit, and did not kill a worker
+  in it. A round took 117 ms with 62 workers on 8 cores, and a batch had to run as many prefixes to fit the heap.
+  Every worker also draws the whole huddle plan, which is work in proportion to the batch, a thousand times over.
+  The watchdog found engines there more often than anywhere else in the first try.
+
+We had guessed that the plan's cost would not matter, since it is about 10 ns for each visitor. It does once 62
+workers share 8 cores and have no optimising compiler. The next thing to try is one planner for each row of the grid.
