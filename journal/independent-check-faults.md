@@ -95,3 +95,19 @@ Not fixed, and costing only time:
 
 Clock jumps, slow disks, TLS, more than five workers, the RocksDB store, state larger than memory, and log faults at a rate
 near the peak. Damage to a log node's small files (checkpoints, indexes) was not tried, nor damage on two log nodes at once.
+
+## Changes to the tests, read by someone who did not make them
+
+| change | verdict |
+| --- | --- |
+| `f095482`: the simulator draws `maxQueueMillis` in place of `minBatchLimit` | As strict. The old setting went with its code, the new draw takes the same random number, and no check changed. The default of 400 ms is one of the seven values |
+| `73a995d`: `PolicyChooserTest` calls `pick` and then `choice` | Stricter: the same inputs and assertions, and one more test |
+| `b74040c`: the driver keeps a call's body | No change to what is measured. A retry has the same IDs and the same backoff, a wait still runs from the scheduled send, and an unanswered request still waits for ever. Read, not run |
+| `21ac584`: random lambdas in `removeIf` and `replaceAll` run on the list itself | Stricter than the copy. It leaves out one thing that the first grammar had: what an `ArrayList` does after its lambda has changed its structure, which depends on spare capacity |
+| `47ff6bb`: quicker tests | **Weaker, and undone.** On two cores the scheduler's campaign ran 800 seeds, not 2,000, and so left out seed 1814, which had once shown a livelock. Its JVM flags change no limit or seed, and stay |
+| `faf6098`: `SchedulerTest` | Only adds a test |
+
+With all 2,000 seeds the scheduler's campaign passed at `faf6098`, in 74 s on two cores of a busy host. So did the fault
+campaign and the differential tests, each run once. One gap is new: the simulator holds at most 1,024 submissions and
+makes batches of at most 128, so it never meets the bounds of three shares in a queue and two in a piece, which start at
+2,048. `AdmissionTest` covers them, but without faults.

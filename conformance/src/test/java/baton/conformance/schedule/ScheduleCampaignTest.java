@@ -9,10 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScheduleCampaignTest {
-  /** Fewer on a small machine, where all the tests must fit in a quarter of an hour. */
-  private static final int SEED_COUNT =
-      Math.clamp(400L * Runtime.getRuntime().availableProcessors(), 800, 2_000);
-
   private static final List<Counter> RARE_PATHS =
       List.of(
           Counter.RETRACTIONS,
@@ -31,7 +27,7 @@ class ScheduleCampaignTest {
 
   @Test
   void everySeedEqualsTheSerialRunAndEveryRarePathRuns() {
-    Findings<Counter> report = ScheduleCampaign.run(Seeds.first(SEED_COUNT));
+    Findings<Counter> report = ScheduleCampaign.run(Seeds.first(2_000));
 
     assertThat(report.failures()).isEmpty();
     assertThat(RARE_PATHS).allMatch(counter -> report.totals().get(counter) > 0);
