@@ -34,6 +34,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Failover: quick, without throwing out the healthy](failover.md)
 - [What the fault simulator found](simulator-findings.md)
 - [An independent check of the promises under faults](independent-check-faults.md)
+- [A second independent check, on the finished code](independent-check-final.md)
 - [A deploy, a join and a leave under load](changes-under-load.md)
 
 ## The ways in
