@@ -36,6 +36,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [An independent check of the promises under faults](independent-check-faults.md)
 - [A second independent check, on the finished code](independent-check-final.md)
 - [A deploy, a join and a leave under load](changes-under-load.md)
+- [A retry after a deploy](retries-after-a-deploy.md)
 
 ## The ways in
 

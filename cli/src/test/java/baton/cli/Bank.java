@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A small application, a client that insists on answers, and a serial model to judge them by. */
 final class Bank {
@@ -44,6 +45,16 @@ final class Bank {
         @Workflow
         public static String version() {
           return "VERSION";
+        }
+
+        @Workflow
+        public static String onlyIn_VERSION(AMOUNT amount) {
+          return "VERSION " + amount;
+        }
+
+        @Workflow
+        public static String quote(AMOUNT amount) {
+          return "VERSION " + amount;
         }
 
         private static Account open(String key) {
@@ -78,7 +89,10 @@ final class Bank {
 
   static Path writeSource(Path folder, String version) throws IOException {
     Files.createDirectories(folder);
-    Files.writeString(folder.resolve("Account.java"), SOURCE.replace("VERSION", version));
+    String amountType = version.equals("one") ? "long" : "double";
+    Files.writeString(
+        folder.resolve("Account.java"),
+        SOURCE.replace("VERSION", version).replace("AMOUNT", amountType));
     return folder;
   }
 
@@ -86,6 +100,24 @@ final class Bank {
     Map<String, Object> call =
         Map.of("id", newId(), "class", "Account", "method", "version", "args", List.of());
     return insist(List.of(call)).get(0).path("result").asText();
+  }
+
+  /** Later versions lack one of these workflows, and read the other's argument differently. */
+  JsonNode callFirstVersion(String idPrefix, int amount) {
+    return insist(
+        Stream.of("onlyIn_one", "quote")
+            .map(
+                method ->
+                    Map.<String, Object>of(
+                        "id",
+                        idPrefix + method,
+                        "class",
+                        "Account",
+                        "method",
+                        method,
+                        "args",
+                        List.of(amount)))
+            .toList());
   }
 
   /** Sends some new moves, a third of them out of one account, and waits for their replies. */

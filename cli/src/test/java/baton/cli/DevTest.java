@@ -2,6 +2,7 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ class DevTest {
     Path application = Bank.writeSource(folder.resolve("app"), "one");
     start(application);
     bank.moveSome();
+    JsonNode firstReplies = bank.callFirstVersion("old-", 5);
 
     Files.writeString(application.resolve("Account.java"), "class Account { oops }");
     Patience.until(() -> output().contains("Still serving the previous code."));
@@ -40,6 +42,11 @@ class DevTest {
     start(Bank.writeSource(application, "three"));
     assertThat(bank.version()).isEqualTo("three");
     bank.audit();
+    assertThat(bank.callFirstVersion("old-", 5)).isEqualTo(firstReplies);
+    assertThat(bank.callFirstVersion("old-", 6).findValuesAsText("type"))
+        .containsExactly("conflict", "conflict");
+    assertThat(bank.callFirstVersion("new-", 5).findValuesAsText("status"))
+        .containsExactly("rejected", "committed");
     kill();
 
     Path segment = folder.resolve("data/log/000000000000.log");

@@ -146,7 +146,7 @@ final class Duties {
               channel.self(),
               environment.disk,
               schedulerEffects);
-      environment.effects.programChanged(code.program(), code.code());
+      environment.effects.programChanged(code.program(), roster.code());
       reports.add(
           channel.self(),
           new Message.Report(Message.Task.RESTORE, firstSnapshot.number(), List.of()));

@@ -120,7 +120,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("c4c5d7f9", "ac09c4c0", "5fe1d8ad");
+        .containsExactly("f343c9ee", "c3cd4a43", "1e1c4cbc");
   }
 
   private long link(long previous, Entry... entries) {

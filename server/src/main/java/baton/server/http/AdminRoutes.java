@@ -89,7 +89,6 @@ final class AdminRoutes {
     calls.submit(
         exchange,
         List.of(new Submission.Inspect(className, key)),
-        className.length() + key.length(),
         parcel -> inspected(className, key, parcel.reply(0)));
   }
 

@@ -3,14 +3,18 @@ package baton.server.http;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs from its worker. Network threads call it, so nothing here may block. */
 public interface Backend {
   /** The deployed application, or null until it is known. */
   Program program();
 
-  /** The workflows that deploys have replaced while this worker ran, the latest first. */
-  List<Catalogue> earlierCatalogues();
+  /** False only if this worker is sure that the cluster has never run anything else. */
+  boolean mayHaveRunOtherCode();
+
+  /** The workflows that may have read the calls at those positions. Fails if the log is away. */
+  CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions);
 
   /** Whether transactions are being served. */
   boolean isReady();

@@ -19,33 +19,24 @@ import java.util.List;
 final class BatchReader {
   static final int MAX_ENTRIES = 10_000;
 
-  /** A call, a refusal, or both for one of the {@link OldCalls}. A refused ID may be null. */
-  record Entry(String id, Submission.Call call, Refusal refusal) {
-    boolean isOld() {
-      return call != null && refusal != null;
-    }
-  }
-
   private static final int CHARGE_EVERY_BYTES = 1 << 20;
   private static final Refusal TOO_LARGE =
       new Refusal(Refusal.Kind.TOO_LARGE, "the arguments or the key are over 1 MB");
 
   private final Catalogue catalogue;
-  private final Backend backend;
   private final Exchange exchange;
   private final JsonParser json;
 
-  private BatchReader(Catalogue catalogue, Backend backend, Exchange exchange, JsonParser json) {
+  private BatchReader(Catalogue catalogue, Exchange exchange, JsonParser json) {
     this.catalogue = catalogue;
-    this.backend = backend;
     this.exchange = exchange;
     this.json = json;
   }
 
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
-  static List<Entry> read(Catalogue catalogue, Backend backend, Exchange exchange) {
+  static List<Entry> read(Catalogue catalogue, Exchange exchange) {
     try (JsonParser json = Catalogue.JSON.createParser(exchange.body(), 0, exchange.bodyLength())) {
-      return new BatchReader(catalogue, backend, exchange, json).entries();
+      return new BatchReader(catalogue, exchange, json).entries();
     } catch (IOException e) {
       throw Refusal.of(Catalogue.notJson(e));
     }
@@ -79,7 +70,7 @@ final class BatchReader {
   private Entry entry() throws IOException {
     if (json.currentToken() != JsonToken.START_OBJECT) {
       json.skipChildren();
-      return new Entry(null, null, Refusal.malformed("an entry must be a JSON object"));
+      return Entry.refused(null, Refusal.malformed("an entry must be a JSON object"));
     }
     Draft draft = new Draft();
     for (String field; (field = json.nextFieldName()) != null; ) {
@@ -94,17 +85,16 @@ final class BatchReader {
       }
     }
     try {
-      return new Entry(draft.id, finish(draft), null);
+      return Entry.of(finish(draft));
     } catch (BadCall e) {
-      Submission.Call old = OldCalls.encode(backend, draft.id, earlier -> encode(earlier, draft));
-      return new Entry(draft.id, old, Refusal.of(e));
+      return Entry.misfit(draft.id, e);
     } catch (Refusal e) {
       return refuse(draft, e);
     }
   }
 
   private static Entry refuse(Draft draft, Refusal refusal) {
-    return new Entry(RequestIds.isValid(draft.id) ? draft.id : null, null, refusal);
+    return Entry.refused(RequestIds.isValid(draft.id) ? draft.id : null, refusal);
   }
 
   /** A field that helps to name the workflow spoils whatever was encoded before it. */
@@ -160,12 +150,11 @@ final class BatchReader {
         || (draft.key != null && draft.key.length() > CallRoutes.MAX_CALL_BYTES)) {
       throw TOO_LARGE;
     }
-    return new Submission.Call(
-        draft.id, draft.call != null ? draft.call : encode(catalogue, draft));
+    return new Submission.Call(draft.id, draft.call != null ? draft.call : encode(draft));
   }
 
-  private byte[] encode(Catalogue workflows, Draft draft) {
-    return workflows.encode(
+  private byte[] encode(Draft draft) {
+    return catalogue.encode(
         draft.className,
         draft.key,
         draft.method,

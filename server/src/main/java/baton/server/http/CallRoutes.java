@@ -9,6 +9,7 @@ import baton.steps.calls.JsonWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -16,9 +17,6 @@ import java.util.function.Function;
 final class CallRoutes {
   static final int MAX_CALL_BYTES = 1 << 20;
   static final int MAX_BATCH_BYTES = 16 << 20;
-
-  /** About what the objects around a submission and its reply take while it is in flight. */
-  private static final int OVERHEAD_BYTES = 256;
 
   /** Replies past this size are left for a retry, so that a batch's response has a bound. */
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -35,40 +33,13 @@ final class CallRoutes {
     if (exchange.id == null) {
       exchange.id = UUID.randomUUID().toString();
     }
-    Function<Catalogue, byte[]> encoder =
-        catalogue ->
-            catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
-    try {
-      byte[] call = encoder.apply(program().catalogue());
-      exchange.hold(call.length);
-      submitCall(exchange, call);
-    } catch (BadCall misfit) {
-      Submission.Call old = OldCalls.encode(backend, exchange.id, encoder);
-      if (old == null) {
-        throw misfit;
-      }
-      exchange.hold(old.call().length);
-      lookUpFirst(
-          exchange,
-          List.of(exchange.id),
-          found -> {
-            if (!OldCalls.isRetry(found.reply(0))) {
-              throw misfit;
-            }
-            submitCall(exchange, old.call());
-          });
-    }
-  }
-
-  private void submitCall(Exchange exchange, byte[] call) {
-    submit(
+    run(
         exchange,
-        List.of(new Submission.Call(exchange.id, call)),
-        call.length + exchange.id.length(),
-        parcel -> {
-          metrics.answered(parcel, exchange.arrivedNanos());
-          return single(exchange.id, parcel);
-        });
+        catalogue -> List.of(read(catalogue, exchange, className, key, method)),
+        (entries, replies) ->
+            entries[0].call() == null
+                ? Response.refusing(exchange.id, entries[0].refusal())
+                : single(exchange.id, replies[0]));
   }
 
   void lookUp(Exchange exchange, String id) {
@@ -76,7 +47,7 @@ final class CallRoutes {
       throw RequestIds.INVALID;
     }
     exchange.id = id;
-    submit(exchange, List.of(new Submission.Lookup(id)), id.length(), parcel -> single(id, parcel));
+    submit(exchange, List.of(new Submission.Lookup(id)), parcel -> single(id, parcel.reply(0)));
   }
 
   void batch(Exchange exchange) {
@@ -84,55 +55,53 @@ final class CallRoutes {
     if (!backend.hasRoom()) {
       throw turnAway(1); // Counting its entries would take the time that this saves.
     }
-    List<BatchReader.Entry> entries = BatchReader.read(program().catalogue(), backend, exchange);
-    List<String> oldIds =
-        entries.stream().filter(BatchReader.Entry::isOld).map(BatchReader.Entry::id).toList();
-    if (oldIds.isEmpty()) {
-      submitBatch(exchange, entries);
-    } else {
-      lookUpFirst(exchange, oldIds, found -> submitBatch(exchange, settleOld(entries, found)));
+    run(exchange, catalogue -> BatchReader.read(catalogue, exchange), CallRoutes::array);
+  }
+
+  private static Entry read(
+      Catalogue catalogue, Exchange exchange, String className, String key, String method) {
+    try {
+      byte[] call =
+          catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
+      exchange.hold(call.length);
+      return Entry.of(new Submission.Call(exchange.id, call));
+    } catch (BadCall e) {
+      return Entry.misfit(exchange.id, e);
     }
   }
 
-  private static List<BatchReader.Entry> settleOld(List<BatchReader.Entry> entries, Parcel found) {
-    List<BatchReader.Entry> settled = new ArrayList<>(entries.size());
-    int index = 0;
-    for (BatchReader.Entry entry : entries) {
-      boolean isRefused = entry.isOld() && !OldCalls.isRetry(found.reply(index++));
-      settled.add(isRefused ? new BatchReader.Entry(entry.id(), null, entry.refusal()) : entry);
+  /** The responder gets a place for a reply beside each entry. */
+  private void run(
+      Exchange exchange,
+      Function<Catalogue, List<Entry>> reader,
+      BiFunction<Entry[], Reply[], Response> responder) {
+    if (backend.mayHaveRunOtherCode()) {
+      exchange.keepBody();
     }
-    return settled;
-  }
-
-  private void lookUpFirst(Exchange exchange, List<String> ids, Consumer<Parcel> next) {
-    List<Submission> lookups = ids.stream().<Submission>map(Submission.Lookup::new).toList();
-    long sizeBytes = ids.stream().mapToLong(String::length).sum();
-    hand(
-        exchange,
-        new Parcel(lookups, sizeBytes, done -> exchange.continueLater(() -> next.accept(done))));
-  }
-
-  private void submitBatch(Exchange exchange, List<BatchReader.Entry> entries) {
-    List<Submission> calls = new ArrayList<>(entries.size());
-    long sizeBytes = 0;
-    for (BatchReader.Entry entry : entries) {
+    Entry[] entries = reader.apply(program().catalogue()).toArray(Entry[]::new);
+    Reply[] replies = new Reply[entries.length];
+    Runnable respond = () -> exchange.respond(responder.apply(entries, replies));
+    OldCalls oldCalls = new OldCalls(backend, exchange, entries, replies, respond);
+    List<Submission> calls = new ArrayList<>(entries.length);
+    for (Entry entry : entries) {
       if (entry.call() != null) {
         calls.add(entry.call());
-        sizeBytes += entry.call().call().length + entry.id().length();
       }
     }
-    metrics.rejected(entries.size() - calls.size());
+    metrics.rejected(entries.length - calls.size());
     if (calls.isEmpty()) {
-      exchange.respond(array(entries, null));
+      oldCalls.reconsider(reader);
       return;
     }
-    submit(
+    hand(
         exchange,
         calls,
-        sizeBytes,
         parcel -> {
           metrics.answered(parcel, exchange.arrivedNanos());
-          return array(entries, parcel);
+          for (int i = 0, next = 0; i < entries.length; i++) {
+            replies[i] = entries[i].call() == null ? null : parcel.reply(next++);
+          }
+          oldCalls.reconsider(reader);
         });
   }
 
@@ -146,22 +115,15 @@ final class CallRoutes {
   }
 
   void submit(
-      Exchange exchange,
-      List<Submission> submissions,
-      long sizeBytes,
-      Function<Parcel, Response> responder) {
-    hand(
-        exchange,
-        new Parcel(
-            submissions, sizeBytes, done -> exchange.respondLater(() -> responder.apply(done))));
+      Exchange exchange, List<Submission> submissions, Function<Parcel, Response> responder) {
+    hand(exchange, submissions, parcel -> exchange.respond(responder.apply(parcel)));
   }
 
-  private void hand(Exchange exchange, Parcel parcel) {
-    exchange.hold((long) OVERHEAD_BYTES * parcel.submissions().size());
-    if (!backend.submit(parcel)) {
-      throw turnAway(parcel.submissions().size());
+  private void hand(Exchange exchange, List<Submission> submissions, Consumer<Parcel> next) {
+    Parcel parcel = new Parcel(submissions, all -> exchange.continueLater(() -> next.accept(all)));
+    if (!exchange.hand(parcel, backend)) {
+      throw turnAway(submissions.size());
     }
-    exchange.onTimeout = parcel::retryRest;
   }
 
   private Refusal turnAway(int count) {
@@ -170,30 +132,28 @@ final class CallRoutes {
         backend.isReady() ? "this worker is overloaded" : "this worker is not serving");
   }
 
-  private static Response single(String id, Parcel parcel) {
-    JsonWriter json = new JsonWriter(sizeOf(id, parcel.reply(0)), Integer.MAX_VALUE);
-    return Response.json(ReplyJson.reply(id, parcel.reply(0), json), json);
+  private static Response single(String id, Reply reply) {
+    JsonWriter json = new JsonWriter(sizeOf(id, reply), Integer.MAX_VALUE);
+    return Response.json(ReplyJson.reply(id, reply, json), json);
   }
 
-  private static Response array(List<BatchReader.Entry> entries, Parcel parcel) {
+  private static Response array(Entry[] entries, Reply[] replies) {
     long expectedBytes = 2;
-    int index = 0;
-    for (BatchReader.Entry entry : entries) {
-      expectedBytes += entry.call() == null ? 0 : sizeOf(entry.id(), parcel.reply(index++));
+    for (int i = 0; i < entries.length; i++) {
+      expectedBytes += entries[i].call() == null ? 0 : sizeOf(entries[i].id(), replies[i]);
     }
     JsonWriter json =
         new JsonWriter((int) Math.min(expectedBytes, MAX_RESPONSE_BYTES), Integer.MAX_VALUE);
     json.mark('[');
-    index = 0;
-    for (BatchReader.Entry entry : entries) {
-      if (json.size() > 1) {
+    for (int i = 0; i < entries.length; i++) {
+      if (i > 0) {
         json.mark(',');
       }
-      if (entry.call() == null) {
-        ReplyJson.refusal(entry.id(), entry.refusal(), json);
+      if (entries[i].call() == null) {
+        ReplyJson.refusal(entries[i].id(), entries[i].refusal(), json);
       } else {
-        Reply reply = parcel.reply(index++);
-        ReplyJson.reply(entry.id(), json.size() < MAX_RESPONSE_BYTES ? reply : null, json);
+        ReplyJson.reply(
+            entries[i].id(), json.size() < MAX_RESPONSE_BYTES ? replies[i] : null, json);
       }
     }
     return Response.json(200, json.mark(']'));

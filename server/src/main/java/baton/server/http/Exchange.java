@@ -20,6 +20,9 @@ final class Exchange {
   /** So that a client cannot tie up memory just by announcing a large body. */
   private static final int MAX_FIRST_BUFFER_BYTES = 32 << 10;
 
+  /** About what the objects around a submission and its reply take while it is in flight. */
+  private static final int SUBMISSION_OVERHEAD_BYTES = 256;
+
   final HttpRequest head;
 
   /** The request ID for a refusal to name, if there is one. */
@@ -34,6 +37,7 @@ final class Exchange {
   private Route route;
   private byte[] body = NO_BODY;
   private int bodyLength;
+  private boolean hasKeptBody;
   private long heldBytes;
   private long arrivedNanos;
   private Response response;
@@ -86,10 +90,21 @@ final class Exchange {
     } catch (RuntimeException e) {
       refuse(e);
     }
-    body = NO_BODY;
+    if (!hasKeptBody) {
+      body = NO_BODY;
+    }
   }
 
-  /** Good up to {@link #bodyLength}, and only until the handler returns. */
+  /** Keeps the body until the response. */
+  void keepBody() {
+    hasKeptBody = true;
+  }
+
+  boolean hasKeptBody() {
+    return hasKeptBody;
+  }
+
+  /** Good up to {@link #bodyLength}, and unless it is kept, only until the handler returns. */
   byte[] body() {
     return body;
   }
@@ -110,6 +125,13 @@ final class Exchange {
           ? Refusal.unavailable("this worker is overloaded")
           : new Refusal(Refusal.Kind.TOO_LARGE, "this worker's heap needs smaller requests");
     }
+  }
+
+  /** Returns whether the worker took the parcel, which a timeout then completes. */
+  boolean hand(Parcel parcel, Backend backend) {
+    hold((long) SUBMISSION_OVERHEAD_BYTES * parcel.submissions().size());
+    onTimeout = parcel::retryRest;
+    return backend.submit(parcel);
   }
 
   /** Null until there is one. */

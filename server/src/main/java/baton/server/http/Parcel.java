@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The submissions of one HTTP request, and a place for the answer to each. Any thread may answer.
@@ -15,18 +16,16 @@ public final class Parcel {
   private static final Object RETRY = new Object();
 
   private final List<Submission> submissions;
-  private final long sizeBytes;
   private final Consumer<Parcel> onComplete;
   private final AtomicReferenceArray<Object> answers;
   private final AtomicInteger unanswered;
 
   /** {@code onComplete} runs once, on the thread that gives the last answer. */
-  public Parcel(List<Submission> submissions, long sizeBytes, Consumer<Parcel> onComplete) {
+  public Parcel(List<Submission> submissions, Consumer<Parcel> onComplete) {
     if (submissions.isEmpty()) {
       throw new IllegalArgumentException("an empty parcel would never complete");
     }
     this.submissions = submissions;
-    this.sizeBytes = sizeBytes;
     this.onComplete = onComplete;
     answers = new AtomicReferenceArray<>(submissions.size());
     unanswered = new AtomicInteger(submissions.size());
@@ -35,11 +34,6 @@ public final class Parcel {
   /** Never empty. */
   public List<Submission> submissions() {
     return submissions;
-  }
-
-  /** About what the submissions take in the log. */
-  public long sizeBytes() {
-    return sizeBytes;
   }
 
   public void answer(int index, Reply reply) {
@@ -60,6 +54,11 @@ public final class Parcel {
   /** Null if the client must retry. */
   public Reply reply(int index) {
     return answers.get(index) instanceof Reply reply ? reply : null;
+  }
+
+  /** All of them, with the same nulls. */
+  List<Reply> replies() {
+    return IntStream.range(0, answers.length()).mapToObj(this::reply).toList();
   }
 
   private void fill(int index, Object answer) {

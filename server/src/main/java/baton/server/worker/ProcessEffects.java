@@ -1,25 +1,20 @@
 package baton.server.worker;
 
+import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.steps.Program;
-import baton.steps.calls.Catalogue;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Real threads, clocks and randomness for the worker's state machine. */
 final class ProcessEffects implements Effects {
-  /** Each keeps its application's classes loaded. */
-  private static final int MAX_EARLIER_CATALOGUES = 8;
-
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
   private final Engine engine;
@@ -27,10 +22,10 @@ final class ProcessEffects implements Effects {
   private final SecureRandom random = new SecureRandom();
   private final RecentEvents events = new RecentEvents();
   private final Executor jobs;
-  private volatile Program program;
-  private volatile List<Catalogue> earlierCatalogues = List.of();
+  private final Releases releases;
 
-  ProcessEffects(Engine engine, BiConsumer<String, byte[]> sender) {
+  ProcessEffects(Engine engine, BiConsumer<String, byte[]> sender, Releases releases) {
+    this.releases = releases;
     this.engine = engine;
     this.sender = sender;
     jobs =
@@ -44,15 +39,6 @@ final class ProcessEffects implements Effects {
 
   RecentEvents events() {
     return events;
-  }
-
-  /** Null until the code is known. */
-  Program program() {
-    return program;
-  }
-
-  List<Catalogue> earlierCatalogues() {
-    return earlierCatalogues;
   }
 
   @Override
@@ -85,14 +71,8 @@ final class ProcessEffects implements Effects {
   }
 
   @Override
-  public void programChanged(Program next, byte[] code) {
-    if (program != null && program != next) {
-      earlierCatalogues =
-          Stream.concat(Stream.of(program.catalogue()), earlierCatalogues.stream())
-              .limit(MAX_EARLIER_CATALOGUES)
-              .toList();
-    }
-    program = next;
+  public void programChanged(Program program, Code code) {
+    releases.changed(program, code);
   }
 
   @Override

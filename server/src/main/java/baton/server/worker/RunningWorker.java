@@ -5,6 +5,7 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Programs;
 import baton.engine.cluster.port.Settings;
 import baton.server.http.Admin;
 import baton.server.http.Backend;
@@ -29,10 +30,12 @@ public final class RunningWorker {
   private RunningWorker(
       Engine engine, Member self, Parts parts, BiConsumer<String, byte[]> sender, Survey survey) {
     this.engine = engine;
-    ProcessEffects effects = new ProcessEffects(engine, sender);
+    Programs programs = new LoadedPrograms();
+    Releases releases = new Releases(parts.log(), programs);
+    ProcessEffects effects = new ProcessEffects(engine, sender, releases);
     Admin admin = new WorkerAdmin(engine, self, survey, effects.events());
-    backend = new WorkerBackend(engine, effects, admin);
-    Ports ports = new Ports(effects, parts.log(), parts.disk(), new LoadedPrograms());
+    backend = new WorkerBackend(engine, releases, admin);
+    Ports ports = new Ports(effects, parts.log(), parts.disk(), programs);
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
   }
 

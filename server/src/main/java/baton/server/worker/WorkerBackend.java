@@ -8,29 +8,35 @@ import baton.server.http.Parcel;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Takes parcels from the HTTP threads to the engine thread. HTTP bounds their bytes. */
 final class WorkerBackend implements Backend {
   private final Engine engine;
-  private final ProcessEffects effects;
+  private final Releases releases;
   private final Admin admin;
   private final AtomicInteger inInbox = new AtomicInteger();
 
-  WorkerBackend(Engine engine, ProcessEffects effects, Admin admin) {
+  WorkerBackend(Engine engine, Releases releases, Admin admin) {
     this.admin = admin;
     this.engine = engine;
-    this.effects = effects;
+    this.releases = releases;
   }
 
   @Override
   public Program program() {
-    return effects.program();
+    return releases.program();
   }
 
   @Override
-  public List<Catalogue> earlierCatalogues() {
-    return effects.earlierCatalogues();
+  public boolean mayHaveRunOtherCode() {
+    return releases.hasEarlier() || !isReady() || engine.isStatusOld();
+  }
+
+  @Override
+  public CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions) {
+    return releases.cataloguesAt(positions);
   }
 
   @Override

@@ -144,8 +144,13 @@ class EchoBackend implements Backend, Admin, Program {
   }
 
   @Override
-  public List<Catalogue> earlierCatalogues() {
-    return earlierCatalogues;
+  public boolean mayHaveRunOtherCode() {
+    return !earlierCatalogues.isEmpty();
+  }
+
+  @Override
+  public CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions) {
+    return CompletableFuture.completedFuture(earlierCatalogues);
   }
 
   @Override

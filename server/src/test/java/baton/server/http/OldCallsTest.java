@@ -65,15 +65,22 @@ class OldCallsTest extends ServerFixture {
              {"id":"present","class":"Echo","method":"say","args":["a"]},
              {"id":"retry","class":"Gone","method":"pay","args":[5]}]
             """);
+    next(1).answer(0, new Reply(Reply.Status.ABORTED, 4, 99, FIRST.body()));
     Parcel lookups = next(2);
     lookups.answer(0, NONE);
     lookups.answer(1, FIRST);
-    Parcel calls = next(2);
-    calls.answer(0, new Reply(Reply.Status.ABORTED, 4, 99, FIRST.body()));
-    calls.answer(1, FIRST);
+    next(1).answer(0, FIRST);
 
     assertThat(answer.get().json().findValuesAsText("status"))
         .containsExactly("rejected", "aborted", "committed");
+  }
+
+  @Test
+  void aLookUpThatFailsAsksForARetry() throws Exception {
+    var answer = send("/v1/call/Gone/pay", "[5]");
+    next(1).retryRest();
+
+    assertThat(answer.get().status()).isEqualTo(503);
   }
 
   private CompletableFuture<RawClient.Answer> send(String path, String body) throws Exception {

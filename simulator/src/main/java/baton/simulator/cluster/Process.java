@@ -4,6 +4,7 @@ import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.control.Code;
 import baton.engine.cluster.format.Codec;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
@@ -113,7 +114,7 @@ final class Process implements Effects {
   }
 
   @Override
-  public void programChanged(Program program, byte[] code) {}
+  public void programChanged(Program program, Code code) {}
 
   @Override
   public void notice(Notice notice, String detail) {

@@ -1,11 +1,45 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.Receipt;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A compiled application in the log.
  *
  * @param startHash the code that the cluster was last started with. Starting with that again is no
  *     deploy, so a power cut does not take back what was deployed since.
+ * @param ancestors all that deploys have replaced, oldest first. Only they can read a late retry.
  */
-public record Code(Receipt receipt, String hash, String startHash) {}
+public record Code(Receipt receipt, String hash, String startHash, List<Ancestor> ancestors) {
+  /** Code that ran up to that position. */
+  public record Ancestor(Receipt receipt, long endPosition) {}
+
+  public Code(Receipt receipt, String hash, String startHash) {
+    this(receipt, hash, startHash, List.of());
+  }
+
+  /** The next code, once it has taken over from this at that position. */
+  public Code replacedBy(Code next, long position) {
+    if (next.hash.equals(hash)) {
+      return this;
+    }
+    List<Ancestor> all =
+        Stream.concat(ancestors.stream(), Stream.of(new Ancestor(receipt, position))).toList();
+    return new Code(next.receipt, next.hash, next.startHash, all);
+  }
+
+  /** This code, once the cluster has been started with it. */
+  public Code started() {
+    return new Code(receipt, hash, hash, ancestors);
+  }
+
+  /** The code that ran that position, and then each one before it. */
+  public List<Receipt> lineageAt(long position) {
+    long endedCount = ancestors.stream().filter(old -> old.endPosition() <= position).count();
+    return Stream.concat(ancestors.stream().map(Ancestor::receipt), Stream.of(receipt))
+        .limit(endedCount + 1)
+        .toList()
+        .reversed();
+  }
+}

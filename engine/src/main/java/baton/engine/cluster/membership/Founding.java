@@ -67,7 +67,9 @@ public final class Founding {
           record(Planner.afterFailure(history.roster(), survivors));
       case Victory.Planned(_, Roster plan) -> {
         // Replay must use the code that first ran, so code changes only right at a snapshot.
-        code = history.manifests().isEmpty() ? plan.code() : code;
+        if (history.manifests().isEmpty()) {
+          code = code.replacedBy(plan.code(), history.snapshot().orElseThrow().position());
+        }
         record(plan.shares());
       }
     }
@@ -128,7 +130,7 @@ public final class Founding {
             finishGathering();
           });
     } else if (code.hash().equals(library.startHash())) {
-      code = new Code(code.receipt(), code.hash(), code.hash());
+      code = code.started();
     }
   }
 

@@ -1,5 +1,6 @@
 package baton.engine.cluster.port;
 
+import baton.engine.cluster.control.Code;
 import baton.steps.Program;
 
 /** What a worker asks of its process. Called on the worker's thread, and none of it may block. */
@@ -27,7 +28,7 @@ public interface Effects {
    * The code that new calls will run. Comes before each generation serves, mostly with the same
    * program.
    */
-  void programChanged(Program program, byte[] code);
+  void programChanged(Program program, Code code);
 
   /** Something worth a line in the operator's log. Never called for a single batch or request. */
   void notice(Notice notice, String detail);
