@@ -96,6 +96,15 @@ public final class Flow {
     }
   }
 
+  /** Changes the slots to what is true of them and of {@code other} alike. */
+  public void merge(Frame<Slot> frame, Frame<Slot> other) {
+    try {
+      frame.merge(other, interpreter);
+    } catch (AnalyzerException e) {
+      throw new IllegalStateException("code that was analysed already is not valid", e);
+    }
+  }
+
   private final class EdgeAnalyzer extends LeanAnalyzer<Slot> {
     EdgeAnalyzer() {
       super(Flow.this.interpreter);

@@ -10,6 +10,7 @@ import baton.compiler.application.Hierarchy;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -26,6 +27,11 @@ public final class Types {
           Type.FLOAT_TYPE, Type.getType(Float.class),
           Type.DOUBLE_TYPE, Type.getType(Double.class));
   private static final Set<Type> BOX_CLASSES = Set.copyOf(BOXES.values());
+
+  private static final Pattern PLAIN_VALUES =
+      Pattern.compile(
+          "java/math/Big(Decimal|Integer)|java/util/UUID"
+              + "|java/time/(Instant|Duration|Period|Year|YearMonth|(Local|Offset|Zoned)[A-Za-z]+)");
 
   private Types() {}
 
@@ -45,6 +51,11 @@ public final class Types {
   /** Whether it is void, primitive, a box or a string, none of which can call the application. */
   public static boolean isScalar(Type type) {
     return !isReference(type) || type.equals(Code.STRING) || BOX_CLASSES.contains(type);
+  }
+
+  /** Whether it is a scalar, or an immutable class of the JDK's that holds nothing else. */
+  public static boolean isPlainValue(Type type) {
+    return isScalar(type) || PLAIN_VALUES.matcher(type.getInternalName()).matches();
   }
 
   public static boolean isEntity(Type type, Hierarchy hierarchy) {

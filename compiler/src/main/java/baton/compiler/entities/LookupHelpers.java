@@ -47,6 +47,11 @@ final class LookupHelpers {
         && call.getNext().getOpcode() == CHECKCAST;
   }
 
+  /** The instruction that leaves what was found on the stack, with its own class. */
+  static AbstractInsnNode endOf(MethodInsnNode lookup) {
+    return isGet(lookup) ? lookup.getNext() : lookup;
+  }
+
   private boolean isHelper(Method method) {
     List<InsnNode> returns = returnsOf(method.node());
     return method.is(ACC_PRIVATE | ACC_STATIC)

@@ -23,6 +23,7 @@ class RoutingTest {
               Node(String key) { super(key); }
               static Node at(String key) { return get(Node.class, key); }
               int tick() { return ++count; }
+              int add(int more) { return count += more; }
               int relay(Node next) { return next.tick(); }
               int relayAndAdd(Node next, int extra) { return next.tick() + extra; }
               int relayAndKeep(Node next) { return count += next.tick(); }
@@ -46,6 +47,14 @@ class RoutingTest {
                 List<Integer> seen = new ArrayList<>();
                 for (int i = 0; i < turns; i++) seen.add(get(Node.class, "a").tick());
                 return seen.size();
+              }
+              record Wish(String key, int extra) {}
+              @Workflow public static int computed(Wish wish) {
+                int[] sum = {0};
+                Node first = get(Node.class, "b");
+                sum[0] += first.tick();
+                Node node = get(Node.class, wish.key());
+                return node.add(!wish.key().equals(first.key()) ? wish.extra() : -1) + sum[0];
               }
               @Workflow public static int stream() {
                 return List.of("a", "b").stream().mapToInt(key -> get(Node.class, key).tick()).sum();
@@ -98,6 +107,12 @@ class RoutingTest {
   void aLookupAndItsCallAreOneHopEvenFromAParkedFrame() {
     network.run("Node.loop [2]");
     assertThat(network.route()).containsExactly("Node/a", "back", "Node/a", "back");
+  }
+
+  @Test
+  void accessorsAndBranchesDoNotPartALookupFromItsCall() {
+    network.run("Node.computed [{\"key\": \"a\", \"extra\": 1}]");
+    assertThat(network.route()).containsExactly("Node/b", "back", "Node/a", "back");
   }
 
   @Test
