@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -16,23 +19,32 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /**
- * Writers take turns, and a reader waits only for the table of its partition. Once over half of the
- * bytes are outdated, writers also copy what is current from the oldest file, and drop it.
+ * Writers take turns, and a reader waits for nobody. Once over half of the bytes are outdated,
+ * writers also copy what is current from the oldest file, and drop it.
  */
 public final class HashDisk implements Disk, Closeable {
   private static final int PARTITION_LIMIT = 1 << 16;
   private static final int FILE_BITS = 26;
-  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int CHANGES_IN_A_WRITE = 4_096;
+  private static final int RECLAIMED_BYTES_IN_A_WRITE = 256 << 10;
+  private static final int MOST_READ_ATTEMPTS = 100;
 
   /** An entry with this key erases partitions. Every real key begins with two bytes. */
   private static final byte[] ERASURE = {0};
+
+  private interface Reading<T> {
+    T run() throws Damage;
+  }
+
+  private interface Writing {
+    void run() throws IOException;
+  }
 
   private final CacheFolder folder;
   private final Segments segments;
   private final Slots memory;
   private final AtomicReferenceArray<Table> tables = new AtomicReferenceArray<>(PARTITION_LIMIT);
   private final ReadWriteLock scans = new ReentrantReadWriteLock(true);
-  private final ByteBuffer buffer;
   private final long slackBytes;
   private long currentBytes;
   private Halt failure;
@@ -41,10 +53,9 @@ public final class HashDisk implements Disk, Closeable {
     this.folder = folder;
     segments = new Segments(folder.path(), fileBits);
     memory = new Slots(folder.path(), heapBytes);
-    buffer = ByteBuffer.allocate(Math.min(BUFFER_BYTES, segments.maxAppendBytes()));
     slackBytes = 2L << fileBits;
     try {
-      segments.open((address, entry) -> apply(changeOf(entry), address));
+      segments.open(this::reapply);
     } catch (IOException problem) {
       close();
       throw problem;
@@ -63,27 +74,36 @@ public final class HashDisk implements Disk, Closeable {
 
   @Override
   public byte[] read(byte[] key) {
-    Table table = tables.get(partitionOf(key));
-    try {
-      byte[] entry = table == null ? null : table.entryOf(key);
-      return entry == null ? null : Entries.value(entry);
-    } catch (Damage damage) {
-      throw folder.damaged(damage);
-    }
+    return readAll(List.of(key)).getFirst();
   }
 
   @Override
-  public void write(List<Change> changes) {
-    commit(changes);
+  public List<byte[]> readAll(List<byte[]> keys) {
+    List<byte[]> values = new ArrayList<>(keys.size());
+    for (int from = 0; from < keys.size(); from += Lookups.MOST_KEYS) {
+      List<byte[]> few = keys.subList(from, Math.min(keys.size(), from + Lookups.MOST_KEYS));
+      Collections.addAll(values, readUndisturbed(() -> readFew(few)));
+    }
+    return values;
+  }
+
+  @Override
+  public synchronized void write(List<Change> changes) {
+    commit(() -> append(changes));
   }
 
   @Override
   public void scan(int partition, Consumer<Change> visitor) {
-    Table table = tables.get(partition);
     scans.readLock().lock();
     try {
-      for (long address : table == null ? new long[0] : table.addresses()) {
-        visitor.accept(changeOf(segments.entryAt(address)));
+      long[] addresses =
+          readUndisturbed(
+              () -> tables.get(partition) instanceof Table table ? table.addresses() : new long[0]);
+      for (int i = 0; i < addresses.length; i++) {
+        if (i % Lookups.MOST_KEYS == 0) {
+          Lookups.touch(segments, addresses, i, Math.min(addresses.length, i + Lookups.MOST_KEYS));
+        }
+        visitor.accept(segments.entryAt(addresses[i]).toChange());
       }
     } catch (Damage damage) {
       throw folder.damaged(damage);
@@ -93,9 +113,14 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   @Override
-  public void erase(int fromPartition, int toPartition) {
+  public synchronized void erase(int fromPartition, int toPartition) {
     byte[] range = ByteBuffer.allocate(8).putInt(fromPartition).putInt(toPartition).array();
-    commit(List.of(new Change(ERASURE, range)));
+    commit(
+        () -> {
+          segments.append(ERASURE, range);
+          segments.flush();
+          clear(fromPartition, toPartition);
+        });
   }
 
   /** Nothing may be using the disk any more. */
@@ -105,12 +130,39 @@ public final class HashDisk implements Disk, Closeable {
     segments.close();
   }
 
-  private synchronized void commit(List<Change> changes) {
+  /** Looks again if a writer has dropped a file or a table from under the reading. */
+  private <T> T readUndisturbed(Reading<T> reading) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return reading.run();
+      } catch (Damage damage) {
+        throw folder.damaged(damage);
+      } catch (IllegalStateException dropped) {
+        if (attempt == MOST_READ_ATTEMPTS) {
+          throw dropped;
+        }
+      }
+    }
+  }
+
+  private byte[][] readFew(List<byte[]> keys) throws Damage {
+    Table[] found = new Table[keys.size()];
+    Arrays.setAll(found, i -> tables.get(partitionOf(keys.get(i))));
+    int[] tags = Lookups.prepare(keys, found, segments);
+    byte[][] values = new byte[found.length][];
+    for (int i = 0; i < values.length; i++) {
+      Entry entry = found[i] == null ? null : found[i].entryOf(keys.get(i), tags[i]);
+      values[i] = entry == null ? null : entry.value();
+    }
+    return values;
+  }
+
+  private void commit(Writing writing) {
     if (failure != null) {
       throw failure; // A later write must not outlive one that failed.
     }
     try {
-      append(changes);
+      writing.run();
       for (int i = 0; i < 2 && segments.sizeBytes() > 2 * currentBytes + slackBytes; i++) {
         reclaimOldestFile();
       }
@@ -121,50 +173,58 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private void append(List<Change> changes) throws IOException {
-    List<Change> buffered = new ArrayList<>();
-    ByteBuffer out = buffer.clear();
-    for (Change change : changes) {
-      int size = Entries.size(change.key(), change.value());
-      if (size > segments.maxAppendBytes()) {
-        throw new IOException("an entry of " + size + " bytes needs --store rocksdb");
+    List<byte[]> keys = new ArrayList<>();
+    long[] addresses = new long[Math.min(changes.size(), CHANGES_IN_A_WRITE)];
+    int[] sizes = new int[addresses.length];
+    for (Iterator<Change> rest = changes.iterator(); rest.hasNext(); keys.clear()) {
+      for (int i = 0; i < addresses.length && rest.hasNext(); i++) {
+        Change change = rest.next();
+        keys.add(change.key());
+        addresses[i] = segments.append(change.key(), change.value());
+        sizes[i] = (int) (segments.end() - addresses[i]);
       }
-      if (size > out.remaining()) {
-        flush(out, buffered);
-        out = size > buffer.capacity() ? ByteBuffer.allocate(size) : buffer.clear();
-      }
-      Entries.put(out, change.key(), change.value());
-      buffered.add(change);
+      segments.flush();
+      index(keys, addresses, sizes);
     }
-    flush(out, buffered);
   }
 
-  private void flush(ByteBuffer out, List<Change> buffered) throws IOException {
-    long address = segments.append(out.flip());
-    for (Change change : buffered) {
-      apply(change, address);
-      address += Entries.size(change.key(), change.value());
+  private void index(List<byte[]> keys, long[] addresses, int[] sizes) throws IOException {
+    for (int from = 0; from < keys.size(); from += Lookups.MOST_KEYS) {
+      List<byte[]> few = keys.subList(from, Math.min(keys.size(), from + Lookups.MOST_KEYS));
+      Table[] found = new Table[few.size()];
+      for (int i = 0; i < found.length; i++) {
+        found[i] = tableFor(few.get(i));
+      }
+      int[] tags = Lookups.prepare(few, found, segments);
+      for (int i = 0; i < found.length; i++) {
+        currentBytes += found[i].put(few.get(i), tags[i], addresses[from + i], sizes[from + i]);
+      }
     }
-    buffered.clear();
   }
 
-  private void apply(Change change, long address) throws IOException {
-    if (change.key().length == ERASURE.length) {
-      ByteBuffer range = ByteBuffer.wrap(change.value());
+  private void reapply(long address, Entry entry) throws IOException {
+    if (entry.hasKey(ERASURE)) {
+      ByteBuffer range = ByteBuffer.wrap(entry.value());
       clear(range.getInt(), range.getInt());
-      return;
+    } else {
+      byte[] key = entry.key();
+      Table table = tableFor(key);
+      currentBytes += table.put(key, table.tagOf(key), address, entry.sizeBytes());
     }
-    Table table = tables.get(change.partition());
-    if (table == null) {
-      table = new Table(segments, memory);
-      tables.set(change.partition(), table);
+  }
+
+  private Table tableFor(byte[] key) throws IOException {
+    int partition = partitionOf(key);
+    if (tables.get(partition) == null) {
+      tables.set(partition, new Table(segments, memory));
     }
-    currentBytes += table.put(change.key(), address, Entries.size(change.key(), change.value()));
+    return tables.get(partition);
   }
 
   private void clear(int fromPartition, int toPartition) {
     for (int partition = fromPartition; partition < toPartition; partition++) {
-      Table table = tables.get(partition);
-      currentBytes -= table == null ? 0 : table.clear();
+      Table table = tables.getAndSet(partition, null);
+      currentBytes -= table == null ? 0 : table.free();
     }
   }
 
@@ -174,12 +234,13 @@ public final class HashDisk implements Disk, Closeable {
     int[] gatheredBytes = {0};
     segments.visitOldestFile(
         (address, entry) -> {
-          byte[] key = Entries.key(entry);
-          if (key.length != ERASURE.length && tables.get(partitionOf(key)).isLatest(key, address)) {
-            current.add(new Change(key, Entries.value(entry)));
-            gatheredBytes[0] += entry.length;
+          byte[] key = entry.key();
+          Table table = entry.hasKey(ERASURE) ? null : tables.get(partitionOf(key));
+          if (table != null && table.isLatest(key, address)) {
+            current.add(new Change(key, entry.value()));
+            gatheredBytes[0] += entry.sizeBytes();
           }
-          if (gatheredBytes[0] >= BUFFER_BYTES) {
+          if (gatheredBytes[0] >= RECLAIMED_BYTES_IN_A_WRITE) {
             append(current);
             current.clear();
             gatheredBytes[0] = 0;
@@ -192,10 +253,6 @@ public final class HashDisk implements Disk, Closeable {
     } finally {
       scans.writeLock().unlock();
     }
-  }
-
-  private static Change changeOf(byte[] entry) {
-    return new Change(Entries.key(entry), Entries.value(entry));
   }
 
   private static int partitionOf(byte[] key) {

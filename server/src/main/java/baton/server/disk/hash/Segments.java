@@ -4,10 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import baton.steps.bytes.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,15 +32,24 @@ final class Segments implements Closeable {
   /** Larger bursts of dirty pages would hold up a log that shares the disk. */
   private static final int BYTES_BETWEEN_SYNCS = 8 << 20;
 
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The rest of a phrasebook is allowed as its file fills, so that later kinds find room too. */
+  private static final int FIRST_SAMPLE_BYTES = 4 << 10;
+
   interface Visitor {
-    void visit(long address, byte[] entry) throws IOException;
+    void visit(long address, Entry entry) throws IOException;
   }
 
-  private record Mapping(Arena arena, ByteBuffer bytes) {}
+  private record Mapping(Arena arena, ByteBuffer bytes, Phrasebook book) {}
 
   private final Path folder;
   private final int fileBits;
   private final Mapping[] mappings = new Mapping[MAX_FILES];
+  private ByteWriter unwritten = new ByteWriter();
+  private Shortener shortener;
+  private HugePages pages;
   private FileChannel last;
   private long start;
   private long end;
@@ -55,8 +66,17 @@ final class Segments implements Closeable {
     long promisedEnd = readBounds();
     for (end = start; ; end = nextFile(end)) {
       map();
-      end = visitFile(end, visitor);
-      if (Entries.copy(fileAt(end), positionOf(end)) == null) {
+      Phrasebook book = mappingAt(end).book();
+      end =
+          visitFile(
+              end,
+              (address, entry) -> {
+                if (entry.isSample()) {
+                  book.add(entry.value());
+                }
+                visitor.visit(address, entry);
+              });
+      if (entryOrNull(end) == null) {
         break; // There is no seal.
       }
     }
@@ -72,34 +92,60 @@ final class Segments implements Closeable {
     return end - start;
   }
 
-  int maxAppendBytes() {
-    return (1 << fileBits) - Entries.HEADER_BYTES;
-  }
-
-  byte[] entryAt(long address) throws Damage {
-    byte[] entry = Entries.copy(fileAt(address), positionOf(address));
+  /** Throws {@link IllegalStateException} if that file has just been dropped. */
+  Entry entryAt(long address) throws Damage {
+    Entry entry = entryOrNull(address);
     if (entry == null) {
       throw new Damage("an entry fails its checksum");
     }
     return entry;
   }
 
-  /** Takes whole entries, and returns the address of the first. */
-  long append(ByteBuffer entries) throws IOException {
-    if (positionOf(end) + entries.remaining() > maxAppendBytes()) {
-      ByteBuffer seal = ByteBuffer.allocate(Entries.HEADER_BYTES);
-      Entries.put(seal, NOTHING, NOTHING);
-      write(seal.flip());
+  /** Brings the start of an entry into the processor's cache. Throws as {@link #entryAt} does. */
+  int touch(long address) {
+    ByteBuffer file = mappingAt(address).bytes();
+    int position = positionOf(address);
+    return file.get(position) + file.get(Math.min(position + CACHE_LINE_BYTES, file.limit() - 1));
+  }
+
+  /** Where the latest entry ends. */
+  long end() {
+    return end;
+  }
+
+  /** Returns the new entry's address, which is of no use before {@link #flush}. */
+  long append(byte[] key, byte[] value) throws IOException {
+    long mostBytes = (long) key.length + value.length + Entry.MOST_EXTRA_BYTES;
+    int roomBytes = (1 << fileBits) - Entry.MOST_EXTRA_BYTES;
+    if (mostBytes > roomBytes) {
+      throw new IOException("an entry of " + mostBytes + " bytes needs --store rocksdb");
+    }
+    if (positionOf(end) + mostBytes > roomBytes) {
+      add(NOTHING, NOTHING); // The seal.
       sync();
       end = nextFile(end);
       map();
     }
     long address = end;
-    end += write(entries);
-    if (end - synced > BYTES_BETWEEN_SYNCS) {
-      sync();
+    add(key, value);
+    if (unwritten.size() >= BUFFER_BYTES) {
+      flush();
     }
     return address;
+  }
+
+  /** Writes go through the channel, where a full disk is an exception and not a signal. */
+  void flush() throws IOException {
+    pages.prepare(positionOf(end));
+    ByteBuffer bytes = ByteBuffer.wrap(unwritten.array(), 0, unwritten.size());
+    while (bytes.hasRemaining()) {
+      last.write(bytes, positionOf(end - bytes.remaining()));
+    }
+    unwritten = unwritten.size() > 2 * BUFFER_BYTES ? new ByteWriter() : unwritten.clear();
+    if (end - synced > BYTES_BETWEEN_SYNCS) {
+      last.force(false);
+      synced = end;
+    }
   }
 
   void visitOldestFile(Visitor visitor) throws IOException {
@@ -149,24 +195,41 @@ final class Segments implements Closeable {
 
   /** Returns the address of the seal, or of the first entry that is not sound. */
   private long visitFile(long address, Visitor visitor) throws IOException {
-    ByteBuffer file = fileAt(address);
     for (long next = address; ; ) {
-      byte[] entry = Entries.copy(file, positionOf(next));
-      if (entry == null || entry.length == Entries.HEADER_BYTES) {
+      Entry entry = entryOrNull(next);
+      if (entry == null || entry.hasKey(NOTHING)) {
         return next;
       }
       visitor.visit(next, entry);
-      next += entry.length;
+      next += entry.sizeBytes();
     }
   }
 
-  /** Writes go through the channel, where a full disk is an exception and not a signal. */
-  private int write(ByteBuffer bytes) throws IOException {
-    int written = 0;
-    while (bytes.hasRemaining()) {
-      written += last.write(bytes, positionOf(end) + written);
+  private Entry entryOrNull(long address) {
+    Mapping mapping = mappingAt(address);
+    return Entry.read(mapping.bytes(), positionOf(address), mapping.book());
+  }
+
+  /** A value that the samples do not halve becomes one itself, while there is room. */
+  private void add(byte[] key, byte[] value) {
+    int before = unwritten.size();
+    ByteWriter steps = Shortener.accepts(key, value) ? shortener.shorten(key, value) : null;
+    if (steps != null && 2 * steps.size() > value.length && hasRoomForSample(value)) {
+      mappingAt(end).book().add(value);
+      Entry.write(unwritten, Entry.Form.SAMPLE, key, value);
+    } else if (steps != null && steps.size() < value.length) {
+      Entry.writeShortened(unwritten, key, value.length, steps);
+    } else {
+      Entry.write(unwritten, Entry.Form.PLAIN, key, value);
     }
-    return written;
+    end += unwritten.size() - before;
+  }
+
+  private boolean hasRoomForSample(byte[] value) {
+    long earnedBytes =
+        (long) positionOf(end) * (Phrasebook.KEY_AT - FIRST_SAMPLE_BYTES) >> fileBits;
+    int freeBytes = FIRST_SAMPLE_BYTES + (int) earnedBytes - mappingAt(end).book().size();
+    return 4 * value.length <= freeBytes; // A few large ones must not crowd out the small.
   }
 
   private void map() throws IOException {
@@ -175,15 +238,20 @@ final class Segments implements Closeable {
     }
     if (last != null) {
       last.close();
+      pages.finish();
     }
     last = FileChannel.open(pathOf(end), CREATE, READ, WRITE);
     Arena arena = Arena.ofShared();
     var mapped = last.map(FileChannel.MapMode.READ_ONLY, 0, 1L << fileBits, arena);
-    mappings[slotOf(end)] = new Mapping(arena, mapped.asByteBuffer());
+    pages = new HugePages(mapped);
+    ByteBuffer bytes = mapped.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    mappings[slotOf(end)] = new Mapping(arena, bytes, new Phrasebook());
+    shortener = new Shortener(mappingAt(end).book());
     sync(folder);
   }
 
   private void sync() throws IOException {
+    flush();
     last.force(false);
     synced = end;
   }
@@ -194,8 +262,12 @@ final class Segments implements Closeable {
     }
   }
 
-  private ByteBuffer fileAt(long address) {
-    return mappings[slotOf(address)].bytes();
+  private Mapping mappingAt(long address) {
+    Mapping mapping = mappings[slotOf(address)];
+    if (mapping == null) {
+      throw new IllegalStateException("the file at " + address + " has been dropped");
+    }
+    return mapping;
   }
 
   private int slotOf(long address) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.port.Halt;
 import baton.engine.state.Change;
+import baton.steps.bytes.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +49,29 @@ class HashDiskTest {
     assertThat(files()).hasSizeLessThan(15).doesNotContain(folder.resolve("0.entries"));
   }
 
+  @Test
+  void valuesThatResembleEachOtherTakeLittleRoomAndComeBackWhole() throws IOException {
+    byte[] phrases = new byte[300];
+    random.nextBytes(phrases);
+    List<Change> changes = new ArrayList<>();
+    for (int i = 0; i < 20_000; i++) {
+      byte[] key = key(i % PARTITIONS, i);
+      changes.add(new Change(key, patchwork(phrases, key, i % 500 == 0 ? 3_000 : 200)));
+    }
+    List<byte[]> keys = new ArrayList<>(changes.stream().map(Change::key).toList());
+    keys.addAll(List.of(key(0, -1), key(PARTITIONS, 0)));
+    List<byte[]> values = new ArrayList<>(changes.stream().map(Change::value).toList());
+    values.addAll(Collections.nCopies(2, null));
+    for (List<Change> written : List.of(changes, List.<Change>of())) {
+      try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
+        disk.write(written);
+        assertThat(disk.readAll(keys)).containsExactlyElementsOf(values);
+      }
+    }
+    long valueBytes = changes.stream().mapToLong(change -> change.value().length).sum();
+    assertThat((long) files().size() << FILE_BITS).isLessThan(valueBytes / 2);
+  }
+
   /** Damage anywhere may cost everything, but what is left must be a state that once was. */
   @Test
   void afterLostOrDamagedBytesItHoldsAnEarlierState() throws IOException {
@@ -77,7 +102,7 @@ class HashDiskTest {
   void aDamagedEntryStopsTheWorkerAndIsEmptiedAtTheNextStart() throws IOException {
     try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
       disk.write(List.of(new Change(key(1, 1), new byte[9]), new Change(key(1, 2), new byte[9])));
-      overwrite(files().getFirst(), 45, new byte[] {0x55});
+      overwrite(files().getFirst(), 30, new byte[] {0x55});
       assertThatThrownBy(() -> disk.read(key(1, 2)))
           .isInstanceOf(Halt.class)
           .hasMessageContaining("it will rebuild");
@@ -119,6 +144,20 @@ class HashDiskTest {
       model.put(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
     }
     disk.write(changes);
+  }
+
+  /** Stretches of the phrases, the key, zeros and noise. */
+  private byte[] patchwork(byte[] phrases, byte[] key, int mostBytes) {
+    ByteWriter out = new ByteWriter();
+    for (int size = random.nextInt(mostBytes); out.size() < size; ) {
+      switch (random.nextInt(6)) {
+        case 0 -> out.writeRaw(key, 0, key.length);
+        case 1 -> out.writeRaw(new byte[80], 0, random.nextInt(80));
+        case 2 -> random.ints(random.nextInt(20)).forEach(out::writeByte);
+        default -> out.writeRaw(phrases, random.nextInt(200), random.nextInt(100));
+      }
+    }
+    return out.toByteArray();
   }
 
   private static Map<ByteBuffer, ByteBuffer> contents(HashDisk disk) {
