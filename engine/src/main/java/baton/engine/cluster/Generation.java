@@ -195,6 +195,11 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   @Override
+  public void roundEnded() {
+    asLeader(_ -> duties.agenda().roundEnded());
+  }
+
+  @Override
   public void settled(Settlement settlement) {
     asLeader(leader -> leader.settled(settlement));
     duties.agenda().settled(settlement);

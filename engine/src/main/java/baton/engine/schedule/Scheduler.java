@@ -27,6 +27,8 @@ public final class Scheduler {
     /** The batch is probably within three rounds of its end: a good moment to seal the next. */
     default void closing() {}
 
+    default void roundEnded() {}
+
     /** May call {@link #begin} and {@link #cut}. */
     void settled(Settlement settlement);
   }
@@ -131,6 +133,7 @@ public final class Scheduler {
     if (exchange.poll() instanceof Delivery delivery) {
       roundCount++;
       counters.increment(Counter.ROUNDS);
+      effects.roundEnded();
       react(prefix.advance(delivery));
       return true;
     }

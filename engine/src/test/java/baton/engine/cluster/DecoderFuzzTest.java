@@ -45,7 +45,7 @@ class DecoderFuzzTest {
                 new Message.Open(Samples.manifest(5, 9).span(), 9, Limits.DEFAULT, 6, 2, 3),
                 new Message.Logged(5, 3, Samples.RECEIPT),
                 new Message.Report(Message.Task.DELTA, 4, PARTS))
-            .map(message -> new Frame.Numbered(3, 1, 17, message));
+            .map(message -> new Frame.Numbered(3, 1, 17, 500, message));
     Stream<Frame> others =
         Stream.of(
             ping,

@@ -36,9 +36,15 @@ final class Engine {
         }
       };
 
-  private final Watchdog watchdog = new Watchdog();
+  private final Watchdog watchdog;
+  private final Delays delays;
   private volatile Status status;
   private volatile long statusNanos;
+
+  Engine(Settings settings) {
+    delays = new Delays(settings.delayMillis);
+    watchdog = new Watchdog(delays, settings.delayMillis);
+  }
 
   void start(Supplier<Worker> worker) {
     Thread thread = new RunnerThread("engine", () -> run(worker.get()));
@@ -55,6 +61,15 @@ final class Engine {
     if (!sockets.inEventLoop()) {
       sockets.wakeup();
     }
+  }
+
+  Delays delays() {
+    return delays;
+  }
+
+  /** Only on the engine thread: how long the frame at hand may have waited for it. */
+  long awayMillis() {
+    return watchdog.awayMillis();
   }
 
   EventLoop sockets() {
@@ -91,13 +106,14 @@ final class Engine {
       }
       // Read before the events run, so that a tick never passes over frames that came before it.
       long polledNanos = System.nanoTime();
+      watchdog.leftSockets();
       drainInbox(worker);
       if (polledNanos - tickDueNanos >= 0) {
         tick(worker);
         tickDueNanos = polledNanos + TICK_NANOS;
       }
       worker.flush();
-      watchdog.passed();
+      watchdog.backAtSockets();
     }
   }
 

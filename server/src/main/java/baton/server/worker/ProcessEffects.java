@@ -1,6 +1,7 @@
 package baton.server.worker;
 
 import baton.engine.cluster.control.Code;
+import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
@@ -80,5 +81,11 @@ final class ProcessEffects implements Effects {
     String what = notice.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     LOG.info("{}: {}", what, detail);
     events.add(what, detail);
+  }
+
+  @Override
+  public void delayed(Delay delay, long millis, String detail) {
+    long ownMillis = delay == Delay.NETWORK ? engine.awayMillis() : 0;
+    engine.delays().note(delay, millis - ownMillis, detail);
   }
 }

@@ -35,12 +35,12 @@ public final class RunningWorker {
     ProcessEffects effects = new ProcessEffects(engine, sender, releases);
     Admin admin = new WorkerAdmin(engine, self, survey, effects.events());
     backend = new WorkerBackend(engine, releases, admin);
-    Ports ports = new Ports(effects, parts.log(), parts.disk(), programs);
+    Ports ports = new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
   }
 
   public static RunningWorker inCluster(String name, Identity identity, Parts parts) {
-    Engine engine = new Engine();
+    Engine engine = new Engine(parts.settings());
     Member self = new Member(name, identity.address().toString(), new SecureRandom().nextLong());
     Peers peers = new Peers(engine, self, identity);
     peers.listen();
@@ -49,7 +49,7 @@ public final class RunningWorker {
 
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
   public static RunningWorker alone(String name, Parts parts) {
-    Engine engine = new Engine();
+    Engine engine = new Engine(parts.settings());
     Member self = new Member(name, name, new SecureRandom().nextLong());
     return new RunningWorker(
         engine,

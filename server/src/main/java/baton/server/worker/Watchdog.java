@@ -1,25 +1,48 @@
 package baton.server.worker;
 
-import java.time.Duration;
+import baton.engine.cluster.port.Delay;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Says where the engine thread is when it stays busy for long, since every worker is waiting. */
+/** Reports an engine thread that stays busy and a process that stands still, since all must wait. */
 final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
-  private static final Duration LOOK_EVERY = Duration.ofMillis(300);
-  private static final Duration REST_AFTER_WARNING = Duration.ofSeconds(5);
-  private static final int PATIENCE_LOOKS = 2;
+  private static final int LOOKS_IN_A_DELAY = 2;
+  private static final int STUCK_LOOKS = 16;
   private static final int FRAMES_SHOWN = 6;
+  private static final long IDLE = Long.MAX_VALUE;
 
-  private volatile long passCount;
+  private final Delays delays;
+  private final long lookMillis;
+  private volatile long busySinceMillis = IDLE;
+  private volatile String lastSeen = "";
+  private long lastBusyMillis;
 
-  /** Only on the watched thread, which must come by at least once a tick. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
-  void passed() {
-    passCount++;
+  Watchdog(Delays delays, long delayMillis) {
+    this.delays = delays;
+    lookMillis = Math.max(1, delayMillis / LOOKS_IN_A_DELAY);
+  }
+
+  /** Only on the watched thread, as are the next two. */
+  void leftSockets() {
+    busySinceMillis = nowMillis();
+  }
+
+  void backAtSockets() {
+    lastBusyMillis = nowMillis() - busySinceMillis;
+    busySinceMillis = IDLE;
+    if (delays.isLong(lastBusyMillis)) {
+      delays.note(Delay.ENGINE, lastBusyMillis, lastSeen);
+      lastSeen = "";
+    }
+  }
+
+  /** How long a frame that is being handled now may have waited for this very thread. */
+  long awayMillis() {
+    return lastBusyMillis + Math.max(0, nowMillis() - busySinceMillis);
   }
 
   void watch(Thread engine) {
@@ -27,21 +50,39 @@ final class Watchdog {
   }
 
   private void look(Thread engine) {
-    long seenCount = 0;
     try {
-      for (int idleLooks = 0; engine.isAlive(); seenCount = passCount) {
-        Thread.sleep(LOOK_EVERY);
-        idleLooks = seenCount > 0 && passCount == seenCount ? idleLooks + 1 : 0;
-        if (idleLooks >= PATIENCE_LOOKS) {
-          List<StackTraceElement> frames =
-              Arrays.stream(engine.getStackTrace()).limit(FRAMES_SHOWN).toList();
-          LOG.warn("The engine has been busy for over half a second, now in {}", frames);
-          Thread.sleep(REST_AFTER_WARNING);
-          idleLooks = 0;
+      long collectedMillis = 0;
+      for (int busyLooks = 0; engine.isAlive(); ) {
+        long busySince = busySinceMillis;
+        long dueMillis = nowMillis() + lookMillis;
+        Thread.sleep(lookMillis);
+        long lateMillis = nowMillis() - dueMillis;
+        if (delays.isLong(lateMillis)) {
+          long before = collectedMillis;
+          collectedMillis = collectedMillis();
+          String detail = "the collector has had %d ms since the last such line";
+          delays.note(Delay.PROCESS, lateMillis, detail.formatted(collectedMillis - before));
+        }
+        busyLooks = busySince != IDLE && busySince == busySinceMillis ? busyLooks + 1 : 0;
+        if (Integer.bitCount(busyLooks) == 1) {
+          lastSeen = "seen in " + Arrays.stream(engine.getStackTrace()).limit(FRAMES_SHOWN).toList();
+        }
+        if (Integer.bitCount(busyLooks) == 1 && busyLooks >= STUCK_LOOKS) {
+          LOG.warn("The engine is still busy after {} ms, {}", busyLooks * lookMillis, lastSeen);
         }
       }
     } catch (InterruptedException ending) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static long collectedMillis() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+        .sum();
+  }
+
+  private static long nowMillis() {
+    return System.nanoTime() / 1_000_000;
   }
 }

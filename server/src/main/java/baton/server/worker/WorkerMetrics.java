@@ -71,6 +71,7 @@ final class WorkerMetrics {
     gauge("leader", now -> now.members().indexOf(self) == 0 ? 1 : 0, registry);
     gauge("workers", now -> now.members().size(), registry);
     gauge("generation", Status::generation, registry);
+    engine.delays().publish(registry);
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);

@@ -1,5 +1,6 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.port.Delay;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
@@ -50,6 +51,7 @@ public final class Agenda {
   private Scheduler scheduler;
   private Run running;
   private long runningSinceNanos;
+  private RoundTimes roundTimes;
   private long settledPosition;
   private long durablePosition;
 
@@ -109,10 +111,22 @@ public final class Agenda {
     return running.batch.endPosition();
   }
 
+  /** A worker that is told of rounds reports its slow batches. One such worker is enough. */
+  public void roundEnded() {
+    roundTimes.ended(environment.realMillis());
+  }
+
   /** Call {@link #advance} once the scheduler has returned. */
   public void settled(Settlement settlement) {
     long nanos = environment.effects.monotonicNanos();
     environment.count(running.isReplay ? "replay_nanos" : "run_nanos", nanos - runningSinceNanos);
+    if (!roundTimes.isEmpty()) {
+      long count = running.batch.endPosition() - running.batch.firstPosition();
+      environment.took(
+          Delay.RUN,
+          (nanos - runningSinceNanos) / 1_000_000,
+          () -> count + " requests in " + roundTimes);
+    }
     if (!running.isReplay && !running.pieces.isEmpty()) {
       undurable.add(
           new Answers(running.batch.endPosition(), settlement.replies().getFirst(), nanos));
@@ -147,6 +161,7 @@ public final class Agenda {
       items.remove();
       running = run;
       runningSinceNanos = environment.effects.monotonicNanos();
+      roundTimes = new RoundTimes(environment.realMillis());
       readAhead();
       scheduler.begin(run.batch, run.pieces);
     }

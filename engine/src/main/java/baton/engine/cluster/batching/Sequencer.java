@@ -1,5 +1,6 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.port.Delay;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.History;
@@ -37,6 +38,7 @@ public final class Sequencer {
     final long openedNanos;
     final List<Receipt> pieces = new ArrayList<>();
     int missingCount;
+    long loggedNanos;
 
     Unlogged(Open open, long openedNanos) {
       this.open = open;
@@ -192,6 +194,7 @@ public final class Sequencer {
     marks.note(logged.receipt());
     while (!unlogged.isEmpty() && unlogged.firstEntry().getValue().missingCount == 0) {
       Unlogged whole = unlogged.pollFirstEntry().getValue();
+      whole.loggedNanos = environment.effects.monotonicNanos();
       Open open = whole.open;
       // A later batch may have settled too, but it may yet be lost, and others take its positions.
       Map.Entry<Long, Long> known = digests.floorEntry(open.endPosition());
@@ -244,13 +247,19 @@ public final class Sequencer {
     environment.count("batches_opened", 1);
     environment.count("positions_opened", count);
     environment.count("seal_nanos", nanos - sealedNanos);
+    environment.took(Delay.SEAL, (nanos - sealedNanos) / 1_000_000, () -> count + " requests");
     channel.send(Tree.LEADER, open);
   }
 
   private void counted(Unlogged batch) {
     durable = batch.open.endPosition();
     undurableCount--;
-    environment.count("log_nanos", environment.effects.monotonicNanos() - batch.openedNanos);
+    long nanos = environment.effects.monotonicNanos();
+    environment.count("log_nanos", nanos - batch.openedNanos);
+    environment.took(
+        Delay.DURABILITY,
+        (nanos - batch.openedNanos) / 1_000_000,
+        () -> (nanos - batch.loggedNanos) / 1_000_000 + " ms of it for the manifest");
     channel.send(Tree.LEADER, new Durable(durable));
     sealIfDue();
   }

@@ -32,4 +32,7 @@ public interface Effects {
 
   /** Something worth a line in the operator's log. Never called for a single batch or request. */
   void notice(Notice notice, String detail);
+
+  /** Something took {@link Settings#delayMillis} or longer. It may come many times a second. */
+  default void delayed(Delay delay, long millis, String detail) {}
 }

@@ -75,4 +75,7 @@ public final class Settings {
   public long baseBytesPerSecond = 100 << 20;
 
   public int trimMillis = 5_000;
+
+  /** Whatever holds batches up for this long is counted, and named in the worker's output. */
+  public int delayMillis = 250;
 }

@@ -1,5 +1,7 @@
 package baton.engine.cluster.support;
 
+import baton.engine.cluster.port.Delay;
+import java.util.function.Supplier;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Log;
@@ -73,6 +75,13 @@ public final class Environment {
   public void notice(Notice notice, String detail) {
     count(notice.name().toLowerCase(Locale.ROOT), 1);
     effects.notice(notice, detail);
+  }
+
+  /** Reports the time if it is long. */
+  public void took(Delay delay, long millis, Supplier<String> detail) {
+    if (millis >= settings.delayMillis) {
+      effects.delayed(delay, millis, detail.get());
+    }
   }
 
   public void count(String counter, long amount) {

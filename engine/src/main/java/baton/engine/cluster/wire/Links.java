@@ -1,5 +1,6 @@
 package baton.engine.cluster.wire;
 
+import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
@@ -35,6 +36,7 @@ public final class Links {
 
   private static final class Link {
     final int worker;
+    final Lateness lateness = new Lateness();
     boolean isChild;
     boolean watched;
     long sent;
@@ -97,7 +99,7 @@ public final class Links {
   }
 
   public void send(int worker, Message message) {
-    Numbered frame = new Numbered(roster.generation(), self, ++link(worker).sent, message);
+    Numbered frame = new Numbered(roster.generation(), self, ++link(worker).sent, environment.realMillis(), message);
     environment.effects.send(roster.member(worker).address(), Frame.CODEC.encode(frame, scratch));
     if (scratch.array().length > KEPT_SCRATCH_BYTES) {
       scratch = new ByteWriter();
@@ -109,6 +111,10 @@ public final class Links {
     Link link = link(frame.from());
     if (frame.number() == link.received + 1) {
       link.received++;
+      environment.took(
+          Delay.NETWORK,
+          link.lateness.millisOf(frame.sentAtMillis(), environment.realMillis()),
+          () -> "from " + roster.member(link.worker).name());
       return true;
     }
     expect(link, frame.number());

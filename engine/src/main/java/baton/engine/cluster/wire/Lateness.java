@@ -1,0 +1,25 @@
+package baton.engine.cluster.wire;
+
+/**
+ * How much longer than the quickest of its link a message took. The two clocks need not agree, since
+ * their difference is in every message's time alike.
+ */
+final class Lateness {
+  /** Clocks drift apart by less than one part in this. */
+  private static final int DRIFT_DIVISOR = 1_000;
+
+  private long quickestMillis = Long.MAX_VALUE / 2;
+  private long quickestAt;
+
+  /** Each time is by the clock of the worker where it happened. */
+  long millisOf(long sentAt, long arrivedAt) {
+    long lateMillis =
+        arrivedAt - sentAt - quickestMillis - (arrivedAt - quickestAt) / DRIFT_DIVISOR;
+    if (lateMillis > 0) {
+      return lateMillis;
+    }
+    quickestMillis = arrivedAt - sentAt;
+    quickestAt = arrivedAt;
+    return 0;
+  }
+}
