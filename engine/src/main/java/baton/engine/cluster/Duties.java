@@ -89,6 +89,7 @@ final class Duties {
             || environment.now() - servingSince >= BACKLOG_PATIENCE_MILLIS)) {
       household.shelf().resumeOthersSoon();
     }
+    scribe.tick();
     baseWriter.tick();
     reports.blameLaggards(trouble);
   }

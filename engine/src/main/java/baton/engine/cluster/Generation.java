@@ -113,6 +113,9 @@ final class Generation implements Channel, Scheduler.Effects {
           handle(numbered.from(), numbered.message());
         }
       }
+      case Frame.Relayed relayed ->
+          links.relayed(relayed).ifPresent(next -> handle(next.from(), next.message()));
+      case Frame.Probe _, Frame.Echo _ -> {}
       case Frame.Ping ping -> links.pinged(ping);
       case Frame.Received receipt -> links.confirmed(receipt);
       case Frame.Stranger(_, int worker) when worker == Tree.LEADER ->

@@ -11,6 +11,7 @@ public final class Sizes {
   public static Settings settings() {
     Settings settings = new Settings();
     settings.maxHeldBytes = Math.min(settings.maxHeldBytes, HEAP_BYTES / 16);
+    settings.maxUnconfirmedBytes = Math.min(settings.maxUnconfirmedBytes, HEAP_BYTES / 32);
     settings.maxUncutBytes = HEAP_BYTES / 24;
     settings.maxHeldSubmissions = Math.clamp(HEAP_BYTES >> 13, 10_000, settings.maxHeldSubmissions);
     settings.tuning =

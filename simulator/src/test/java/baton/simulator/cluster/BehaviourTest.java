@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,19 @@ class BehaviourTest {
 
     assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
     assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0, 3", "5, 2, 0", "5, 1, 3", "30, 7, 10", "30, 8, 20"})
+  void aPathThatStandsStillHoldsNobodyUpAndCostsNobodyTheirPlace(int count, int from, int to) {
+    form(count);
+    cluster.network.cut(machineOf(from), machineOf(to), 2 * SECOND, true);
+    clients.sendOver(SECOND);
+    timeline.runFor(1_900 * MILLI);
+    assertThat(clients.openCount()).isZero();
+
+    timeline.runFor(settings.slownessMillis * MILLI);
+    assertThat(count(Notice.CLAIM_WON)).isZero();
   }
 
   @ParameterizedTest

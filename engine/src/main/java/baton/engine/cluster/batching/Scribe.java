@@ -1,5 +1,6 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.format.Receipt;
 import baton.engine.batch.Piece;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.layout.Tree;
@@ -15,17 +16,49 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Gets the pieces of a group of workers into the log with one append, and tells the leader. */
+/**
+ * Gets the pieces of a group of workers into the log with one append, and tells the leader. If that
+ * is slow, it races a second one on another stream, which probably has another broker. No manifest
+ * names the loser, so it is never read.
+ */
 public final class Scribe {
+  /** So a log that is slow for everyone is not given twice the work. */
+  private static final int USUAL_TIMES_BEFORE_HEDGING = 3;
+
+  private static final int APPENDS_AVERAGED = 8;
+
+  private record Written(int choice, Receipt receipt) {}
+
+  private static final class Append {
+    final long batchStart;
+    final List<Contribution> group;
+    final int choice;
+    final long startedAt;
+    boolean isHedged;
+
+    Append(long batchStart, List<Contribution> group, int choice, long startedAt) {
+      this.batchStart = batchStart;
+      this.group = group;
+      this.choice = choice;
+      this.startedAt = startedAt;
+    }
+  }
+
   private final Environment environment;
   private final Jobs jobs;
   private final Channel channel;
   private final Map<Long, List<Contribution>> contributionsByBatch = new HashMap<>();
+  private final List<Append> unfinished = new ArrayList<>();
+  private long usualMillis;
+
+  /** Of a stream. It stays with the last winner. */
+  private int choice;
 
   public Scribe(Environment environment, Jobs jobs, Channel channel) {
     this.environment = environment;
     this.jobs = jobs;
     this.channel = channel;
+    choice = channel.tree().groupOf(channel.self());
   }
 
   /** A worker whose piece is its group's only one is its own scribe, which saves a hop. */
@@ -46,15 +79,43 @@ public final class Scribe {
     List<Contribution> group =
         contributionsByBatch.computeIfAbsent(batchStart, _ -> new ArrayList<>());
     group.add(contribution);
-    int count = group.stream().mapToInt(Contribution::count).sum();
-    if (count == contribution.groupCount()) {
+    if (countOf(group) == contribution.groupCount()) {
       contributionsByBatch.remove(batchStart);
-      int choice = channel.tree().groupOf(channel.self());
-      // A retry moves on to another stream, which probably has another broker.
-      jobs.insist(
-          failures -> Blobs.write(environment.log, Streams.input(choice + failures), join(group)),
-          receipt -> channel.send(Tree.LEADER, new Logged(batchStart, count, receipt)));
+      Append append = new Append(batchStart, group, choice, environment.now());
+      unfinished.add(append);
+      // A retry moves on to another stream too.
+      jobs.insist(failures -> write(append, failures), written -> finish(append, written));
     }
+  }
+
+  public void tick() {
+    long patienceMillis =
+        Math.max(environment.settings.hedgeMillis, USUAL_TIMES_BEFORE_HEDGING * usualMillis);
+    for (Append append : unfinished) {
+      if (!append.isHedged && environment.now() - append.startedAt >= patienceMillis) {
+        append.isHedged = true;
+        environment.count("pieces_hedged", 1);
+        jobs.attempt(() -> write(append, 1), written -> finish(append, written), () -> {});
+      }
+    }
+  }
+
+  /** Runs in a job. */
+  private Written write(Append append, int streamsOn) {
+    int tried = append.choice + streamsOn;
+    return new Written(tried, Blobs.write(environment.log, Streams.input(tried), join(append.group)));
+  }
+
+  private void finish(Append append, Written written) {
+    if (unfinished.remove(append)) {
+      choice = written.choice();
+      usualMillis += (environment.now() - append.startedAt - usualMillis) / APPENDS_AVERAGED;
+      channel.send(Tree.LEADER, new Logged(append.batchStart, countOf(append.group), written.receipt()));
+    }
+  }
+
+  private static int countOf(List<Contribution> group) {
+    return group.stream().mapToInt(Contribution::count).sum();
   }
 
   private static byte[] join(List<Contribution> group) {

@@ -38,6 +38,15 @@ public final class Settings {
 
   public int heartbeatMillis = 100;
 
+  /** Once a ping has waited this long, a way through a third worker is tried. */
+  public int detourMillis = 20;
+
+  /** Messages are kept for that until they are confirmed, but no more than this. */
+  public long maxUnconfirmedBytes = 64 << 20;
+
+  /** A piece that the log has not taken after this long, and far longer than usual, is sent twice. */
+  public int hedgeMillis = 75;
+
   /** A worker whose process answers no ping for this long is replaced. */
   public int silenceMillis = 800;
 

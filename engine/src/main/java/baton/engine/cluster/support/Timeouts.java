@@ -3,13 +3,14 @@ package baton.engine.cluster.support;
 import baton.engine.cluster.port.Settings;
 
 /** The settings' periods, stretched for a cluster so large that their cost would add up. */
-public record Timeouts(long heartbeatMillis, long silenceMillis, long snapshotMillis) {
+public record Timeouts(long heartbeatMillis, long detourMillis, long silenceMillis, long snapshotMillis) {
   private static final int WORKERS_FOR_EACH_STRETCH = 200;
 
   public static Timeouts of(Settings settings, int workerCount) {
     long stretch = 1 + Math.max(workerCount, settings.expectedWorkers) / WORKERS_FOR_EACH_STRETCH;
     return new Timeouts(
         stretch * settings.heartbeatMillis,
+        stretch * settings.detourMillis,
         stretch * settings.silenceMillis,
         stretch * settings.snapshotMillis);
   }

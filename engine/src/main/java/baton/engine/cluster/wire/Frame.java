@@ -32,6 +32,15 @@ public sealed interface Frame {
   /** Answers a ping from the worker's own thread, which has got that many messages. */
   record Received(long generation, int from, long count) implements Inner {}
 
+  /** A frame on its way through a third worker, since the direct path may be standing still. */
+  record Relayed(long generation, int via, int to, byte[] frame) implements Inner {}
+
+  /** Always relayed. Asks whether that way round works. */
+  record Probe(long generation, int from, long sentAt) implements Inner {}
+
+  /** Comes back the way its probe went, from a worker that has got that many messages. */
+  record Echo(long generation, int from, long sentAt, long count) implements Inner {}
+
   /** Answers a ping: that worker is not, or no longer, in the generation. */
   record Stranger(long generation, int worker) implements Inner {}
 

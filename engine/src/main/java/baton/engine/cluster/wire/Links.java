@@ -1,5 +1,9 @@
 package baton.engine.cluster.wire;
 
+import java.util.Optional;
+import static baton.engine.cluster.port.Settings.TICK_MILLIS;
+import static baton.engine.cluster.wire.Link.NEVER;
+
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.Notice;
@@ -14,8 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One worker's links within a generation. Nothing is ever sent again: a loss is reported, and the
- * generation ends. A ping needs an answer, so a cut in either direction shows at both ends.
+ * One worker's links within a generation. A loss is reported, and the generation ends, unless a detour has happened to make it
+ * good. A ping needs an answer, so a cut in either direction shows at both ends.
  */
 public final class Links {
   private static final int KEPT_SCRATCH_BYTES = 2 << 20;
@@ -25,36 +29,12 @@ public final class Links {
 
   private static final int SLOW_FACTOR = 8;
   private static final int FEWEST_ROUND_TRIPS = 10;
-  private static final long NEVER = Long.MAX_VALUE;
 
   /** Told again and again while the trouble lasts. */
   public interface Trouble {
     void suspect(int worker, Notice why);
 
     void broken(String why);
-  }
-
-  private static final class Link {
-    final int worker;
-    final Lateness lateness = new Lateness();
-    boolean isChild;
-    boolean watched;
-    long sent;
-    long confirmed;
-    long received;
-    long unansweredSince = NEVER;
-    long unconfirmedSince = NEVER;
-    long lastAnsweredPingAt = Long.MIN_VALUE;
-    long roundTripsMillis;
-    int roundTrips;
-
-    Link(int worker) {
-      this.worker = worker;
-    }
-
-    long meanRoundTripMillis() {
-      return roundTripsMillis / Math.max(1, roundTrips);
-    }
   }
 
   private final Environment environment;
@@ -67,6 +47,8 @@ public final class Links {
   private final List<Link> used = new ArrayList<>();
   private final Every heartbeat;
   private final Every comparison;
+  private final Detours detours;
+  private long lastMessageAt;
   private ByteWriter scratch = new ByteWriter();
 
   public Links(Environment environment, Post post, Roster roster, int self, Trouble trouble) {
@@ -79,6 +61,7 @@ public final class Links {
     byWorker = new Link[roster.size()];
     heartbeat = new Every(environment);
     comparison = new Every(environment);
+    detours = new Detours(environment, post, roster, self, timeouts);
   }
 
   /** Pings that worker from now on, even while nothing is sent to it. */
@@ -100,7 +83,9 @@ public final class Links {
 
   public void send(int worker, Message message) {
     Numbered frame = new Numbered(roster.generation(), self, ++link(worker).sent, environment.realMillis(), message);
-    environment.effects.send(roster.member(worker).address(), Frame.CODEC.encode(frame, scratch));
+    byte[] bytes = Frame.CODEC.encode(frame, scratch);
+    environment.effects.send(roster.member(worker).address(), bytes);
+    detours.sent(link(worker), bytes);
     if (scratch.array().length > KEPT_SCRATCH_BYTES) {
       scratch = new ByteWriter();
     }
@@ -108,17 +93,29 @@ public final class Links {
 
   /** Whether the frame is the next on its link. */
   public boolean accept(Numbered frame) {
-    Link link = link(frame.from());
-    if (frame.number() == link.received + 1) {
-      link.received++;
-      environment.took(
-          Delay.NETWORK,
-          link.lateness.millisOf(frame.sentAtMillis(), environment.realMillis()),
-          () -> "from " + roster.member(link.worker).name());
+    if (take(frame)) {
       return true;
     }
-    expect(link, frame.number());
+    expect(link(frame.from()), frame.number());
     return false;
+  }
+
+  /** Passes the frame on, or deals with it. Returns the next message of some link, if it is that. */
+  public Optional<Numbered> relayed(Frame.Relayed relayed) {
+    if (relayed.to() != self) {
+      post.send(roster.member(relayed.to()), relayed);
+      return Optional.empty();
+    }
+    Frame frame = Frame.CODEC.decode(relayed.frame());
+    if (frame instanceof Frame.Probe probe) {
+      probed(link(probe.from()), probe, relayed.via());
+    } else if (frame instanceof Frame.Echo echo) {
+      confirm(link(echo.from()), echo.count());
+      detours.echoed(link(echo.from()), echo, relayed.via());
+    } else if (frame instanceof Numbered numbered && take(numbered)) {
+      return Optional.of(numbered);
+    }
+    return Optional.empty();
   }
 
   public void pinged(Ping ping) {
@@ -131,9 +128,7 @@ public final class Links {
   }
 
   public void confirmed(Frame.Received receipt) {
-    Link link = link(receipt.from());
-    link.confirmed = Math.max(link.confirmed, receipt.count());
-    link.unconfirmedSince = NEVER;
+    confirm(link(receipt.from()), receipt.count());
   }
 
   public void answered(Pong pong) {
@@ -143,17 +138,20 @@ public final class Links {
       return;
     }
     link.unansweredSince = NEVER;
-
+    link.via = Detours.DIRECT;
     link.lastAnsweredPingAt = Math.max(link.lastAnsweredPingAt, pong.ping().sentAt());
-    link.roundTripsMillis += environment.now() - pong.ping().sentAt();
-    link.roundTrips++;
+    if (pong.ping().sentAt() > link.lastDetouredAt) { // Else it timed the path, not the worker.
+      link.roundTripsMillis += environment.now() - pong.ping().sentAt();
+      link.roundTrips++;
+    }
   }
 
   public void tick() {
     boolean isBeat = heartbeat.isDue(timeouts.heartbeatMillis());
+    boolean isQuiet = environment.now() - lastMessageAt > timeouts.detourMillis() + TICK_MILLIS / 2;
     for (int i = 0; i < used.size(); i++) {
       Link link = used.get(i);
-      if (environment.now() - link.unansweredSince >= timeouts.silenceMillis()) {
+      if (environment.now() - link.unansweredSince >= timeouts.silenceMillis() && !detours.excusesSilence(link)) {
         trouble.suspect(link.worker, Notice.SUSPECTED_SILENT);
       }
       if (environment.now() - link.unconfirmedSince >= environment.settings.stuckMillis) {
@@ -161,7 +159,10 @@ public final class Links {
       }
       if (isBeat && (link.watched || link.confirmed < link.sent || link.unansweredSince != NEVER)) {
         ping(link);
+      } else if (isQuiet && link.sentAtLastPing < link.sent) {
+        ping(link); // Perhaps everyone is waiting for this link.
       }
+      detours.probeIfOverdue(link);
     }
     if (comparison.isDue(environment.settings.slownessMillis)) {
       findSlow();
@@ -187,7 +188,37 @@ public final class Links {
     }
   }
 
+  private boolean take(Numbered frame) {
+    Link link = link(frame.from());
+    if (frame.number() != link.received + 1) {
+      return false;
+    }
+    link.received++;
+    lastMessageAt = environment.now();
+    environment.took(
+        Delay.NETWORK,
+        link.lateness.millisOf(frame.sentAtMillis(), environment.realMillis()),
+        () -> "from " + roster.member(link.worker).name());
+    return true;
+  }
+
+  private void confirm(Link link, long count) {
+    link.confirmed = Math.max(link.confirmed, count);
+    link.unconfirmedSince = NEVER;
+    detours.confirmed(link);
+  }
+
+  /** TCP needs both directions, so this end is probably in the same trouble. */
+  private void probed(Link link, Frame.Probe probe, int via) {
+    detours.echo(link, probe, via);
+    if (link.unansweredSince == NEVER && link.confirmed < link.sent) {
+      ping(link);
+      detours.probe(link);
+    }
+  }
+
   private void ping(Link link) {
+    link.sentAtLastPing = link.sent;
     link.unansweredSince = Math.min(link.unansweredSince, environment.now());
     if (link.confirmed < link.sent) {
       link.unconfirmedSince = Math.min(link.unconfirmedSince, environment.now());

@@ -1,0 +1,41 @@
+package baton.engine.cluster.wire;
+
+import java.util.ArrayDeque;
+
+/** What one worker knows of its traffic with another. Only {@link Links} and its parts write it. */
+final class Link {
+  static final long NEVER = Long.MAX_VALUE;
+
+  final int worker;
+  final Lateness lateness = new Lateness();
+  boolean isChild;
+  boolean watched;
+  long sent;
+  long confirmed;
+  long received;
+  long sentAtLastPing;
+  long unansweredSince = NEVER;
+  long unconfirmedSince = NEVER;
+  long lastAnsweredPingAt = Long.MIN_VALUE;
+  long roundTripsMillis;
+  int roundTrips;
+
+  /** The last frames that were sent, as far back as may still be needed for a detour. */
+  final ArrayDeque<byte[]> kept = new ArrayDeque<>();
+
+  /** The workers that both ends are connected to anyway. Null until the first probe. */
+  int[] relays;
+
+  int probeCount;
+  long nextProbeAt;
+  int via = Detours.DIRECT;
+  long lastDetouredAt = Long.MIN_VALUE;
+
+  Link(int worker) {
+    this.worker = worker;
+  }
+
+  long meanRoundTripMillis() {
+    return roundTripsMillis / Math.max(1, roundTrips);
+  }
+}
