@@ -7,7 +7,9 @@ import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reports an engine thread that stays busy and a process that stands still, since all must wait. */
+/**
+ * Reports an engine thread that stays busy and a process that stands still, since all must wait.
+ */
 final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
   private static final int LOOKS_IN_A_DELAY = 2;
@@ -65,7 +67,8 @@ final class Watchdog {
         }
         busyLooks = busySince != IDLE && busySince == busySinceMillis ? busyLooks + 1 : 0;
         if (Integer.bitCount(busyLooks) == 1) {
-          lastSeen = "seen in " + Arrays.stream(engine.getStackTrace()).limit(FRAMES_SHOWN).toList();
+          lastSeen =
+              "seen in " + Arrays.stream(engine.getStackTrace()).limit(FRAMES_SHOWN).toList();
         }
         if (Integer.bitCount(busyLooks) == 1 && busyLooks >= STUCK_LOOKS) {
           LOG.warn("The engine is still busy after {} ms, {}", busyLooks * lookMillis, lastSeen);

@@ -1,6 +1,5 @@
 package baton.simulator.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**

@@ -1,8 +1,8 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.cluster.format.Receipt;
 import baton.engine.batch.Piece;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.support.Environment;
@@ -103,14 +103,16 @@ public final class Scribe {
   /** Runs in a job. */
   private Written write(Append append, int streamsOn) {
     int tried = append.choice + streamsOn;
-    return new Written(tried, Blobs.write(environment.log, Streams.input(tried), join(append.group)));
+    return new Written(
+        tried, Blobs.write(environment.log, Streams.input(tried), join(append.group)));
   }
 
   private void finish(Append append, Written written) {
     if (unfinished.remove(append)) {
       choice = written.choice();
       usualMillis += (environment.now() - append.startedAt - usualMillis) / APPENDS_AVERAGED;
-      channel.send(Tree.LEADER, new Logged(append.batchStart, countOf(append.group), written.receipt()));
+      channel.send(
+          Tree.LEADER, new Logged(append.batchStart, countOf(append.group), written.receipt()));
     }
   }
 

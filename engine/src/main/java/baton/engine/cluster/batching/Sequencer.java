@@ -1,6 +1,5 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.cluster.port.Delay;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.History;
@@ -9,6 +8,7 @@ import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.wire.Channel;

@@ -44,7 +44,9 @@ public final class Settings {
   /** Messages are kept for that until they are confirmed, but no more than this. */
   public long maxUnconfirmedBytes = 64 << 20;
 
-  /** A piece that the log has not taken after this long, and far longer than usual, is sent twice. */
+  /**
+   * A piece that the log has not taken after this long, and far longer than usual, is sent twice.
+   */
   public int hedgeMillis = 75;
 
   /** A worker whose process answers no ping for this long is replaced. */

@@ -1,7 +1,6 @@
 package baton.engine.cluster.support;
 
 import baton.engine.cluster.port.Delay;
-import java.util.function.Supplier;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Log;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** One worker's surroundings. Jobs may use the final fields, and nothing else. */
 public final class Environment {

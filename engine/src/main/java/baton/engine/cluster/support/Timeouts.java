@@ -3,7 +3,8 @@ package baton.engine.cluster.support;
 import baton.engine.cluster.port.Settings;
 
 /** The settings' periods, stretched for a cluster so large that their cost would add up. */
-public record Timeouts(long heartbeatMillis, long detourMillis, long silenceMillis, long snapshotMillis) {
+public record Timeouts(
+    long heartbeatMillis, long detourMillis, long silenceMillis, long snapshotMillis) {
   private static final int WORKERS_FOR_EACH_STRETCH = 200;
 
   public static Timeouts of(Settings settings, int workerCount) {

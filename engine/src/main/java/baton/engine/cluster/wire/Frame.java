@@ -19,7 +19,8 @@ public sealed interface Frame {
   }
 
   /** The message with that number, counted from one, between two workers. */
-  record Numbered(long generation, int from, long number, long sentAtMillis, Message message) implements Inner {}
+  record Numbered(long generation, int from, long number, long sentAtMillis, Message message)
+      implements Inner {}
 
   /** Tells how many messages came before it, so that the loss of the last one shows. */
   record Ping(

@@ -1,8 +1,8 @@
 package baton.engine.cluster.wire;
 
 /**
- * How much longer than the quickest of its link a message took. The two clocks need not agree, since
- * their difference is in every message's time alike.
+ * How much longer than the quickest of its link a message took. The two clocks need not agree,
+ * since their difference is in every message's time alike.
  */
 final class Lateness {
   /** Clocks drift apart by less than one part in this. */

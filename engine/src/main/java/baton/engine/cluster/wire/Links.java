@@ -1,11 +1,10 @@
 package baton.engine.cluster.wire;
 
-import java.util.Optional;
 import static baton.engine.cluster.port.Settings.TICK_MILLIS;
 import static baton.engine.cluster.wire.Link.NEVER;
 
-import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
@@ -16,10 +15,12 @@ import baton.engine.cluster.wire.Frame.Pong;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * One worker's links within a generation. A loss is reported, and the generation ends, unless a detour has happened to make it
- * good. A ping needs an answer, so a cut in either direction shows at both ends.
+ * One worker's links within a generation. A loss is reported, and the generation ends, unless a
+ * detour has happened to make it good. A ping needs an answer, so a cut in either direction shows
+ * at both ends.
  */
 public final class Links {
   private static final int KEPT_SCRATCH_BYTES = 2 << 20;
@@ -82,7 +83,9 @@ public final class Links {
   }
 
   public void send(int worker, Message message) {
-    Numbered frame = new Numbered(roster.generation(), self, ++link(worker).sent, environment.realMillis(), message);
+    Numbered frame =
+        new Numbered(
+            roster.generation(), self, ++link(worker).sent, environment.realMillis(), message);
     byte[] bytes = Frame.CODEC.encode(frame, scratch);
     environment.effects.send(roster.member(worker).address(), bytes);
     detours.sent(link(worker), bytes);
@@ -100,7 +103,9 @@ public final class Links {
     return false;
   }
 
-  /** Passes the frame on, or deals with it. Returns the next message of some link, if it is that. */
+  /**
+   * Passes the frame on, or deals with it. Returns the next message of some link, if it is that.
+   */
   public Optional<Numbered> relayed(Frame.Relayed relayed) {
     if (relayed.to() != self) {
       post.send(roster.member(relayed.to()), relayed);
@@ -151,7 +156,8 @@ public final class Links {
     boolean isQuiet = environment.now() - lastMessageAt > timeouts.detourMillis() + TICK_MILLIS / 2;
     for (int i = 0; i < used.size(); i++) {
       Link link = used.get(i);
-      if (environment.now() - link.unansweredSince >= timeouts.silenceMillis() && !detours.excusesSilence(link)) {
+      if (environment.now() - link.unansweredSince >= timeouts.silenceMillis()
+          && !detours.excusesSilence(link)) {
         trouble.suspect(link.worker, Notice.SUSPECTED_SILENT);
       }
       if (environment.now() - link.unconfirmedSince >= environment.settings.stuckMillis) {
