@@ -16,6 +16,8 @@ public interface Runner {
   interface Parking {
     /** Forgets every frame, and frees what they hold. The parking may then be used afresh. */
     void clear();
+
+    boolean isEmpty();
   }
 
   Parking newParking();

@@ -34,6 +34,8 @@ public enum Counter {
   /** Guesses that stopped at the round after which earlier ones found nothing new. */
   SHORT_GUESSES,
   LOANS,
+  /** Objects lent for one transaction alone that had to become ordinary loans. */
+  RECALLS,
   /** Copies lent of objects that the guess only read. */
   COPIES,
   /** Prefixes that started again because a copied object was written after all. */

@@ -15,12 +15,20 @@ final class Inbox {
   private final Speculation speculation;
   private final Ledger ledger;
   private final Lending lending;
+  private final Belongings belongings;
   private final Scouts scouts;
 
   /** Pairs of transaction and hop. Like visits, aborts must wait for the round's retractions. */
   private final IntList aborts = new IntArrayList();
 
-  Inbox(Worksite site, Speculation speculation, Ledger ledger, Lending lending, Scouts scouts) {
+  Inbox(
+      Worksite site,
+      Speculation speculation,
+      Ledger ledger,
+      Lending lending,
+      Belongings belongings,
+      Scouts scouts) {
+    this.belongings = belongings;
     this.scouts = scouts;
     this.site = site;
     this.speculation = speculation;
@@ -40,6 +48,7 @@ final class Inbox {
             aborts.add(readNumber(in));
             aborts.add(readNumber(in));
           }
+          case WANDERER -> site.wanderers().add(readType(in));
           case REPORT -> reports.put(readNumber(in), in.readBytes());
           case Kind kind -> throw new IllegalStateException(kind + " was broadcast");
         }
@@ -76,6 +85,9 @@ final class Inbox {
       case SCOUT -> scouts.arrive(readNumber(in), readType(in), in.readString());
       case LOAN -> lending.borrow(readType(in), in.readString(), in.readBytes(), in.readBoolean());
       case HOMECOMING -> site.timelines().replace(readType(in), in.readString(), in.readBytes());
+      case BELONGING -> belongings.arrive(in);
+      case GIVE_BACK -> lending.takeBack(readNumber(in), in.readBytes());
+      case RECALL -> lending.recall(readNumber(in));
       case RECORD -> ledger.record(readNumber(in), RequestRecord.readReply(in));
       case REPLY -> ledger.reply(readNumber(in), RequestRecord.readReply(in));
       default -> throw new IllegalStateException(kind + " was not broadcast");

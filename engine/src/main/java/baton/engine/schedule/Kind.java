@@ -14,6 +14,9 @@ enum Kind {
   SCOUT,
   LOAN,
   HOMECOMING,
+  BELONGING,
+  GIVE_BACK,
+  RECALL,
   RECORD,
   REPLY,
 
@@ -21,6 +24,7 @@ enum Kind {
   RETRACTION,
   ABORT,
   DUPLICATE,
+  WANDERER,
   REPORT;
 
   private static final Kind[] ALL = values();

@@ -4,11 +4,14 @@ import baton.steps.EntityType;
 import baton.steps.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
 
 /** Brings a huddle its objects, as they were before the prefix, and sends them home afterwards. */
 final class Lending {
   /** Above this for each visitor, calling an object is cheaper than copying it. */
   private static final int MOST_COPIED_BYTES_PER_VISITOR = 4096;
+
+  private static final int NO_TICKET = -1;
 
   private final Worksite site;
   private final Outbox outbox;
@@ -20,12 +23,18 @@ final class Lending {
     this.mayCopy = mayCopy;
   }
 
-  void lend(HuddlePlan plan) {
-    for (Timeline timeline : site.timelines().inPrefix()) {
+  /** Only a prefix's first huddle lends {@link Belongings}. */
+  void lend(HuddlePlan plan, boolean isFirst) {
+    List<Timeline> timelines = site.timelines().inPrefix();
+    for (int ticket = 0; ticket < timelines.size(); ticket++) {
+      Timeline timeline = timelines.get(ticket);
       int host = commonHost(timeline, plan);
       if (host != HuddlePlan.NO_HOST && !timeline.isCopied) {
-        boolean sparesHost = host == plan.overloadedHost() && isCreatedLast(timeline);
-        move(timeline, sparesHost ? site.self() : host);
+        if (host == site.self() || (host == plan.overloadedHost() && isCreatedLast(timeline))) {
+          timeline.rollBack(site.runner().undo());
+        } else {
+          move(timeline, host, isFirst && isBelonging(timeline) ? ticket : NO_TICKET);
+        }
       } else if (mayCopy && !timeline.wasWritten && timeline.visitors.count() > 0) {
         copy(timeline, plan);
       }
@@ -34,6 +43,17 @@ final class Lending {
 
   void borrow(EntityType type, String key, byte[] state, boolean isCopy) {
     site.timelines().borrow(type, key, state).isCopied = isCopy;
+  }
+
+  void takeBack(int ticket, byte[] state) {
+    Timeline timeline = site.timelines().inPrefix().get(ticket);
+    timeline.givenBack = timeline.isRecalled ? null : state;
+  }
+
+  void recall(int ticket) {
+    Timeline timeline = site.timelines().inPrefix().get(ticket);
+    timeline.isRecalled = true;
+    timeline.givenBack = null;
   }
 
   /** An object that was not written need not travel: its owner still has that state. */
@@ -46,12 +66,23 @@ final class Lending {
     }
   }
 
-  private void move(Timeline timeline, int host) {
-    timeline.rollBack(site.runner().undo());
-    if (host != site.self()) {
-      site.counters().increment(Counter.LOANS);
-      timeline.lentTo = host;
-      outbox.loan(host, timeline, site.timelines().encode(timeline));
+  /** A large object has room for many, so a single visitor is more likely to be a wrong guess. */
+  private boolean isBelonging(Timeline timeline) {
+    return !timeline.visitors.isShared()
+        && timeline.isSmall()
+        && !site.wanderers().contains(timeline.type);
+  }
+
+  private void move(Timeline timeline, int host, int ticket) {
+    int visitor = timeline.visitors.get(0);
+    site.timelines().rollBackToLend(timeline);
+    site.counters().increment(Counter.LOANS);
+    timeline.lentTo = host;
+    byte[] state = site.timelines().encode(timeline);
+    if (ticket == NO_TICKET) {
+      outbox.loan(host, timeline, state);
+    } else {
+      outbox.belonging(host, visitor, ticket, timeline, state);
     }
   }
 

@@ -15,7 +15,9 @@ final class Outbox {
   private final Exchange exchange;
   private final int self;
   private final SchedulerCounters counters;
+  private final ByteWriter scratch = new ByteWriter();
   private long messageCount;
+  private long asideCount;
   private long continuationCount;
 
   Outbox(Exchange exchange, int self, SchedulerCounters counters) {
@@ -26,8 +28,10 @@ final class Outbox {
 
   void finishRound(int alarmBits, long work, long digest) {
     counters.setContinuationsInFlight(continuationCount);
-    exchange.finishRound(new Tally(messageCount, alarmBits, work + messageCount, digest));
+    exchange.finishRound(
+        new Tally(messageCount - asideCount, alarmBits, work + messageCount, digest));
     messageCount = 0;
+    asideCount = 0;
     continuationCount = 0;
   }
 
@@ -49,6 +53,10 @@ final class Outbox {
   /** The request ID is taken, so the transaction must not run. */
   void duplicate(int transaction) {
     toEveryone(Kind.DUPLICATE).writeUnsigned(transaction);
+  }
+
+  void wanderer(EntityType type) {
+    toEveryone(Kind.WANDERER).writeUnsigned(type.number());
   }
 
   void report(byte[] report) {
@@ -79,6 +87,23 @@ final class Outbox {
     object(owner, Kind.HOMECOMING, timeline, state);
   }
 
+  /** Lends an object for one transaction alone. {@code ticket} names it in what comes back. */
+  void belonging(int host, int transaction, int ticket, Timeline timeline, byte[] state) {
+    scratch.clear().writeUnsigned(timeline.type.number());
+    scratch.writeString(timeline.key).writeBytes(state);
+    ByteWriter out = to(host, Kind.BELONGING).writeUnsigned(transaction).writeUnsigned(self);
+    out.writeUnsigned(ticket).writeUnsigned(scratch.size());
+    out.writeRaw(scratch.array(), 0, scratch.size());
+  }
+
+  void giveBack(int lender, int ticket, byte[] state) {
+    aside(lender, Kind.GIVE_BACK).writeUnsigned(ticket).writeBytes(state);
+  }
+
+  void recall(int lender, int ticket) {
+    aside(lender, Kind.RECALL).writeUnsigned(ticket);
+  }
+
   void record(int recordKeeper, int transaction, Reply reply) {
     RequestRecord.writeReply(to(recordKeeper, Kind.RECORD).writeUnsigned(transaction), reply);
   }
@@ -99,6 +124,12 @@ final class Outbox {
   private ByteWriter to(int worker, Kind kind) {
     countMessage();
     return exchange.to(worker).writeByte(kind.ordinal());
+  }
+
+  /** A message that makes nothing run, so the prefix need not wait a round for it. */
+  private ByteWriter aside(int worker, Kind kind) {
+    asideCount++;
+    return to(worker, kind);
   }
 
   /** Comes before a message is written, since only whole messages may be sent. */

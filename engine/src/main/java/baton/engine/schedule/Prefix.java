@@ -73,11 +73,13 @@ final class Prefix {
     this.choice = choice;
     this.guess = guess;
     scouts = new Scouts(site, outbox, tuning.mostHuddles() > 0);
+    Belongings belongings = new Belongings(site, outbox);
     speculation =
-        new Speculation(site, window, outbox, scouts, tuning.prefixBytes(), this::turnsHot);
+        new Speculation(
+            site, window, outbox, scouts, belongings, tuning.prefixBytes(), this::turnsHot);
     ledger = new Ledger(site, window, outbox);
     lending = new Lending(site, outbox, copies);
-    inbox = new Inbox(site, speculation, ledger, lending, scouts);
+    inbox = new Inbox(site, speculation, ledger, lending, belongings, scouts);
   }
 
   int roundCount() {
@@ -147,7 +149,7 @@ final class Prefix {
         }
         guess.follow(tally, roundCount);
         int pendingBits = tally.alarmBits() & ~Alarm.FOUND.bitIf(true);
-        yield tally.messageCount() == 0 && pendingBits == 0 ? close() : run(delivery);
+        yield tally.messageCount() == 0 && pendingBits == 0 ? close(delivery) : run(delivery);
       }
       case CLOSING, ANSWERING -> finish(delivery);
     };
@@ -216,7 +218,7 @@ final class Prefix {
   private void huddle(HuddlePlan plan) {
     noteHottestKeys();
     speculation.dropHuddled(plan);
-    lending.lend(plan);
+    lending.lend(plan, huddleCount == 0);
     window.forEachOwnSubmission(
         (submission, transaction) -> {
           if (submission instanceof Submission.Call call
@@ -237,7 +239,8 @@ final class Prefix {
   }
 
   /** Nothing is in flight and nothing is hot, so what has run equals the serial run. */
-  private Progress close() {
+  private Progress close(Delivery delivery) {
+    inbox.readMessages(delivery); // Only what borrowers gave back, which the tally leaves out.
     countCalls();
     long ownDigest = speculation.sendOutcomes();
     lending.sendHome();

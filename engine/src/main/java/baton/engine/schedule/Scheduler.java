@@ -185,6 +185,7 @@ public final class Scheduler {
     sizer.learn(window.count(), prefix.wasTiedByChance());
     horizon.learn(prefix.guess(), window.count(), prefix.roundCount());
     counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
+    site.wanderers().prefixSettled();
     digest += prefix.digest();
     if (!window.endsBatch()) {
       int remainingCount = (int) (window.batch().endPosition() - window.endPosition());

@@ -95,8 +95,7 @@ final class Scouts {
   }
 
   void arrive(int transaction, EntityType type, String key) {
-    site.timelines().expect(type, key);
-    if (site.timelines().findHere(type, key) instanceof Timeline timeline) {
+    if (site.timelines().expect(type, key) instanceof Timeline timeline) {
       arrivals.add(new Arrival(transaction, timeline));
     }
   }

@@ -1,11 +1,14 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.Reply;
+import baton.engine.state.StateKey;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -33,6 +36,7 @@ final class Speculation {
   private final Window window;
   private final Outbox outbox;
   private final Scouts scouts;
+  private final Belongings belongings;
   private final Carrier byRound;
   private final long mostBytes;
   private final Stay[] stays;
@@ -42,6 +46,10 @@ final class Speculation {
   private final Int2IntMap abortHops = new Int2IntOpenHashMap();
   private final Int2IntMap retractedThisRound = new Int2IntOpenHashMap();
   private final BitSet droppedThisRound = new BitSet();
+
+  /** Calls for objects that can only be among the belongings. */
+  private final List<Visit.Call> strays = new ArrayList<>();
+
   private final Rewinder rewinder;
   private long visitBytes;
 
@@ -50,9 +58,11 @@ final class Speculation {
       Window window,
       Outbox outbox,
       Scouts scouts,
+      Belongings belongings,
       long mostBytes,
       Predicate<Timeline> turnsHot) {
     this.scouts = scouts;
+    this.belongings = belongings;
     this.site = site;
     this.window = window;
     this.outbox = outbox;
@@ -85,8 +95,10 @@ final class Speculation {
     }
     stays[transaction].accept(hop.number(), hop.input());
     due.set(transaction);
-    if (hop.input() instanceof Visit.Call call) {
-      site.timelines().expect(call.type(), call.key());
+    if (hop.input() instanceof Visit.Call call
+        && site.timelines().expect(call.type(), call.key()) == null
+        && !site.timelines().knows(call.type(), call.key())) {
+      strays.add(call);
     }
   }
 
@@ -115,6 +127,7 @@ final class Speculation {
   /** Forgets the huddles' transactions without undoing them: their objects roll back whole. */
   void dropHuddled(HuddlePlan plan) {
     rewinder.coolDown();
+    belongings.recallHuddled(plan);
     for (int transaction = 0; transaction < stays.length; transaction++) {
       if (plan.isHuddled(transaction)) {
         drop(transaction);
@@ -139,6 +152,7 @@ final class Speculation {
   void runDue(Carrier newHops) {
     retractedThisRound.clear();
     droppedThisRound.clear();
+    recallStrays();
     site.timelines().readExpected();
     for (int at = due.nextSetBit(0); at >= 0 && !isOverfull(); at = due.nextSetBit(at + 1)) {
       if (stays[at] != null) {
@@ -157,7 +171,7 @@ final class Speculation {
     arrive(hop);
     site.timelines().readExpected();
     Stay stay = stays[hop.transaction()];
-    if (wasDue || stay.isUndone || stay.nextToRun != stay.lastVisit) {
+    if (wasDue || !strays.isEmpty() || stay.isUndone || stay.nextToRun != stay.lastVisit) {
       return false;
     }
     site.counters().increment(Counter.SPRINT_VISITS);
@@ -203,7 +217,30 @@ final class Speculation {
     };
   }
 
+  private void recallStrays() {
+    for (Visit.Call stray : strays) {
+      int holder = belongings.holderOf(new StateKey(stray.type().name(), stray.key()));
+      if (holder != Belongings.NOBODY) {
+        outbox.wanderer(stray.type());
+        recallBelongings(holder);
+      }
+    }
+    strays.clear();
+  }
+
+  private void recallBelongings(int transaction) {
+    if (belongings.areGivenBack(transaction)) {
+      stays[transaction].isStale = true;
+      due.set(transaction);
+    }
+    belongings.recall(transaction);
+  }
+
   private void run(Stay stay, Carrier newHops) {
+    if (belongings.areGivenBack(stay.transaction)
+        && (stay.isStale || !stay.hasRun || isAborted(stay))) {
+      recallBelongings(stay.transaction);
+    }
     boolean isRevived = stay.isUndone && !isAborted(stay);
     if (stay.isStale || isRevived || (stay.isUndone && stay.nextToRun != null)) {
       rewinder.rewind(stay);
@@ -225,7 +262,9 @@ final class Speculation {
     stay.hasRun = true;
     count(visit);
     Facts facts = window.factsOf(stay.transaction);
-    site.tracker().beginVisit(stay, rewinder);
+    boolean isFirst = visit.hop == 0 && visit.outcome == null;
+    site.tracker()
+        .beginVisit(stay, rewinder, isFirst ? belongings.takeOut(stay.transaction) : List.of());
     Outcome outcome =
         switch (visit.input) {
           case Visit.Start _ when window.isCondemned(stay.transaction) -> Outcomes.CONDEMNED;
@@ -239,6 +278,7 @@ final class Speculation {
           case Visit.Return(byte[] message) -> site.runner().resume(stay.parking, facts, message);
         };
     site.tracker().endVisit(outcome);
+    belongings.putAway(stay, outcome);
     return outcome;
   }
 

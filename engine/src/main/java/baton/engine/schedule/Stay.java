@@ -2,6 +2,7 @@ package baton.engine.schedule;
 
 import baton.steps.Outcome;
 import baton.steps.Runner.Parking;
+import java.util.List;
 
 /**
  * All the visits of one transaction to this worker. They share parked frames, so they are rewound
@@ -87,6 +88,20 @@ final class Stay {
     hasRun = false;
     isStale = false;
     isUndone = false;
+  }
+
+  /** Those objects are gone, so there is nothing to undo on them. */
+  void forgetWritesTo(List<Timeline> gone) {
+    Touch later = null;
+    for (Touch write = lastWrite; write != null; write = write.earlierWriteOfStay) {
+      if (!gone.contains(write.timeline)) {
+        later = write;
+      } else if (later == null) {
+        lastWrite = write.earlierWriteOfStay;
+      } else {
+        later.earlierWriteOfStay = write.earlierWriteOfStay;
+      }
+    }
   }
 
   /** Whether that is surely the first time. */

@@ -13,6 +13,7 @@ final class Timeline extends Cell {
   static final int HERE = -1;
   private static final int NOBODY = -1;
   private static final int FREE_RERUNS = 16;
+  private static final int SMALL_BYTES = 512;
 
   /** The settled state, or null if it has not been read, or is only held decoded. */
   byte[] encoded;
@@ -29,6 +30,12 @@ final class Timeline extends Cell {
   // The rest lasts for one prefix.
   int lentTo = HERE;
   boolean isBorrowed;
+
+  /** What its borrower gave back early, if it was lent as a belonging. */
+  byte[] givenBack;
+
+  /** Whatever was given back is void, even if it has yet to arrive. */
+  boolean isRecalled;
 
   /** Several workers hold it, so nobody may write it. */
   boolean isCopied;
@@ -55,8 +62,13 @@ final class Timeline extends Cell {
   }
 
   void setEncoded(byte[] state) {
-    encoded = state == null ? ABSENT : state;
+    encoded = state == null || state.length == 0 ? ABSENT : state;
     encodedBytes = encoded.length;
+  }
+
+  /** Whether it is cheaper to decode again than to keep. */
+  boolean isSmall() {
+    return encodedBytes < SMALL_BYTES;
   }
 
   void addWrite(Stay stay, int fromMark, int toMark) {
@@ -116,10 +128,18 @@ final class Timeline extends Cell {
     forgetVisits();
   }
 
+  /** Like {@link #rollBack}, for an object that is cheaper to decode again. */
+  void discardWrites() {
+    entity = null;
+    isDecoded = false;
+    forgetVisits();
+  }
+
   void leavePrefix() {
     forgetVisits();
     isCopied = false;
     lentTo = HERE;
+    isRecalled = false;
   }
 
   private void forgetVisits() {

@@ -15,9 +15,6 @@ import java.util.Map;
 
 /** The objects that this worker has at hand: those of the running prefix, and a cache. */
 final class Timelines {
-  /** A smaller object with one visitor is cheaper to decode again than to keep. */
-  private static final int WORTH_KEEPING_BYTES = 512;
-
   private static final int OVERHEAD_BYTES = 200;
   private static final int HOTTEST_KEY_COUNT = 5;
 
@@ -56,12 +53,13 @@ final class Timelines {
   }
 
   /** Notes that a visit is coming, so that {@link #readExpected} can read its object in bulk. */
-  void expect(EntityType type, String key) {
+  Timeline expect(EntityType type, String key) {
     int knownCount = inPrefix.size();
     Timeline timeline = findHere(type, key);
     if (inPrefix.size() > knownCount && !timeline.isCached) {
       unread.add(timeline);
     }
+    return timeline;
   }
 
   void readExpected() {
@@ -107,6 +105,24 @@ final class Timelines {
     }
     timeline.lentTo = Timeline.HERE;
     return timeline;
+  }
+
+  /** Takes in a loan that was kept apart so far. */
+  void adopt(Timeline timeline) {
+    load(add(timeline), timeline.encoded);
+  }
+
+  /** Whether the object is this worker's, or has been here in this prefix. */
+  boolean knows(EntityType type, String key) {
+    return table.find(type, key) != null || placement.ownerOf(key) == self;
+  }
+
+  void rollBackToLend(Timeline timeline) {
+    if (timeline.encoded != null && timeline.isSmall()) {
+      timeline.discardWrites();
+    } else {
+      timeline.rollBack(runner.undo());
+    }
   }
 
   /** A lent object has come home changed. */
@@ -157,7 +173,9 @@ final class Timelines {
       if (timeline.lastWrite != null && timeline.encoded != Timeline.ABSENT) {
         changedTypes.set(timeline.type.number());
       }
-      if (!timeline.isBorrowed) {
+      if (timeline.givenBack != null) {
+        replace(timeline.type, timeline.key, timeline.givenBack);
+      } else if (!timeline.isBorrowed) {
         commit(timeline);
       }
     }
@@ -171,7 +189,10 @@ final class Timelines {
   }
 
   void rollBack() {
-    inPrefix.forEach(timeline -> timeline.rollBack(runner.undo()));
+    for (Timeline timeline : inPrefix) {
+      timeline.rollBack(runner.undo());
+      timeline.givenBack = null;
+    }
   }
 
   /** Puts every change into the overlay, and forgets what was not used since the last time. */
@@ -196,7 +217,7 @@ final class Timelines {
       timeline.encoded = null;
       timeline.isDirty = true;
     }
-    if (timeline.visitors.count() <= 1 && timeline.encodedBytes < WORTH_KEEPING_BYTES) {
+    if (timeline.visitors.count() <= 1 && timeline.isSmall()) {
       flush(timeline);
       if (timeline.isCached) {
         cache.remove(timeline.name());

@@ -5,6 +5,7 @@ import baton.steps.EntityType;
 import baton.steps.Host;
 import baton.steps.Outcome;
 import baton.steps.Undo;
+import java.util.List;
 
 /** Follows a running visit from object to object, and shows it each as of its place in the log. */
 final class Tracker implements Host {
@@ -13,6 +14,7 @@ final class Tracker implements Host {
   private Undo undo;
   private Rewinder rewinder;
   private Stay stay;
+  private List<Timeline> inHand;
   private Timeline current;
   private int fromMark;
   private boolean hasFound;
@@ -28,7 +30,9 @@ final class Tracker implements Host {
     this.undo = undo;
   }
 
-  void beginVisit(Stay stay, Rewinder rewinder) {
+  /** {@code inHand} has objects that are here for this visit, although the table lacks them. */
+  void beginVisit(Stay stay, Rewinder rewinder, List<Timeline> inHand) {
+    this.inHand = inHand;
     this.stay = stay;
     this.rewinder = rewinder;
   }
@@ -59,9 +63,19 @@ final class Tracker implements Host {
 
   @Override
   public Cell enter(EntityType type, String key) {
-    Timeline timeline = timelines.findHere(type, key);
+    Timeline timeline = find(type, key);
     reenterIfPresent(timeline);
     return timeline;
+  }
+
+  private Timeline find(EntityType type, String key) {
+    for (int i = 0; i < inHand.size(); i++) {
+      Timeline timeline = inHand.get(i);
+      if (timeline.type.number() == type.number() && timeline.key.equals(key)) {
+        return timeline;
+      }
+    }
+    return timelines.findHere(type, key);
   }
 
   @Override

@@ -16,6 +16,7 @@ record Worksite(
     Tracker tracker,
     Timelines timelines,
     Overlay overlay,
+    Wanderers wanderers,
     SchedulerCounters counters) {
 
   static Worksite of(
@@ -25,6 +26,14 @@ record Worksite(
     Timelines timelines = new Timelines(self, placement, overlay, runner);
     tracker.attach(timelines, runner.undo());
     return new Worksite(
-        self, placement, program.entityTypes(), runner, tracker, timelines, overlay, counters);
+        self,
+        placement,
+        program.entityTypes(),
+        runner,
+        tracker,
+        timelines,
+        overlay,
+        new Wanderers(program.entityTypes().size()),
+        counters);
   }
 }

@@ -63,7 +63,15 @@ record RelayProgram(int release, int paddingBytes) implements Program {
 
     @Override
     public Parking newParking() {
-      return () -> {};
+      return new Parking() {
+        @Override
+        public void clear() {}
+
+        @Override
+        public boolean isEmpty() {
+          return true;
+        }
+      };
     }
 
     @Override

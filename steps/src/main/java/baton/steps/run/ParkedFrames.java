@@ -47,6 +47,11 @@ final class ParkedFrames implements Runner.Parking {
   }
 
   @Override
+  public boolean isEmpty() {
+    return newest == null;
+  }
+
+  @Override
   public void clear() {
     references = List.of();
     for (; newest != null; newest = newest.older) {

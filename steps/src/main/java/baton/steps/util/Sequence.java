@@ -71,7 +71,9 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   Object[] snapshot() {
-    return Arrays.copyOfRange(slots, head, head + count);
+    Object[] elements = new Object[count]; // Arrays.copyOfRange may make its array by reflection.
+    System.arraycopy(slots, head, elements, 0, count);
+    return elements;
   }
 
   @Override
