@@ -18,6 +18,7 @@ import time
 
 BATON = os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "bin", "baton")
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+QUEUED = "queued"  # Stands for the time that an engine thread waits for a core.
 
 
 def thread_seconds(folder):
@@ -35,6 +36,9 @@ def thread_seconds(folder):
             kind = node["role"][0] + ":" + re.sub(r"[-# ]*\d*$|[-# ].*", "", name)[:7]
             ticks = sum(map(int, fields.split()[11:13]))
             seconds[node["name"], kind, path] = ticks / TICKS_PER_SECOND
+            if kind == "w:engine":
+                with open(path.removesuffix("stat") + "schedstat") as waits:
+                    seconds[node["name"], QUEUED, path] = int(waits.read().split()[1]) / 1e9
     return time.time(), seconds
 
 
@@ -47,8 +51,9 @@ def threads_line(first, last, sold_per_second):
         cores[key[1]] += busy
         if key[1] == "w:engine":
             engines.append(round(100 * busy))
+    queued = 100 * cores.pop(QUEUED) / len(engines)
     kinds = " ".join(f"{k} {1e6 * c / max(sold_per_second, 1):.1f}" for k, c in cores.most_common(8))
-    return f" {kinds}; engines {min(engines)}-{max(engines)}%"
+    return f" {kinds}; engines {min(engines)}-{max(engines)}%, queued {queued:.1f}%"
 
 
 def batch_line(run, seconds):

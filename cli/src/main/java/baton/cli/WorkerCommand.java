@@ -1,5 +1,6 @@
 package baton.cli;
 
+import com.github.luben.zstd.util.Native;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
 import baton.server.http.HttpServer;
@@ -135,6 +136,7 @@ final class WorkerCommand implements Callable<Integer> {
       Identity identity = new Identity(address, Topic.prepare(kafka), tls);
       KafkaLog log = new KafkaLog(kafka);
       log.warmUp();
+      Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       RunningWorker worker =
           RunningWorker.inCluster(
               name, identity, new RunningWorker.Parts(settings, code, log, disk));

@@ -233,7 +233,7 @@ final class Generation implements Channel, Scheduler.Effects {
         copy.generation(),
         copy.number(),
         copy.partitions(),
-        () -> copy.chunks().stream().flatMap(bytes -> Chunk.decode(bytes).stream()).toList());
+        () -> copy.chunks().stream().flatMap(bytes -> Chunk.decode(bytes).stream()));
   }
 
   private void asLeader(Consumer<Leadership> action) {

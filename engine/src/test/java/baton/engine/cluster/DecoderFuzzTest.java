@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class DecoderFuzzTest {
   private static final int INPUT_COUNT = 1_000_000;
   private static final BitSet PARTITIONS = BitSet.valueOf(new long[] {0xF0F0, 0, 3});
-  private static final List<Part> PARTS = List.of(new Part(PARTITIONS, Samples.RECEIPT));
+  private static final List<Part> PARTS = List.of(new Part(PARTITIONS, Samples.RECEIPT, 900));
 
   @Test
   void frames() throws Exception {

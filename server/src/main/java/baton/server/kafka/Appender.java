@@ -16,14 +16,12 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** One Kafka producer, made when it is first used. Safe for several threads. */
 final class Appender implements AutoCloseable {
   private final KafkaSettings settings;
-  private final int requestMillis;
-  private final int deliveryMillis;
+  private final Cargo cargo;
   private Producer<byte[], byte[]> producer;
 
-  Appender(KafkaSettings settings, int requestMillis, int deliveryMillis) {
+  Appender(KafkaSettings settings, Cargo cargo) {
     this.settings = settings;
-    this.requestMillis = requestMillis;
-    this.deliveryMillis = deliveryMillis;
+    this.cargo = cargo;
   }
 
   long[] append(int stream, List<byte[]> records) {
@@ -57,7 +55,7 @@ final class Appender implements AutoCloseable {
     if (producer == null) {
       var bytes = new ByteArraySerializer();
       producer =
-          new KafkaProducer<>(settings.forProducer(requestMillis, deliveryMillis), bytes, bytes);
+          new KafkaProducer<>(settings.forProducer(cargo), bytes, bytes);
     }
     return producer;
   }

@@ -34,9 +34,9 @@ public final class KafkaLog implements Log, AutoCloseable {
 
   public KafkaLog(KafkaSettings settings) {
     this.settings = settings;
-    control = new Appender(settings, 500, 2_000);
-    input = new Appender(settings, 500, 2_000);
-    bulk = new Appender(settings, 1_500, 4_000);
+    control = new Appender(settings, Cargo.URGENT);
+    input = new Appender(settings, Cargo.URGENT);
+    bulk = new Appender(settings, Cargo.BULK);
   }
 
   /** Loads classes and connects, which would otherwise delay the first batch or failover. */

@@ -14,31 +14,28 @@ public record KafkaSettings(String bootstrapServers, String topic, Properties ov
     return with(Map.of("request.timeout.ms", 2_000, "default.api.timeout.ms", 5_000));
   }
 
-  /**
-   * @param requestMillis how long a frozen broker holds an append up
-   */
-  Map<String, Object> forProducer(int requestMillis, int deliveryMillis) {
+  Map<String, Object> forProducer(Cargo cargo) {
     Map<String, Object> settings =
         with(
             Map.of(
                 "request.timeout.ms",
-                requestMillis,
+                cargo.requestMillis(),
                 "delivery.timeout.ms",
-                deliveryMillis,
+                cargo.deliveryMillis(),
                 "max.block.ms",
-                deliveryMillis,
+                cargo.deliveryMillis(),
                 "metadata.max.idle.ms",
                 Integer.MAX_VALUE,
                 "linger.ms",
-                0,
+                cargo.lingerMillis(),
                 "batch.size",
-                32 << 10,
+                cargo.batchBytes(),
                 "max.request.size",
                 4 << 20,
                 "buffer.memory",
                 Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 32 << 20),
                 "compression.type",
-                "lz4"));
+                cargo.compression()));
     // The promises rest on these, so no override applies. A retry may repeat but never reorder.
     settings.put("acks", "all");
     settings.put("enable.idempotence", false);

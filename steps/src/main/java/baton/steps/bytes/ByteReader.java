@@ -1,6 +1,5 @@
 package baton.steps.bytes;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Reads what a {@link ByteWriter} wrote, and throws {@link MalformedBytes} at anything else. */
@@ -127,12 +126,17 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, start, position);
   }
 
+  @SuppressWarnings("deprecation") // Unlike the one with a charset, it is small enough to inline.
   public String readString() {
     long header = readUnsigned();
     if ((header & 1) == 0) {
       int start = skip(header >>> 1);
-      return new String(bytes, start, position - start, StandardCharsets.ISO_8859_1);
+      return new String(bytes, 0, start, position - start);
     }
+    return readWideString(header);
+  }
+
+  private String readWideString(long header) {
     int start = skip(header - 1);
     char[] characters = new char[(position - start) / 2];
     for (int i = 0; i < characters.length; i++) {

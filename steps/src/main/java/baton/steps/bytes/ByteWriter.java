@@ -72,13 +72,24 @@ public final class ByteWriter {
 
   /** Seven bits a byte, for numbers that are seldom negative. */
   public ByteWriter writeUnsigned(long value) {
+    if ((value & ~0x7FL) == 0 && size < bytes.length) {
+      bytes[size++] = (byte) value;
+    } else {
+      writeLongUnsigned(value);
+    }
+    return this;
+  }
+
+  private void writeLongUnsigned(long value) {
     reserve(10);
+    byte[] target = bytes;
+    int at = size;
     long rest = value;
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      bytes[size++] = (byte) (rest | 0x80);
+      target[at++] = (byte) (rest | 0x80);
     }
-    bytes[size++] = (byte) rest;
-    return this;
+    target[at] = (byte) rest;
+    size = at + 1;
   }
 
   /** Short for numbers near zero, of either sign. */
@@ -124,24 +135,34 @@ public final class ByteWriter {
       size += length;
       return this;
     }
-    writeUnsigned((long) length << 1 | 1);
-    for (int i = 0; i < length; i++) {
+    return writeWideString(text);
+  }
+
+  private ByteWriter writeWideString(String text) {
+    writeUnsigned((long) text.length() << 1 | 1);
+    for (int i = 0; i < text.length(); i++) {
       writeByte(text.charAt(i)).writeByte(text.charAt(i) >> 8);
     }
     return this;
   }
 
+  /** In this form the JIT drops the whole loop for a string that is stored as Latin-1. */
   private static boolean isLatin1(String text) {
-    int seenBits = 0;
     for (int i = 0; i < text.length(); i++) {
-      seenBits |= text.charAt(i);
+      if (text.charAt(i) > 0xFF) {
+        return false;
+      }
     }
-    return seenBits < 256;
+    return true;
   }
 
   private void reserve(int moreBytes) {
     if (bytes.length - size < moreBytes) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, moreBytes), 2 * bytes.length));
+      grow(moreBytes);
     }
+  }
+
+  private void grow(int moreBytes) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, moreBytes), 2 * bytes.length));
   }
 }

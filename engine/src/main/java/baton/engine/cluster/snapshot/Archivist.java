@@ -196,7 +196,7 @@ public final class Archivist {
 
   private static long bytesOf(List<Part> parts) {
     return parts.stream()
-        .mapToLong(part -> Math.max(PART_COST_BYTES, part.receipt().length()))
+        .mapToLong(part -> Math.max(PART_COST_BYTES, part.plainBytes()))
         .sum();
   }
 }

@@ -69,7 +69,7 @@ public final class BaseWriter {
             reports.add(self, new Report(Task.BASE, number, List.copyOf(parts)));
             parts.clear();
           } else {
-            long bytes = step.parts().stream().mapToLong(part -> part.receipt().length()).sum();
+            long bytes = step.parts().stream().mapToLong(Part::plainBytes).sum();
             nextStepAt = startedAt + millisFor(workerCount * bytes);
           }
         });

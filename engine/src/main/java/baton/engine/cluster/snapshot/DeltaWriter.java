@@ -74,7 +74,7 @@ public final class DeltaWriter {
     scheduler = from;
     cutNumber = number;
     List<Change> changes = scheduler.cut();
-    shelf.hold(new HeldDelta(generation, number, owned, () -> changes));
+    shelf.hold(new HeldDelta(generation, number, owned, changes::stream));
     jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
   }
 

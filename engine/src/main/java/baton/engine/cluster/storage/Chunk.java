@@ -1,5 +1,10 @@
 package baton.engine.cluster.storage;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.Zstd;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Log;
@@ -12,14 +17,20 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Encoded changes that belong to a few partitions. */
-public record Chunk(BitSet partitions, byte[] bytes) {
+/**
+ * Changes that belong to a few partitions, compressed once for both the log and the standby.
+ *
+ * @param bytes the plain size, and then a Zstandard frame
+ */
+public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
+  private static final int COMPRESSION_LEVEL = 1;
+
   /** Leaves room for the last change, so that most chunks are one record of the log. */
   private static final int FULL_BYTES = Log.MAX_RECORD_BYTES - 200_000;
 
   public static List<Change> decode(byte[] bytes) {
     List<Change> changes = new ArrayList<>();
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(decompress(bytes)); in.hasMore(); ) {
       Change change = new Change(in.readBytes(), in.readBytes());
       if (change.key().length < 2) {
         throw new MalformedBytes("a key has no partition");
@@ -32,12 +43,40 @@ public record Chunk(BitSet partitions, byte[] bytes) {
   /** Blocks. Appends a few megabytes at a time, so that each append is quick. */
   public static List<Part> appendAll(Log log, int stream, List<Chunk> chunks) {
     List<Receipt> receipts = new ArrayList<>();
-    for (List<Chunk> group : Groups.of(chunks, chunk -> chunk.bytes().length)) {
+    for (List<Chunk> group : Groups.of(chunks, Chunk::plainBytes)) {
       receipts.addAll(Blobs.write(log, stream, group.stream().map(Chunk::bytes).toList()));
     }
     return IntStream.range(0, chunks.size())
-        .mapToObj(i -> new Part(chunks.get(i).partitions(), receipts.get(i)))
+        .mapToObj(i -> new Part(chunks.get(i).partitions(), receipts.get(i), chunks.get(i).plainBytes()))
         .toList();
+  }
+
+  private static byte[] compress(ByteWriter plain) {
+    byte[] room = new byte[Integer.BYTES + (int) Zstd.compressBound(plain.size())];
+    ByteBuffer.wrap(room).order(ByteOrder.LITTLE_ENDIAN).putInt(plain.size());
+    int frameRoom = room.length - Integer.BYTES;
+    long frameBytes =
+        Zstd.compressByteArray(
+            room, Integer.BYTES, frameRoom, plain.array(), 0, plain.size(), COMPRESSION_LEVEL);
+    return Arrays.copyOf(room, Integer.BYTES + (int) frameBytes);
+  }
+
+  private static byte[] decompress(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int size = in.readInt();
+    int start = in.position();
+    if (size <= 0
+        || !in.hasMore()
+        || size != Zstd.getFrameContentSize(bytes, start, in.remaining())) {
+      throw new MalformedBytes("a chunk's two sizes differ");
+    }
+    try {
+      byte[] plain = new byte[size];
+      Zstd.decompressByteArray(plain, 0, size, bytes, start, in.remaining());
+      return plain;
+    } catch (ZstdException damaged) {
+      throw new MalformedBytes("a chunk cannot be decompressed: " + damaged.getMessage());
+    }
   }
 
   /** Packs changes into chunks. */
@@ -69,7 +108,7 @@ public record Chunk(BitSet partitions, byte[] bytes) {
     }
 
     private void seal() {
-      chunks.add(new Chunk(partitions, out.toByteArray()));
+      chunks.add(new Chunk(partitions, compress(out), out.size()));
       partitions = new BitSet();
       out.clear();
     }

@@ -1,8 +1,8 @@
 package baton.engine.cluster.storage;
 
+import java.util.stream.Stream;
 import baton.engine.state.Change;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -12,4 +12,4 @@ import java.util.function.Supplier;
  * @param changes called in a job
  */
 public record HeldDelta(
-    long generation, long number, BitSet partitions, Supplier<List<Change>> changes) {}
+    long generation, long number, BitSet partitions, Supplier<Stream<Change>> changes) {}

@@ -1,5 +1,7 @@
 package baton.engine.cluster.storage;
 
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Halt;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
  */
 public final class Shelf {
   private static final int HELD_SNAPSHOTS = 3;
+  private static final int CHANGES_IN_A_WRITE = 4_096;
 
   /** How long a standby waits for its copy of a delta before it turns to the log. */
   private static final long GRACE_MILLIS = 250;
@@ -230,11 +233,12 @@ public final class Shelf {
         });
   }
 
-  private void write(List<Change> changes, BitSet partitions) {
-    if (!changes.isEmpty()) {
-      environment.disk.write(
-          changes.stream().filter(change -> partitions.get(change.partition())).toList());
-    }
+  /** A little at a time, so that the collector never has a whole delta's objects to copy. */
+  private void write(Stream<Change> changes, BitSet partitions) {
+    changes
+        .filter(change -> partitions.get(change.partition()))
+        .gather(Gatherers.windowFixed(CHANGES_IN_A_WRITE))
+        .forEach(environment.disk::write);
   }
 
   private void restore(Lane lane, BitSet partitions) {
