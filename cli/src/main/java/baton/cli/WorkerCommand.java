@@ -1,6 +1,5 @@
 package baton.cli;
 
-import com.github.luben.zstd.util.Native;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
 import baton.server.http.HttpServer;
@@ -14,6 +13,7 @@ import baton.server.net.PeerTls;
 import baton.server.worker.FolderLock;
 import baton.server.worker.RunningWorker;
 import baton.server.worker.Sizes;
+import com.github.luben.zstd.util.Native;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -99,6 +99,7 @@ final class Leadership {
   void tick() {
     chain.tick();
     if (going) {
+      sequencer.tick();
       archivist.tick();
       steward.tick(archivist.latest(), sequencer.openedPosition() - firstPosition);
       drainForPlan();

@@ -54,8 +54,7 @@ final class Appender implements AutoCloseable {
   private synchronized Producer<byte[], byte[]> producer() {
     if (producer == null) {
       var bytes = new ByteArraySerializer();
-      producer =
-          new KafkaProducer<>(settings.forProducer(cargo), bytes, bytes);
+      producer = new KafkaProducer<>(settings.forProducer(cargo), bytes, bytes);
     }
     return producer;
   }

@@ -214,6 +214,11 @@ public final class Sequencer {
             becameDurable.run();
           });
     }
+    sealIfDue();
+  }
+
+  public void tick() {
+    sealIfDue();
   }
 
   private void sealIfDue() {
@@ -224,11 +229,17 @@ public final class Sequencer {
         && closing == opened
         && settled >= replay.checkedPosition()
         && undurableCount < environment.settings.maxUndurableBatches
+        && (undurableCount == 0 || hasLeftGap())
         && opened - snapshotted < environment.settings.maxUnsnapshotted) {
       sealing = true;
       sealedNanos = environment.effects.monotonicNanos();
       channel.send(Tree.LEADER, new Seal(++round));
     }
+  }
+
+  private boolean hasLeftGap() {
+    long gapNanos = environment.effects.monotonicNanos() - sealedNanos;
+    return gapNanos >= 1_000_000L * environment.settings.batchGapMillis;
   }
 
   private void open(int count) {

@@ -25,6 +25,12 @@ public final class Settings {
   /** Batches that may be open while their manifests are not yet durable. */
   public int maxUndurableBatches = 3;
 
+  /**
+   * While a batch is not yet durable, the next is sealed no sooner than this after it. However
+   * small, each costs syncs on three log nodes, and rounds on every worker.
+   */
+  public int batchGapMillis = 10;
+
   /** Submissions that one worker holds unanswered. */
   public int maxHeldSubmissions = 100_000;
 

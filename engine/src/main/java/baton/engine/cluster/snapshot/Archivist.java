@@ -195,8 +195,6 @@ public final class Archivist {
   }
 
   private static long bytesOf(List<Part> parts) {
-    return parts.stream()
-        .mapToLong(part -> Math.max(PART_COST_BYTES, part.plainBytes()))
-        .sum();
+    return parts.stream().mapToLong(part -> Math.max(PART_COST_BYTES, part.plainBytes())).sum();
   }
 }

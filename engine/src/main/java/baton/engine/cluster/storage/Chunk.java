@@ -1,10 +1,5 @@
 package baton.engine.cluster.storage;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.Zstd;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Log;
@@ -12,7 +7,12 @@ import baton.engine.state.Change;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,7 +47,8 @@ public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
       receipts.addAll(Blobs.write(log, stream, group.stream().map(Chunk::bytes).toList()));
     }
     return IntStream.range(0, chunks.size())
-        .mapToObj(i -> new Part(chunks.get(i).partitions(), receipts.get(i), chunks.get(i).plainBytes()))
+        .mapToObj(
+            i -> new Part(chunks.get(i).partitions(), receipts.get(i), chunks.get(i).plainBytes()))
         .toList();
   }
 

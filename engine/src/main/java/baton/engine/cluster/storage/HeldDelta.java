@@ -1,9 +1,9 @@
 package baton.engine.cluster.storage;
 
-import java.util.stream.Stream;
 import baton.engine.state.Change;
 import java.util.BitSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * All of one delta's changes to some partitions, in memory. It saves a read from the log, provided

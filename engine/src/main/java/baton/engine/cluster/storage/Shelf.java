@@ -1,7 +1,5 @@
 package baton.engine.cluster.storage;
 
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Halt;
@@ -16,6 +14,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Keeps the wanted partitions of this worker's disk at the latest counted snapshot, from deltas in
