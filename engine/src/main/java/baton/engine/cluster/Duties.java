@@ -83,6 +83,10 @@ final class Duties {
     return serving;
   }
 
+  boolean isDiskBehind() {
+    return deltaWriter.awaitsDisk();
+  }
+
   void tick(Links.Trouble trouble) {
     if (serving
         && (!household.admission().hasBacklog()
@@ -128,6 +132,8 @@ final class Duties {
         progressed();
       }
       case Message.WriteBase(long number) -> baseWriter.write(number);
+      case Message.ProbeLog _, Message.Dismiss _ ->
+          throw new IllegalStateException("not a duty: " + message);
       case Message.Report report -> reports.add(from, report);
     }
   }

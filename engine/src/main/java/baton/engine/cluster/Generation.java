@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
@@ -33,6 +34,7 @@ final class Generation implements Channel, Scheduler.Effects {
   private final Succession succession;
   private final Links links;
   private final Duties duties;
+  private final Monitor monitor;
   private final long enteredAt;
 
   /** Null on every worker but the leader. */
@@ -53,6 +55,7 @@ final class Generation implements Channel, Scheduler.Effects {
         new Succession(environment, household.post(), jobs, household.standing(), roster, outcomes);
     links = new Links(environment, household.post(), roster, self, succession);
     duties = new Duties(household, jobs, this, this, snapshot);
+    monitor = new Monitor(environment, household.post(), jobs, this);
   }
 
   void start() {
@@ -70,7 +73,7 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   void lead(Charter charter, boolean awaitsDeploy) {
-    leadership = new Leadership(environment, household.post(), jobs, this, charter, awaitsDeploy);
+    leadership = new Leadership(household, jobs, this, charter, awaitsDeploy);
   }
 
   void close() {
@@ -96,7 +99,8 @@ final class Generation implements Channel, Scheduler.Effects {
     jobs.tick();
     links.tick();
     duties.tick(succession);
-    asLeader(Leadership::tick);
+    monitor.tick(duties.isDiskBehind(), logTroubleMillis() > 0);
+    asLeader(leader -> leader.tick(monitor));
     if (leadership != null && leadership.chain().hasEnded()) {
       succession.broken("the log has ended this generation");
     }
@@ -123,6 +127,7 @@ final class Generation implements Channel, Scheduler.Effects {
       case Frame.Stranger(_, int worker) ->
           succession.broken(roster.member(worker).name() + " is not in this generation");
       case Frame.Suspect report -> asLeader(_ -> succession.told(report));
+      case Frame.Checkup checkup -> monitor.told(checkup.vitals());
       case Frame.Copy copy -> household.shelf().hold(hold(copy));
       case Frame.Leave(_, int from) -> asLeader(leader -> leader.steward().leaving(from));
       case Frame.Deploy request -> asLeader(leader -> leader.steward().deploy(request));
@@ -213,7 +218,11 @@ final class Generation implements Channel, Scheduler.Effects {
     if (message instanceof Message.Broadcast) {
       children.forEach(child -> links.send(child, message));
     }
-    duties.receive(from, message);
+    switch (message) {
+      case Message.ProbeLog() -> monitor.probeLog();
+      case Message.Dismiss(List<Integer> workers, Notice why) -> succession.dismissed(workers, why);
+      default -> duties.receive(from, message);
+    }
     if (message instanceof Message.Counted) {
       asLeader(Leadership::snapshotCounted);
     }

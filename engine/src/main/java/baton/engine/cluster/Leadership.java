@@ -1,5 +1,7 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.health.Doctor;
+import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.Marks;
@@ -26,6 +28,7 @@ final class Leadership {
   private final Sequencer sequencer;
   private final Archivist archivist;
   private final Steward steward;
+  private final Doctor doctor;
   private final Every handover;
   private final boolean awaitsDeploy;
   private final long firstPosition;
@@ -35,14 +38,13 @@ final class Leadership {
    * {@code awaitsDeploy}: whether to replay and then serve nothing, as the code is about to change.
    */
   Leadership(
-      Environment environment,
-      Post post,
+      Household household,
       Jobs jobs,
       Channel channel,
       Charter charter,
       boolean awaitsDeploy) {
-    this.environment = environment;
-    this.post = post;
+    environment = household.environment();
+    post = household.post();
     this.channel = channel;
     this.awaitsDeploy = awaitsDeploy;
     chain = charter.chain();
@@ -53,6 +55,7 @@ final class Leadership {
     archivist =
         new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
     steward = new Steward(environment, post, charter.roster());
+    doctor = new Doctor(environment, channel, household.standing().dismissals());
     handover = new Every(environment);
   }
 
@@ -96,8 +99,10 @@ final class Leadership {
     archivist.advance();
   }
 
-  void tick() {
+  void tick(Monitor monitor) {
     chain.tick();
+    long durable = sequencer.durablePosition();
+    doctor.tick(monitor, !going || durable < sequencer.openedPosition(), durable);
     if (going) {
       sequencer.tick();
       archivist.tick();

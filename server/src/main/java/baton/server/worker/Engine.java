@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.Status;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.port.Settings;
@@ -38,6 +39,7 @@ final class Engine {
 
   private final Watchdog watchdog;
   private final Delays delays;
+  private final Pacer pacer = new Pacer();
   private volatile Status status;
   private volatile long statusNanos;
 
@@ -76,6 +78,11 @@ final class Engine {
     return sockets;
   }
 
+  /** Only on the engine thread. */
+  Pace pace() {
+    return pacer.pace();
+  }
+
   /** At most a tick old, and null before the first. */
   Status status() {
     return status;
@@ -101,6 +108,7 @@ final class Engine {
       long waitNanos = tickDueNanos - System.nanoTime();
       if (waitNanos > 0) {
         sockets.run(waitNanos);
+        pacer.waited(waitNanos, System.nanoTime() - (tickDueNanos - waitNanos));
       } else {
         sockets.runNow();
       }

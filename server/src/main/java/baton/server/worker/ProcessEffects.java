@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Effects;
@@ -59,6 +60,11 @@ final class ProcessEffects implements Effects {
   @Override
   public long monotonicNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public Pace pace() {
+    return engine.pace();
   }
 
   @Override

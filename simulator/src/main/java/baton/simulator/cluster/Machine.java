@@ -1,17 +1,25 @@
 package baton.simulator.cluster;
 
+import java.util.function.ObjLongConsumer;
 import static baton.simulator.cluster.Timeline.MILLI;
 
 import java.util.Optional;
 
 /** A host with a disk, on which one worker process runs at a time. */
 final class Machine {
+  static final long USUAL_DRILL_NANOS = 10_000;
+  private static final long DUTY_CYCLE = 100 * MILLI;
+
   final int number;
   final SimulatedDisk disk = new SimulatedDisk();
 
   /** Added to everything that it sends or gets. */
   long lagMicros;
 
+  /** Added to each job that writes to its disk. */
+  long diskLagMicros;
+
+  long drillNanos = USUAL_DRILL_NANOS;
   long cutFromLogUntil;
   long wallSkewMillis;
 
@@ -52,6 +60,14 @@ final class Machine {
       cluster.timeline.trace(name(), "stops");
       process.end();
       process = null;
+    }
+  }
+
+  /** Does that to whichever process runs here, for that share of every tenth of a second. */
+  void burden(ObjLongConsumer<Process> burden, double share, long micros) {
+    for (long at = 0; at + DUTY_CYCLE <= micros; at += DUTY_CYCLE) {
+      cluster.timeline.after(
+          at, () -> process().ifPresent(each -> burden.accept(each, (long) (share * DUTY_CYCLE))));
     }
   }
 

@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import baton.engine.cluster.port.Pace;
 import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 
@@ -34,6 +35,8 @@ final class Process implements Effects {
   private final long clockOriginNanos;
   private long frozenUntil;
   private long busyUntil;
+  private long runningMicros;
+  private long heldUpMicros;
   private boolean tickPending;
   private boolean timedOut;
   private boolean ended;
@@ -56,13 +59,17 @@ final class Process implements Effects {
   /** Stops every thread, as a signal or a collector does. */
   void freeze(long micros) {
     frozenUntil = Math.max(frozenUntil, timeline.now() + micros);
-    occupy(micros);
+    holdUp(micros);
   }
 
-  /** Stops only the worker's own thread, as a long transaction does. */
+  /** Stops only the worker's own thread, as a starved processor or a slow read does. */
+  void holdUp(long micros) {
+    heldUpMicros += stopThread(micros);
+  }
+
+  /** Keeps the worker's own thread running, as a long transaction does. */
   void occupy(long micros) {
-    busyUntil = Math.max(busyUntil, timeline.now() + micros);
-    timeline.at(busyUntil, this::drain);
+    runningMicros += stopThread(micros);
   }
 
   void end() {
@@ -104,6 +111,11 @@ final class Process implements Effects {
   }
 
   @Override
+  public Pace pace() {
+    return new Pace(runningMicros * 1_000, heldUpMicros * 1_000, machine.drillNanos);
+  }
+
+  @Override
   public long wallMillis() {
     return 1_700_000_000_000L + timeline.now() / MILLI + machine.wallSkewMillis;
   }
@@ -122,11 +134,21 @@ final class Process implements Effects {
     cluster.noticeObserver.accept(notice);
   }
 
+  /** Returns how much longer that makes it. */
+  private long stopThread(long micros) {
+    long from = Math.max(busyUntil, timeline.now());
+    busyUntil = Math.max(busyUntil, timeline.now() + micros);
+    timeline.at(busyUntil, this::drain);
+    return busyUntil - from;
+  }
+
   private void run(Job job) {
     timedOut = false;
+    int stepsBefore = machine.disk.stepCount();
     try {
       Runnable result = job.run();
       long micros = timedOut ? timeline.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
+      micros += machine.disk.stepCount() > stepsBefore ? machine.diskLagMicros : 0;
       timeline.after(micros, () -> post(_ -> result.run()));
     } catch (SimulatedDisk.Full _) {
       timeline.count("stopped_by_full_disk", 1);

@@ -30,6 +30,9 @@ final class SimulatedLog {
   /** The chance of each kind of mishap, in each call. */
   double flakiness;
 
+  /** The chance that an append which failed still appears, later. */
+  double lateLandingChance = 0.4;
+
   /** Lets a fault strike while a snapshot is being written. */
   Runnable stateObserver = () -> {};
 
@@ -98,7 +101,7 @@ final class SimulatedLog {
       }
       if (fails(stream)) {
         for (byte[] record : records) {
-          if (timeline.chance(0.4)) {
+          if (timeline.chance(lateLandingChance)) {
             timeline.count("log_late_appends", 1);
             timeline.after(timeline.span(MILLI, 6 * SECOND), () -> land(stream, record));
           }

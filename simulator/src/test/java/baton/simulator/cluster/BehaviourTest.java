@@ -19,88 +19,10 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * What a cluster does beyond being right: whom it keeps, and what it leaves alone. Time is
- * simulated.
- */
-class BehaviourTest {
-  private static final long LONG_FAULT = 60 * SECOND;
-
-  private final Timeline timeline = new Timeline(1, null);
-  private final Settings settings = new Settings();
-  private final Workload workload = new Relays(1, 0);
-  private final List<Program> programs = new ArrayList<>(workload.releases());
-  private final Cluster cluster = new Cluster(timeline, settings, new Releases(programs));
-  private final Truth truth = new Truth(timeline, cluster.log, workload);
-  private final Clients clients = new Clients(cluster, truth, workload.calls());
-  private final List<Notice> notices = new ArrayList<>();
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void aWorkerThatIsCutOffIsTheOnlyOneToGo(int worker) {
-    form(5);
-    Machine victim = machineOf(worker);
-    for (Machine other : cluster.machines) {
-      cluster.network.cut(victim, other, LONG_FAULT, false);
-      cluster.network.cut(other, victim, LONG_FAULT, false);
-    }
-    serveFor(LONG_FAULT - SECOND);
-
-    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
-    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aOneWayCutBetweenTwoWorkersCostsOneOfThemAndDoesNotFlap(int worker) {
-    form(5);
-    cluster.network.cut(machineOf(worker), machineOf(3), LONG_FAULT, false);
-    serveFor(LONG_FAULT - SECOND);
-
-    assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
-    assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(16);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"5, 0, 3", "5, 2, 0", "5, 1, 3", "30, 7, 10", "30, 8, 20"})
-  void aPathThatStandsStillHoldsNobodyUpAndCostsNobodyTheirPlace(int count, int from, int to) {
-    form(count);
-    cluster.network.cut(machineOf(from), machineOf(to), 2 * SECOND, true);
-    clients.sendOver(SECOND);
-    timeline.runFor(1_900 * MILLI);
-    assertThat(clients.openCount()).isZero();
-
-    timeline.runFor(settings.slownessMillis * MILLI);
-    assertThat(count(Notice.CLAIM_WON)).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void aWorkerThatStaysSlowIsReplacedAndReturnsWhenItIsWell(int worker) {
-    form(5);
-    Machine victim = machineOf(worker);
-    victim.lagMicros = 100 * MILLI;
-    serveFor(50 * SECOND);
-    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
-
-    victim.lagMicros = 0;
-    assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void aWorkerCutOffFromTheLogStepsAside(int worker) {
-    form(5);
-    Machine victim = machineOf(worker);
-    victim.cutFromLogUntil = timeline.now() + LONG_FAULT;
-    serveFor(LONG_FAULT - SECOND);
-
-    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
-  }
-
+/** What a cluster does beyond being right, in simulated time. */
+class BehaviourTest extends ClusterFixture {
   @Test
   void workersThatCannotReadTheCodeDoNotSpinThroughGenerations() {
     form(3);
@@ -222,42 +144,5 @@ class BehaviourTest {
     // Its row and column, and the standbys on either side.
     assertThat(cluster.machines)
         .allMatch(machine -> cluster.network.peerCount(machine) <= 2 * 12 + 2 * 12);
-  }
-
-  private void form(int workerCount) {
-    settings.expectedWorkers = workerCount;
-    for (int i = 0; i < workerCount; i++) {
-      cluster.addMachine().start();
-    }
-    assertThat(timeline.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
-    cluster.noticeObserver = notices::add;
-  }
-
-  private void serveFor(long micros) {
-    clients.sendOver(micros / 2);
-    timeline.runFor(micros);
-    assertThat(clients.openCount()).isZero();
-  }
-
-  private void restartAll() {
-    cluster.machines.forEach(Machine::stop);
-    cluster.machines.forEach(Machine::start);
-    assertThat(timeline.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
-  }
-
-  private Machine machineOf(int worker) {
-    String name = memberNames().get(worker);
-    return cluster.machines.stream()
-        .filter(machine -> machine.name().equals(name))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private List<String> memberNames() {
-    return truth.roster().orElseThrow().members().stream().map(Member::name).toList();
-  }
-
-  private long count(Notice notice) {
-    return notices.stream().filter(notice::equals).count();
   }
 }

@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 
 /** The winner of a claim, until its roster counts. */
 public final class Founding {
+  private static final int SUMMONS_COUNT = 3;
+
   /** All that the leader of a new generation starts from. */
   public record Charter(Roster roster, Snapshot snapshot, History history, Chain chain) {}
 
@@ -41,6 +43,7 @@ public final class Founding {
   private final Every summons;
   private final Map<String, Member> gathered = new TreeMap<>();
   private boolean gathering;
+  private long gatheringPatienceMillis;
   private long lastArrivalAt;
   private Code code;
 
@@ -62,7 +65,8 @@ public final class Founding {
     summons = new Every(environment);
     code = history.roster().map(Roster::code).orElse(null);
     switch (victory) {
-      case Victory.Cold _ -> gather();
+      case Victory.Cold(_, boolean hasServed) ->
+          gather(hasServed ? timeouts.silenceMillis() : timeouts.patienceMillis());
       case Victory.Failover(_, List<Member> survivors) ->
           record(Planner.afterFailure(history.roster(), survivors));
       case Victory.Planned(_, Roster plan) -> {
@@ -99,7 +103,7 @@ public final class Founding {
   public void tick() {
     jobs.tick();
     chain.tick();
-    if (gathering && summons.isDue(timeouts.silenceMillis())) {
+    if (gathering && summons.isDue(gatheringPatienceMillis / SUMMONS_COUNT)) {
       missing()
           .forEach(member -> post.send(member, new Frame.Summon(generation(), environment.self)));
     }
@@ -112,7 +116,8 @@ public final class Founding {
     chain.close();
   }
 
-  private void gather() {
+  private void gather(long patienceMillis) {
+    gatheringPatienceMillis = patienceMillis;
     gathering = true;
     lastArrivalAt = environment.now();
     if (code == null) {
@@ -149,7 +154,7 @@ public final class Founding {
     }
     boolean allHere =
         gathered.size() + 1 >= environment.settings.expectedWorkers && missing().isEmpty();
-    if (allHere || environment.now() - lastArrivalAt >= timeouts.patienceMillis()) {
+    if (allHere || environment.now() - lastArrivalAt >= gatheringPatienceMillis) {
       gathering = false;
       List<Member> members = new ArrayList<>(List.of(environment.self));
       members.addAll(gathered.values());

@@ -1,5 +1,7 @@
 package baton.engine.cluster.membership;
 
+import baton.engine.cluster.control.Roster;
+import java.util.Optional;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.layout.Newcomer;
@@ -23,8 +25,6 @@ import java.util.function.Supplier;
  */
 public final class Seeker {
   private static final long NEVER = Long.MAX_VALUE;
-  private static final int PROMPT_PINGS_TO_RETURN = 10;
-  private static final long LONGEST_PROBATION_MILLIS = 60_000;
 
   private final Environment environment;
   private final Post post;
@@ -34,12 +34,17 @@ public final class Seeker {
   private final Consumer<Victory> won;
   private final Every heartbeat;
   private final long startedAt;
+  private final Optional<Standing.Knock> earlierKnock;
   private Timeouts timeouts;
   private long generation = History.NO_GENERATION;
   private Member leader;
   private long heardAt;
   private boolean leaderIsGone;
-  private int promptPings;
+
+  /** Null until the log has shown the roster of the generation that it follows. */
+  private Audition audition;
+
+  private boolean isEager;
   private long readAt;
   private boolean busy;
   private long lastCounted = History.NO_GENERATION;
@@ -57,15 +62,20 @@ public final class Seeker {
     heartbeat = new Every(environment);
     timeouts = Timeouts.of(environment.settings, 1);
     startedAt = environment.now();
+    earlierKnock = standing.takeKnock();
   }
 
   public void tick() {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
-      post.send(
-          leader, new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, 0, environment.now()));
+      post.send(leader, Audition.ping(environment));
+      if (audition != null) {
+        audition.nextRound();
+      }
       post.send(leader, application());
     }
-    if (!busy && environment.now() >= readAt && (leader == null || leaderIsGone || isSilent())) {
+    if (!busy
+        && environment.now() >= readAt
+        && (audition == null || leaderIsGone || isSilent())) {
       consult(() -> History.read(environment.log));
     }
   }
@@ -77,13 +87,17 @@ public final class Seeker {
       leader = itsLeader;
       leaderIsGone = itsLeader.address().equals(environment.self.address());
       heardAt = environment.now();
-      promptPings = 0;
+      audition = null;
+      isEager = false;
       standing.heardOf(itsGeneration);
       post.send(leader, application());
     }
   }
 
   public void answered(String address, Frame.Pong pong) {
+    if (audition != null) {
+      audition.answered(address, pong);
+    }
     if (leader == null || !leader.address().equals(address)) {
       return;
     }
@@ -92,8 +106,6 @@ public final class Seeker {
       return;
     }
     heardAt = environment.now();
-    boolean prompt = environment.now() - pong.ping().sentAt() <= Links.PROMPT_MILLIS;
-    promptPings = prompt ? promptPings + 1 : 0;
   }
 
   public void notLeading(long itsGeneration) {
@@ -108,24 +120,24 @@ public final class Seeker {
   }
 
   private Frame application() {
+    isEager |= hasPassed();
     return new Frame.Join(
         generation,
         new Newcomer(environment.self, shelf.recoverable(), !standing.hasServed()),
-        isEager());
+        isEager);
   }
 
   private boolean isSilent() {
     return environment.now() - heardAt >= timeouts.silenceMillis();
   }
 
-  /**
-   * One that keeps being thrown out waits longer each time, and until it has stopped being slow.
-   */
-  private boolean isEager() {
+  /** One that keeps being thrown out waits longer each time, and until it has stopped being slow. */
+  private boolean hasPassed() {
     long waitedMillis = environment.now() - startedAt;
-    return !standing.isOnProbation()
-        || waitedMillis >= LONGEST_PROBATION_MILLIS
-        || (waitedMillis >= standing.penaltyMillis() && promptPings >= PROMPT_PINGS_TO_RETURN);
+    return audition != null
+        && audition.hasReachedAll()
+        && waitedMillis >= standing.penaltyMillis()
+        && (audition.isPrompt() || waitedMillis >= standing.probationMillis());
   }
 
   private void consult(Supplier<History> work) {
@@ -152,17 +164,12 @@ public final class Seeker {
       return;
     }
     if (standing.mayLead(history)) {
-      won.accept(new Victory.Cold(history));
+      won.accept(new Victory.Cold(history, standing.hasServed()));
       return;
     }
-    history
-        .roster()
-        .ifPresent(roster -> timeouts = Timeouts.of(environment.settings, roster.size()));
-    history.leader().ifPresent(member -> follow(history.generation(), member));
-    history.snapshot().ifPresent(shelf::follow);
-    if (history.lastCounted() != lastCounted) {
-      lastCounted = history.lastCounted();
-      knockSeenAt = NEVER;
+    learn(history);
+    if (standing.wasDismissed() && environment.now() - startedAt < timeouts.patienceMillis()) {
+      return; // If it was the leader, the next one is about to claim.
     }
     if (leader == null
         || leaderIsGone
@@ -174,6 +181,29 @@ public final class Seeker {
       knockAt = environment.now() + timeouts.patienceMillis();
       environment.notice(Notice.KNOCKED, leader.name() + " does not answer");
       appendAndRead(new ControlRecord.Knock());
+    }
+  }
+
+  private void learn(History history) {
+    boolean isFirstLook = leader == null;
+    history.leader().ifPresent(member -> follow(history.generation(), member));
+    history.snapshot().ifPresent(shelf::follow);
+    history.roster().ifPresent(this::audition);
+    if (history.lastCounted() != lastCounted) {
+      lastCounted = history.lastCounted();
+      knockSeenAt = NEVER;
+    }
+    if (isFirstLook && earlierKnock.filter(knock -> knock.lastCounted() == lastCounted).isPresent()) {
+      knockSeenAt = earlierKnock.get().seenAt();
+      heardAt = knockSeenAt - timeouts.silenceMillis();
+    }
+  }
+
+  private void audition(Roster roster) {
+    timeouts = Timeouts.of(environment.settings, roster.size());
+    if (audition == null && roster.generation() == generation) {
+      audition = new Audition(environment, post, roster);
+      audition.nextRound();
     }
   }
 

@@ -1,5 +1,7 @@
 package baton.engine.cluster.membership;
 
+import java.util.Optional;
+import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.support.Environment;
 
@@ -9,15 +11,33 @@ public final class Standing {
   private static final long FIRST_PENALTY_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 4;
 
+  /** Nobody can tell from outside whether a slow processor has got well, so it costs a trial. */
+  private static final long FIRST_SLOW_PENALTY_MILLIS = 4_000;
+
+  private static final long FIRST_PROBATION_MILLIS = 10_000;
+  private static final int MOST_QUADRUPLINGS = 4;
+
+  /** A knock that was seen in the log at that time, with nothing counted after that offset. */
+  record Knock(long lastCounted, long seenAt) {}
+
   private final Environment environment;
+  private final Dismissals dismissals;
   private long latestKnown = History.NO_GENERATION;
   private long latestUsed = History.NO_GENERATION;
   private long admittedAt;
   private int recentExits;
+  private int recentSlowExits;
+  private Notice dismissal;
+  private Knock knock;
   private boolean hasServed;
 
   public Standing(Environment environment) {
     this.environment = environment;
+    dismissals = new Dismissals(environment);
+  }
+
+  public Dismissals dismissals() {
+    return dismissals;
   }
 
   public void heardOf(long generation) {
@@ -50,19 +70,53 @@ public final class Standing {
 
   public void admitted() {
     admittedAt = environment.now();
+    dismissal = null;
   }
 
   /** This worker was a member, and is one no more. */
   public void exited() {
-    recentExits = environment.now() - admittedAt < FORGIVEN_AFTER_MILLIS ? recentExits + 1 : 1;
+    if (environment.now() - admittedAt >= FORGIVEN_AFTER_MILLIS) {
+      recentExits = 0;
+      recentSlowExits = 0;
+    }
+    recentExits++;
+    recentSlowExits += dismissal == Notice.DISMISSED_AS_SLOW ? 1 : 0;
   }
 
-  /** A first exit may be a mere pause. Each return costs the cluster another. */
-  boolean isOnProbation() {
-    return recentExits > 1;
+  void dismissed(Notice why) {
+    dismissal = why;
   }
 
+  /** Whether it is out because the leader said so, and the others are carrying on. */
+  boolean wasDismissed() {
+    return dismissal != null;
+  }
+
+  void knocked(History history) {
+    knock = new Knock(history.lastCounted(), environment.now());
+  }
+
+  /** The knock that it made as a member, which spares it another as an outsider. */
+  Optional<Knock> takeKnock() {
+    Optional<Knock> taken = Optional.ofNullable(knock);
+    knock = null;
+    return taken;
+  }
+
+  /** The least time outside. A first exit may be a mere pause, and each return costs another. */
   long penaltyMillis() {
-    return FIRST_PENALTY_MILLIS << Math.clamp(recentExits - 2, 0, MOST_DOUBLINGS);
+    if (wasDismissed() && recentSlowExits > 0) {
+      return quadrupled(FIRST_SLOW_PENALTY_MILLIS, recentSlowExits - 1);
+    }
+    return recentExits < 2 ? 0 : FIRST_PENALTY_MILLIS << Math.min(recentExits - 2, MOST_DOUBLINGS);
+  }
+
+  /** For this long it must show that it is prompt. That ends, since some networks never are. */
+  long probationMillis() {
+    return recentExits == 0 ? 0 : quadrupled(FIRST_PROBATION_MILLIS, recentExits - 1);
+  }
+
+  private static long quadrupled(long millis, int times) {
+    return millis << (2 * Math.min(times, MOST_QUADRUPLINGS));
   }
 }

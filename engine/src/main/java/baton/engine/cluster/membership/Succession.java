@@ -1,5 +1,8 @@
 package baton.engine.cluster.membership;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Collections;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Roster;
@@ -54,6 +57,7 @@ public final class Succession implements Links.Trouble {
   private long canvassedAt = NEVER;
 
   private Roster plan;
+  private boolean knocked;
   private boolean claimed;
   private boolean claiming;
 
@@ -118,6 +122,23 @@ public final class Succession implements Links.Trouble {
     alarm();
   }
 
+  /** The leader's verdict, which every member hears. */
+  public void dismissed(List<Integer> workers, Notice why) {
+    List<Member> members = workers.stream().map(roster::member).toList();
+    environment.notice(why, members.stream().map(Member::name).collect(Collectors.joining(", ")));
+    if (why == Notice.DISMISSED_AS_SLOW) {
+      standing.dismissals().add(members);
+    }
+    if (workers.contains(self)) {
+      standing.dismissed(why);
+      outcomes.gaveUp("it was holding the others up");
+      return;
+    }
+    accused.addAll(workers);
+    workers.forEach(worker -> accusations.add(worker, worker));
+    alarm();
+  }
+
   public void takeOver(Roster handedPlan) {
     if (!claimed) {
       plan = handedPlan;
@@ -156,7 +177,26 @@ public final class Succession implements Links.Trouble {
         STAGGER_MILLIS * Math.clamp(self - 1, 0, LAST_RANK) + (margin == 0 ? TIE_MILLIS : 0);
     if (margin >= 0 && environment.now() - canvassedAt >= delayMillis) {
       claim();
+    } else if (margin < 0 && !knocked && environment.now() - canvassedAt >= TIE_MILLIS) {
+      knock();
     }
+  }
+
+  /** The other side may be cut off from the log, so the wait for a sign of its life starts now. */
+  private void knock() {
+    knocked = true;
+    environment.notice(Notice.KNOCKED, "too few others answer");
+    jobs.attempt(
+        () -> {
+          new ControlRecord.Knock().appendTo(environment.log);
+          return History.read(environment.log);
+        },
+        history -> {
+          if (history.hasUnansweredKnock()) {
+            standing.knocked(history);
+          }
+        },
+        () -> knocked = false);
   }
 
   private void alarm() {
@@ -200,15 +240,23 @@ public final class Succession implements Links.Trouble {
     }
   }
 
+  /** The last fill the gaps, so that the rest keep their neighbours and their connections. */
   private List<Member> survivors() {
-    Set<Integer> culprits = accusations.culprits(self);
-    List<Member> survivors = new ArrayList<>();
-    for (int step = 0; step < roster.size(); step++) {
-      int worker = (self + step) % roster.size();
-      if (!culprits.contains(worker)) {
-        survivors.add(roster.member(worker));
+    for (int worker : neighbours) {
+      // Workers often go together, and each one that is missed costs another silence.
+      if (2 * links.silentMillis(worker) > timeouts.silenceMillis()) {
+        accusations.add(self, worker);
       }
     }
-    return survivors;
+    Set<Integer> culprits = accusations.culprits(self);
+    List<Integer> places = new ArrayList<>(IntStream.range(0, roster.size()).boxed().toList());
+    Collections.swap(places, Tree.LEADER, self);
+    for (int place = places.size() - 1; place > Tree.LEADER; place--) {
+      if (culprits.contains(places.get(place))) {
+        places.set(place, places.getLast());
+        places.removeLast();
+      }
+    }
+    return places.stream().map(roster::member).toList();
   }
 }

@@ -9,8 +9,8 @@ import java.util.List;
 public sealed interface Victory {
   History history();
 
-  /** By an outsider, who must first find out who is alive. */
-  record Cold(History history) implements Victory {}
+  /** By an outsider, who must first find out who is alive. One that has served is in a hurry. */
+  record Cold(History history, boolean hasServed) implements Victory {}
 
   /** By a member, who goes on with the others, itself first, less those that failed. */
   record Failover(History history, List<Member> survivors) implements Victory {}

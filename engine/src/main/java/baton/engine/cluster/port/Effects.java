@@ -18,6 +18,9 @@ public interface Effects {
   /** For timeouts and metrics. */
   long monotonicNanos();
 
+  /** Asked a few times a second. */
+  Pace pace();
+
   /** For the time of a batch. It may jump either way. */
   long wallMillis();
 

@@ -58,7 +58,7 @@ public final class Settings {
   /** A worker whose process answers no ping for this long is replaced. */
   public int silenceMillis = 800;
 
-  /** A worker that is far slower than its peers for this long is replaced. */
+  /** A worker far slower than its peers is replaced after this long, or sooner for its thread. */
   public int slownessMillis = 10_000;
 
   /** A worker whose process lives, but which takes in no message for this long, is replaced. */

@@ -78,6 +78,11 @@ public final class DeltaWriter {
     jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
   }
 
+  /** Whether a delta is in the log, and its report waits only for this worker's disk. */
+  public boolean awaitsDisk() {
+    return unsent != null;
+  }
+
   /** A report waits until the disk has the delta before, so memory holds two cuts at most. */
   public void diskProgressed() {
     long stamp = shelf.lowestStamp(owned);

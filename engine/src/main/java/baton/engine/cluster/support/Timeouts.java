@@ -16,6 +16,10 @@ public record Timeouts(
         stretch * settings.snapshotMillis);
   }
 
+  public long checkupMillis() {
+    return 2 * heartbeatMillis;
+  }
+
   /** Long enough for another worker to notice a silence and act on it. */
   public long patienceMillis() {
     return 5 * silenceMillis / 2;

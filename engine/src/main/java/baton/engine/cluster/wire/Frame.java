@@ -52,6 +52,9 @@ public sealed interface Frame {
   record Copy(long generation, long number, BitSet partitions, List<byte[]> chunks)
       implements Inner {}
 
+  /** The latest from the sender's whole subtree, for its parent. */
+  record Checkup(long generation, List<Vitals> vitals) implements Inner {}
+
   record Leave(long generation, int from) implements Inner {}
 
   record Deploy(long generation, String replacedHash, Code code) implements Inner {}

@@ -82,6 +82,13 @@ public final class Links {
     return link(worker).lastAnsweredPingAt >= time;
   }
 
+  /** For how long its oldest unanswered ping has been waiting, unless a detour excuses that. */
+  public long silentMillis(int worker) {
+    Link link = link(worker);
+    long millis = Math.max(0, environment.now() - link.unansweredSince);
+    return millis > 0 && detours.excusesSilence(link) ? 0 : millis;
+  }
+
   public void send(int worker, Message message) {
     Numbered frame =
         new Numbered(
@@ -156,8 +163,7 @@ public final class Links {
     boolean isQuiet = environment.now() - lastMessageAt > timeouts.detourMillis() + TICK_MILLIS / 2;
     for (int i = 0; i < used.size(); i++) {
       Link link = used.get(i);
-      if (environment.now() - link.unansweredSince >= timeouts.silenceMillis()
-          && !detours.excusesSilence(link)) {
+      if (silentMillis(link.worker) >= timeouts.silenceMillis()) {
         trouble.suspect(link.worker, Notice.SUSPECTED_SILENT);
       }
       if (environment.now() - link.unconfirmedSince >= environment.settings.stuckMillis) {

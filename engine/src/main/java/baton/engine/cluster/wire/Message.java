@@ -1,5 +1,6 @@
 package baton.engine.cluster.wire;
 
+import baton.engine.cluster.port.Notice;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Receipt;
@@ -72,6 +73,12 @@ public sealed interface Message {
   record Counted(Snapshot snapshot) implements Broadcast {}
 
   record WriteBase(long number) implements Broadcast {}
+
+  /** Something is waiting for the log, so everyone should see whether they can reach it. */
+  record ProbeLog() implements Broadcast {}
+
+  /** These workers hold the others up, and the leader may be among them. */
+  record Dismiss(List<Integer> workers, Notice why) implements Broadcast {}
 
   /** A whole subtree has finished a task. */
   record Report(Task task, long number, List<Part> parts) implements Upward {}

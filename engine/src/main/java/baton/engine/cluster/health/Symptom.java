@@ -1,0 +1,67 @@
+package baton.engine.cluster.health;
+
+import baton.engine.cluster.wire.Vitals.Speed;
+
+/**
+ * The ways of being slow. None of them measures how much a worker has to do, which would always
+ * blame the one with the hot object. Each compares a rate with the typical worker's.
+ */
+enum Symptom {
+  /** Its thread gets far less of the time that it asks for. */
+  HELD_UP(2.5, 4) {
+    /** Keeps the ratio of a nearly idle thread from being noise. */
+    private static final double LEAST_RUNNING_PERCENT = 5;
+
+    @Override
+    double slowness(Speed speed) {
+      return 1 + speed.heldUpPercent() / (speed.runningPercent() + LEAST_RUNNING_PERCENT);
+    }
+
+    @Override
+    boolean matters(Speed speed) {
+      return speed.heldUpPercent() >= 40;
+    }
+  },
+
+  /** Its processor does the same sums far more slowly. Sound machines differ by about twofold. */
+  SLOW_PROCESSOR(4, 4) {
+    @Override
+    double slowness(Speed speed) {
+      return speed.drillNanos();
+    }
+
+    @Override
+    boolean matters(Speed speed) {
+      return speed.runningPercent() >= 50;
+    }
+  },
+
+  /** Filling standbys can keep a sound disk behind for a few seconds. */
+  SLOW_DISK(3, Monitor.WINDOWS_IN_SLOWNESS) {
+    @Override
+    double slowness(Speed speed) {
+      return speed.diskBehindPercent();
+    }
+
+    @Override
+    boolean matters(Speed speed) {
+      return speed.diskBehindPercent() >= 50;
+    }
+  };
+
+  /** How many times slower than the typical worker counts. */
+  final double factor;
+
+  /** For how many windows in a row. One pause, however long, spoils at most two. */
+  final int windowCount;
+
+  Symptom(double factor, int windowCount) {
+    this.factor = factor;
+    this.windowCount = windowCount;
+  }
+
+  abstract double slowness(Speed speed);
+
+  /** Whether it costs enough of the window to hold the others up. */
+  abstract boolean matters(Speed speed);
+}

@@ -1,0 +1,20 @@
+package baton.engine.cluster.wire;
+
+/** What a member has measured about itself. */
+public record Vitals(int worker, Speed speed, Reach reach) {
+  /**
+   * One window of about a second, in percent of its length.
+   *
+   * @param window counts from one in each generation
+   * @param diskBehindPercent with a snapshot waiting for nothing but this worker's disk
+   */
+  public record Speed(
+      int window, int runningPercent, int heldUpPercent, int diskBehindPercent, long drillNanos) {}
+
+  /**
+   * For how long its probes of the log have all succeeded promptly, or none has succeeded.
+   *
+   * @param isTroubled whether its real work with the log is failing
+   */
+  public record Reach(boolean isTroubled, long reachedMillis, long unreachedMillis) {}
+}

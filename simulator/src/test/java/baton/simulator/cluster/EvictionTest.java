@@ -1,0 +1,245 @@
+package baton.simulator.cluster;
+
+import baton.engine.cluster.control.Share;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.Status;
+import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.port.Streams;
+import baton.steps.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whom a cluster keeps under lasting cuts and slowness, and how soon, in simulated time. */
+class EvictionTest extends ClusterFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerThatIsCutOffIsTheOnlyOneToGo(int worker) {
+    form(5);
+    Machine victim = machineOf(worker);
+    for (Machine other : cluster.machines) {
+      cluster.network.cut(victim, other, LONG_FAULT, false);
+      cluster.network.cut(other, victim, LONG_FAULT, false);
+    }
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aOneWayCutBetweenTwoWorkersCostsOneOfThemAndDoesNotFlap(int worker) {
+    form(5);
+    cluster.network.cut(machineOf(worker), machineOf(3), LONG_FAULT, false);
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0, 3", "5, 2, 0", "5, 1, 3", "30, 7, 10", "30, 8, 20"})
+  void aPathThatStandsStillHoldsNobodyUpAndCostsNobodyTheirPlace(int count, int from, int to) {
+    form(count);
+    cluster.network.cut(machineOf(from), machineOf(to), 2 * SECOND, true);
+    clients.sendOver(SECOND);
+    timeline.runFor(1_900 * MILLI);
+    assertThat(clients.openCount()).isZero();
+
+    timeline.runFor(settings.slownessMillis * MILLI);
+    assertThat(count(Notice.CLAIM_WON)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerThatStaysSlowIsReplacedAndReturnsWhenItIsWell(int worker) {
+    form(5);
+    Machine victim = machineOf(worker);
+    victim.lagMicros = 100 * MILLI;
+    serveFor(50 * SECOND);
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+
+    victim.lagMicros = 0;
+    assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerCutOffFromTheLogStepsAside(int worker) {
+    form(5);
+    Machine victim = machineOf(worker);
+    victim.cutFromLogUntil = timeline.now() + LONG_FAULT;
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aWorkerCutFromOneNeighbourStaysOutUntilTheCutHeals(int worker) {
+    form(5);
+    cut(List.of(worker), List.of(2));
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSize(4);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+    assertThat(timeline.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,3", "3,4"})
+  void workersCutFromTheLogGoTogetherAndStayOut(int first, int second) {
+    form(5);
+    machineOf(first).cutFromLogUntil = timeline.now() + LONG_FAULT;
+    machineOf(second).cutFromLogUntil = timeline.now() + LONG_FAULT;
+    clients.sendOver(2 * SECOND);
+
+    assertThat(timeline.runUntil(() -> memberNames().size() == 3, 4 * SECOND)).isTrue();
+    timeline.runFor(LONG_FAULT - 5 * SECOND);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+    assertThat(clients.openCount()).isZero();
+  }
+
+  @Test
+  void aLogThatNobodyReachesForAWhileCostsNobodyItsPlace() {
+    form(5);
+    cluster.log.takeDown(Streams.CONTROL, 4 * SECOND);
+    serveFor(20 * SECOND);
+
+    assertThat(count(Notice.CLAIM_WON)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "3,4"})
+  void aMinorityTakesOverFromAMajorityWithoutTheLog(int first, int second) {
+    form(5);
+    List<Integer> minority = List.of(first, second);
+    List<Integer> majority = new ArrayList<>(List.of(0, 1, 2, 3, 4));
+    majority.removeAll(minority);
+    cluster.log.lateLandingChance = 0; // A record from the other side would be a sign of its life.
+    majority.forEach(worker -> machineOf(worker).cutFromLogUntil = timeline.now() + LONG_FAULT);
+    cut(minority, majority);
+
+    assertThat(timeline.runUntil(() -> memberNames().size() == 2, 5 * SECOND)).isTrue();
+    serveFor(LONG_FAULT - 6 * SECOND);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "3,4"})
+  void aMinorityLeavesALiveMajorityAlone(int first, int second) {
+    form(5);
+    List<Integer> minority = List.of(first, second);
+    cut(minority, IntStream.range(0, 5).boxed().filter(each -> !minority.contains(each)).toList());
+    serveFor(LONG_FAULT - SECOND);
+
+    assertThat(memberNames()).hasSize(3);
+    assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "3,true", "0,false", "3,false"})
+  void aThrottledWorkerGoesSoonAndStaysOutUntilItIsWell(int worker, boolean isWholeProcess) {
+    form(5);
+    Machine victim = machineOf(worker);
+    victim.burden(isWholeProcess ? Process::freeze : Process::holdUp, 0.8, 30 * SECOND);
+
+    assertThat(timeline.runUntil(() -> memberNames().size() == 4, 6 * SECOND)).isTrue();
+    assertThat(memberNames()).doesNotContain(victim.name());
+    serveFor(24 * SECOND);
+    assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(3);
+    assertThat(timeline.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aWorkerWithASlowProcessorGoesOnceItIsBusy() {
+    form(5);
+    Machine victim = machineOf(2);
+    victim.drillNanos *= 5;
+    timeline.runFor(10 * SECOND);
+    assertThat(memberNames()).hasSize(5);
+
+    victim.burden(Process::occupy, 0.9, LONG_FAULT);
+    timeline.runFor(6 * SECOND);
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+  }
+
+  @Test
+  void aWorkerWithASlowDiskGoes() {
+    form(3);
+    Machine victim = machineOf(2);
+    victim.diskLagMicros = 4 * SECOND;
+    Process entrance = machineOf(1).process().orElseThrow();
+    List<Submission.Call> calls = workload.calls();
+    for (int i = 0; i < calls.size(); i++) {
+      List<Submission> call = List.of(calls.get(i));
+      timeline.after(
+          i * 20 * SECOND / calls.size(), () -> entrance.post(worker -> worker.submit(call, _ -> {})));
+    }
+
+    assertThat(timeline.runUntil(() -> memberNames().size() == 2, 20 * SECOND)).isTrue();
+    assertThat(memberNames()).doesNotContain(victim.name());
+  }
+
+  @Test
+  void aHotObjectLongTransactionsAndPausesCostNobodyItsPlace() {
+    form(5);
+    machineOf(1).burden(Process::occupy, 0.95, LONG_FAULT);
+    machineOf(1).drillNanos *= 2;
+    Process thinker = machineOf(2).process().orElseThrow();
+    Process collector = machineOf(3).process().orElseThrow();
+    for (long at = 0; at < LONG_FAULT; at += 5 * SECOND) {
+      timeline.after(at, () -> thinker.occupy(4 * SECOND));
+      timeline.after(at, () -> collector.freeze(500 * MILLI));
+    }
+    serveFor(LONG_FAULT);
+
+    assertThat(count(Notice.CLAIM_WON)).isZero();
+  }
+
+  @Test
+  void aHostThatStarvesEveryWorkerCostsNobodyItsPlace() {
+    form(5);
+    cluster.machines.forEach(machine -> machine.burden(Process::holdUp, 0.6, LONG_FAULT));
+    serveFor(LONG_FAULT);
+
+    assertThat(count(Notice.CLAIM_WON)).isZero();
+  }
+
+  @Test
+  void slownessThatFollowsAPartitionDoesNotTakeOneWorkerAfterAnother() {
+    form(5);
+    for (int second = 0; second < 120; second++) {
+      int owner = truth.roster().orElseThrow().holders(Share::owned)[7];
+      machineOf(owner).burden(Process::holdUp, 0.8, SECOND);
+      timeline.runFor(SECOND);
+      assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
+    }
+
+    assertThat(count(Notice.LEFT_GENERATION)).isBetween(1L, 3L);
+  }
+
+  private void cut(List<Integer> side, List<Integer> otherSide) {
+    for (int one : side) {
+      for (int other : otherSide) {
+        cluster.network.cut(machineOf(one), machineOf(other), LONG_FAULT, false);
+        cluster.network.cut(machineOf(other), machineOf(one), LONG_FAULT, false);
+      }
+    }
+  }
+}
