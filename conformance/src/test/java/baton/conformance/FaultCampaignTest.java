@@ -19,6 +19,9 @@ class FaultCampaignTest {
       log_trims_of_deltas log_trims_of_input positions_condemned positions_replayed restored_from_base
       restored_from_deltas stopped_by_full_disk submissions_handed_back submissions_refused
       submissions_requeued suspected_gone suspected_silent suspected_slow wiped_disk bad_frame
+      dismissed_as_cut_off dismissed_as_slow symptom_held_up symptom_slow_processor
+      slow_dismissals_put_off overworked_workers joins_held_by_a_cut knocks_carried_over
+      pieces_capped queues_filled
       """;
 
   @Test

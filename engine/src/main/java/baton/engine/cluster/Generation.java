@@ -1,9 +1,9 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Founding.Charter;

@@ -1,11 +1,11 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.health.Doctor;
-import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.health.Doctor;
+import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Founding.Charter;
 import baton.engine.cluster.membership.Steward;
@@ -38,11 +38,7 @@ final class Leadership {
    * {@code awaitsDeploy}: whether to replay and then serve nothing, as the code is about to change.
    */
   Leadership(
-      Household household,
-      Jobs jobs,
-      Channel channel,
-      Charter charter,
-      boolean awaitsDeploy) {
+      Household household, Jobs jobs, Channel channel, Charter charter, boolean awaitsDeploy) {
     environment = household.environment();
     post = household.post();
     this.channel = channel;

@@ -1,8 +1,8 @@
 package baton.server.worker;
 
-import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.Status;
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.port.Settings;
 import baton.server.net.Sockets;
 import baton.steps.RunnerThread;

@@ -1,11 +1,11 @@
 package baton.server.worker;
 
-import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Pace;
 import baton.steps.Program;
 import java.security.SecureRandom;
 import java.util.Locale;

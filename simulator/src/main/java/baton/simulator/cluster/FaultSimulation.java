@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One seed: a cluster, a workload, a time of faults, and then a time in which all must come right.
@@ -23,6 +24,7 @@ public final class FaultSimulation {
 
   private final Timeline timeline;
   private final Cluster cluster;
+  private final Ailments ailments;
   private final Truth truth;
   private final Clients clients;
 
@@ -36,6 +38,11 @@ public final class FaultSimulation {
     cluster =
         new Cluster(
             timeline, drawSettings(timeline.random, workers), new Releases(workload.releases()));
+    SplittableRandom extras = new SplittableRandom(seed).split();
+    if (extras.nextInt(4) == 0) {
+      cluster.settings.harmlessPieceSize = 1 << extras.nextInt(4);
+    }
+    ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);
     clients = new Clients(cluster, truth, workload.calls());
     for (int i = 0; i < workers; i++) {
@@ -48,7 +55,7 @@ public final class FaultSimulation {
     if (timeline.chance(0.05)) {
       sufferHarmlessly();
     } else {
-      suffer(drawFaults());
+      suffer(drawFaults(), ailments::maybeInflict);
     }
     recover();
     cluster.machines.forEach(Machine::stop);
@@ -62,15 +69,16 @@ public final class FaultSimulation {
     timeline.runFor(SECOND);
     await("formed", cluster::isWhole);
     long generation = truth.generation();
-    suffer(List.copyOf(Fault.HARMLESS));
+    suffer(List.copyOf(Fault.HARMLESS), ailments::maybeOverwork);
     require(truth.generation() == generation, "a healthy cluster changed its generation");
     timeline.count("harmless_seeds", 1);
   }
 
-  private void suffer(List<Fault> faults) {
+  private void suffer(List<Fault> faults, LongConsumer beneath) {
     long micros = timeline.span(3 * SECOND, 15 * SECOND);
     Saboteur saboteur = new Saboteur(cluster, truth, clients);
     clients.sendOver(micros);
+    beneath.accept(micros);
     new Schedule(cluster, saboteur, faults, micros).start();
     timeline.runFor(micros);
     timeline.runFor(Math.max(0, saboteur.lastEnd() - timeline.now()));

@@ -1,9 +1,9 @@
 package baton.simulator.cluster;
 
-import java.util.function.ObjLongConsumer;
 import static baton.simulator.cluster.Timeline.MILLI;
 
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 
 /** A host with a disk, on which one worker process runs at a time. */
 final class Machine {

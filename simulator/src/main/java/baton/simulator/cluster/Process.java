@@ -1,6 +1,5 @@
 package baton.simulator.cluster;
 
-import baton.engine.cluster.port.Pace;
 import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 
@@ -12,6 +11,7 @@ import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.wire.Frame;

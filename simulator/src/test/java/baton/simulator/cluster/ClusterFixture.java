@@ -1,25 +1,14 @@
 package baton.simulator.cluster;
 
-import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.engine.batch.Reply;
-import baton.engine.batch.Submission;
-import baton.engine.cluster.Status;
-import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Settings;
-import baton.engine.cluster.port.Streams;
 import baton.steps.Program;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A simulated cluster with the default settings, for a test to do things to. */
 abstract class ClusterFixture {

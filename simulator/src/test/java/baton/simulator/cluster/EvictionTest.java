@@ -1,27 +1,19 @@
 package baton.simulator.cluster;
 
-import baton.engine.cluster.control.Share;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
-import baton.engine.cluster.Status;
-import baton.engine.cluster.port.Halt;
-import baton.engine.cluster.port.Member;
+import baton.engine.cluster.control.Share;
 import baton.engine.cluster.port.Notice;
-import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.port.Streams;
-import baton.steps.Program;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom a cluster keeps under lasting cuts and slowness, and how soon, in simulated time. */
@@ -189,7 +181,8 @@ class EvictionTest extends ClusterFixture {
     for (int i = 0; i < calls.size(); i++) {
       List<Submission> call = List.of(calls.get(i));
       timeline.after(
-          i * 20 * SECOND / calls.size(), () -> entrance.post(worker -> worker.submit(call, _ -> {})));
+          i * 20 * SECOND / calls.size(),
+          () -> entrance.post(worker -> worker.submit(call, _ -> {})));
     }
 
     assertThat(timeline.runUntil(() -> memberNames().size() == 2, 20 * SECOND)).isTrue();

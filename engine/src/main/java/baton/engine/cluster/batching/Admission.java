@@ -55,6 +55,9 @@ public final class Admission {
     queuedCount += submissions.size();
     heldCount += submissions.size();
     heldBytes += ticket.bytes;
+    if (queuedCount >= quotas.queueCount()) {
+      environment.count("queues_filled", 1);
+    }
   }
 
   /** Whether more is waiting than this worker's share of a full batch. */
@@ -112,6 +115,9 @@ public final class Admission {
       bytes += slice.ticket().bytes * slice.size() / slice.ticket().submissions.size();
     }
     offeredCount = Math.min(offeredCount, quotas.pieceCount());
+    if (offeredCount < Math.min(queuedCount, quotas.batchCount())) {
+      environment.count("pieces_capped", 1);
+    }
     return offeredCount;
   }
 

@@ -18,9 +18,6 @@ record Quotas(int batchCount, int shareCount, int pieceCount, int queueCount) {
   /** More workers mean dearer rounds, which only a larger batch pays for. */
   private static final int BATCH_FOR_EACH_WORKER = 1_280;
 
-  /** A piece of this size holds nobody up, however small an even share is. */
-  private static final int HARMLESS_PIECE = 2_048;
-
   private static final int SHARES_IN_A_PIECE = 2;
   private static final int SHARES_IN_A_QUEUE = 3;
 
@@ -33,11 +30,11 @@ record Quotas(int batchCount, int shareCount, int pieceCount, int queueCount) {
     return new Quotas(
         batch,
         share,
-        Math.min(batch, shares(SHARES_IN_A_PIECE, share)),
-        shares(SHARES_IN_A_QUEUE, share));
+        Math.min(batch, shares(SHARES_IN_A_PIECE, share, settings)),
+        shares(SHARES_IN_A_QUEUE, share, settings));
   }
 
-  private static int shares(long howMany, int share) {
-    return Math.clamp(howMany * share, HARMLESS_PIECE, Integer.MAX_VALUE);
+  private static int shares(long howMany, int share, Settings settings) {
+    return Math.clamp(howMany * share, settings.harmlessPieceSize, Integer.MAX_VALUE);
   }
 }

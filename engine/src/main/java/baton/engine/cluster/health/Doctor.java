@@ -9,8 +9,9 @@ import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.Vitals;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The leader's comparison of its members' vitals. Trouble that all share is nobody's fault. */
 public final class Doctor {
@@ -54,7 +55,7 @@ public final class Doctor {
       waitingAtPosition = durablePosition;
       waitingSince = environment.now();
     }
-    if (channel.roster().size() == 1 || !turn.isDue(periodMillis)) {
+    if (channel.roster().size() == 1 || hasDismissed || !turn.isDue(periodMillis)) {
       return;
     }
     List<Vitals> all = monitor.subtree();
@@ -79,13 +80,18 @@ public final class Doctor {
 
   private List<Integer> slow(List<Vitals> all) {
     List<Vitals> measured = all.stream().filter(each -> each.speed().window() > 0).toList();
-    List<Integer> slow = new ArrayList<>();
+    Set<Integer> slow = new TreeSet<>();
     for (Symptom symptom : Symptom.values()) {
-      examine(measured, symptom).stream().filter(each -> !slow.contains(each)).forEach(slow::add);
+      for (int worker : examine(measured, symptom)) {
+        boolean isAllowed = dismissals.allows(channel.roster().member(worker));
+        environment.count(isAllowed ? symptom.counter() : "slow_dismissals_put_off", 1);
+        if (isAllowed) {
+          slow.add(worker);
+        }
+      }
     }
     measured.forEach(each -> judgedWindows[each.worker()] = each.speed().window());
     return slow.stream()
-        .filter(worker -> dismissals.allows(channel.roster().member(worker)))
         .limit(Math.ceilDiv(channel.roster().size(), MOST_DISMISSED_DIVISOR))
         .toList();
   }
@@ -99,11 +105,13 @@ public final class Doctor {
       if (each.speed().window() > judgedWindows[each.worker()]) {
         boolean shows =
             symptom.matters(each.speed())
-                && symptom.slowness(each.speed()) > symptom.factor * sorted[(sorted.length - 1) / 2];
+                && symptom.slowness(each.speed())
+                    > symptom.factor * sorted[(sorted.length - 1) / 2];
         streak[each.worker()] = shows ? streak[each.worker()] + 1 : 0;
       }
     }
-    boolean isDue = measured.stream().anyMatch(each -> streak[each.worker()] >= symptom.windowCount);
+    boolean isDue =
+        measured.stream().anyMatch(each -> streak[each.worker()] >= symptom.windowCount);
     return measured.stream()
         .map(Vitals::worker)
         .filter(worker -> isDue && streak[worker] >= symptom.windowCount - 1)

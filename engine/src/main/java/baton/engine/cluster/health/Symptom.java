@@ -1,6 +1,7 @@
 package baton.engine.cluster.health;
 
 import baton.engine.cluster.wire.Vitals.Speed;
+import java.util.Locale;
 
 /**
  * The ways of being slow. None of them measures how much a worker has to do, which would always
@@ -58,6 +59,10 @@ enum Symptom {
   Symptom(double factor, int windowCount) {
     this.factor = factor;
     this.windowCount = windowCount;
+  }
+
+  String counter() {
+    return "symptom_" + name().toLowerCase(Locale.ROOT);
   }
 
   abstract double slowness(Speed speed);

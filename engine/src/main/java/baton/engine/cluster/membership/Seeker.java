@@ -1,9 +1,8 @@
 package baton.engine.cluster.membership;
 
-import baton.engine.cluster.control.Roster;
-import java.util.Optional;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
@@ -13,8 +12,8 @@ import baton.engine.cluster.support.Every;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Frame;
-import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Post;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -69,13 +68,14 @@ public final class Seeker {
     if (leader != null && heartbeat.isDue(2 * timeouts.heartbeatMillis())) {
       post.send(leader, Audition.ping(environment));
       if (audition != null) {
+        if (!isSilent() && !audition.hasReachedAll()) {
+          environment.count("joins_held_by_a_cut", 1);
+        }
         audition.nextRound();
       }
       post.send(leader, application());
     }
-    if (!busy
-        && environment.now() >= readAt
-        && (audition == null || leaderIsGone || isSilent())) {
+    if (!busy && environment.now() >= readAt && (audition == null || leaderIsGone || isSilent())) {
       consult(() -> History.read(environment.log));
     }
   }
@@ -131,7 +131,9 @@ public final class Seeker {
     return environment.now() - heardAt >= timeouts.silenceMillis();
   }
 
-  /** One that keeps being thrown out waits longer each time, and until it has stopped being slow. */
+  /**
+   * One that keeps being thrown out waits longer each time, and until it has stopped being slow.
+   */
   private boolean hasPassed() {
     long waitedMillis = environment.now() - startedAt;
     return audition != null
@@ -193,7 +195,9 @@ public final class Seeker {
       lastCounted = history.lastCounted();
       knockSeenAt = NEVER;
     }
-    if (isFirstLook && earlierKnock.filter(knock -> knock.lastCounted() == lastCounted).isPresent()) {
+    if (isFirstLook
+        && earlierKnock.filter(knock -> knock.lastCounted() == lastCounted).isPresent()) {
+      environment.count("knocks_carried_over", 1);
       knockSeenAt = earlierKnock.get().seenAt();
       heardAt = knockSeenAt - timeouts.silenceMillis();
     }

@@ -1,9 +1,9 @@
 package baton.engine.cluster.membership;
 
-import java.util.Optional;
-import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.control.History;
+import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
+import java.util.Optional;
 
 /** What a worker remembers across generations. It never goes back to an older one. */
 public final class Standing {

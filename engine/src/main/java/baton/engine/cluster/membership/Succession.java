@@ -1,8 +1,5 @@
 package baton.engine.cluster.membership;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Collections;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Roster;
@@ -17,9 +14,12 @@ import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Post;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What a member does when its generation is in trouble. It tells the leader, who claims the next

@@ -22,6 +22,9 @@ public final class Settings {
    */
   public int maxBatchSize;
 
+  /** A piece or a queue of this size holds nobody up, however small an even share is. */
+  public int harmlessPieceSize = 2_048;
+
   /** Batches that may be open while their manifests are not yet durable. */
   public int maxUndurableBatches = 3;
 
