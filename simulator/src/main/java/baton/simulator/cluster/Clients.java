@@ -26,6 +26,8 @@ final class Clients {
     boolean wasAnswered;
     long mustFollowPosition;
     boolean isAnswered;
+    long sentAt;
+    long answeredAt = Long.MAX_VALUE;
 
     Question(Submission submission, String requestId, boolean isConflict) {
       this.submission = submission;
@@ -39,6 +41,7 @@ final class Clients {
   private final Truth truth;
   private final List<Submission.Call> calls;
   private final Map<String, Reply> firstReplies = new HashMap<>();
+  private final List<Question> sent = new ArrayList<>();
   private long highestAnsweredPosition = -1;
   private long highestSeenPosition = -1;
   private int openCount;
@@ -80,6 +83,14 @@ final class Clients {
     return openCount;
   }
 
+  /** Of the questions that have been sent, whether or not they have an answer yet. */
+  long longestWaitMicros() {
+    return sent.stream()
+        .mapToLong(question -> Math.min(question.answeredAt, timeline.now()) - question.sentAt)
+        .max()
+        .orElse(0);
+  }
+
   /** The latest transaction whose outcome any client has learnt. */
   long highestSeenPosition() {
     return highestSeenPosition;
@@ -91,6 +102,8 @@ final class Clients {
         micros,
         () -> {
           for (Question question : questions) {
+            sent.add(question);
+            question.sentAt = timeline.now();
             question.wasAnswered = firstReplies.containsKey(question.requestId);
             question.mustFollowPosition = question.wasAnswered ? -1 : highestAnsweredPosition;
           }
@@ -126,6 +139,7 @@ final class Clients {
         check(question, replies[i]);
         if (!question.isAnswered) {
           question.isAnswered = true;
+          question.answeredAt = timeline.now();
           openCount--;
           maybeAskAgain(question);
         }

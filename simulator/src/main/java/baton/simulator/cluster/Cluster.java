@@ -29,6 +29,9 @@ final class Cluster {
   /** The chance that a job takes very long to start, or to report. */
   double sluggishness;
 
+  /** When the last write that met a slow disk will be done. */
+  long disksLagUntil;
+
   private final long mostJobMicros;
 
   Cluster(Timeline timeline, Settings settings, Releases releases) {

@@ -81,7 +81,8 @@ public final class FaultSimulation {
     beneath.accept(micros);
     new Schedule(cluster, saboteur, faults, micros).start();
     timeline.runFor(micros);
-    timeline.runFor(Math.max(0, saboteur.lastEnd() - timeline.now()));
+    timeline.runFor(
+        Math.max(0, Math.max(saboteur.lastEnd(), cluster.disksLagUntil) - timeline.now()));
     timeline.trace("fault", "no more");
   }
 

@@ -148,7 +148,10 @@ final class Process implements Effects {
     try {
       Runnable result = job.run();
       long micros = timedOut ? timeline.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
-      micros += machine.disk.stepCount() > stepsBefore ? machine.diskLagMicros : 0;
+      if (machine.diskLagMicros > 0 && machine.disk.stepCount() > stepsBefore) {
+        micros += machine.diskLagMicros;
+        cluster.disksLagUntil = Math.max(cluster.disksLagUntil, timeline.now() + micros);
+      }
       timeline.after(micros, () -> post(_ -> result.run()));
     } catch (SimulatedDisk.Full _) {
       timeline.count("stopped_by_full_disk", 1);

@@ -51,9 +51,10 @@ class EvictionTest extends ClusterFixture {
     cluster.network.cut(machineOf(from), machineOf(to), 2 * SECOND, true);
     clients.sendOver(SECOND);
     timeline.runFor(1_900 * MILLI);
-    assertThat(clients.openCount()).isZero();
+    assertThat(clients.longestWaitMicros()).isLessThan(900 * MILLI);
 
     timeline.runFor(settings.slownessMillis * MILLI);
+    assertThat(clients.openCount()).isZero();
     assertThat(count(Notice.CLAIM_WON)).isZero();
   }
 
