@@ -11,6 +11,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Remote calls beneath the JDK's frames](calls-beneath-jdk-frames.md)
 - [How a change is undone](undo-method.md)
 - [Values between entities, and stored state](values-between-entities.md)
+- [A getter that returns the entity's own collection](getters.md)
 - [What the checks refuse, and what they leave to the run](what-the-checks-refuse.md)
 - [Counting loops, allocation and the JDK's work](counted-limits.md)
 - [Judging the compiler](judging-the-compiler.md)

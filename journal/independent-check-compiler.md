@@ -39,7 +39,7 @@ The machine was at a load of 70 to 105 on 32 cores throughout, so nothing here i
 - **A getter that returns the entity's own collection freezes it for good**, even behind `unmodifiableList`, even if the caller only
   counts it. So does reading another entity's list field. Every later change aborts with `Unsupported`. The contract allows
   this, but three of the five everyday applications (bank, social graph, shop) ran into it, and it is the first thing
-  to improve. A freeze that ends with the transaction needs marks that expire, in every barrier and codec. Not tried.
+  to improve. A freeze that ends with the transaction needs marks that expire, in every barrier and codec. [Since done](getters.md), another way.
 - Overloaded workflows stay refused, since the contract makes two workflows with one name a compile error. So does a bare `Object`
   parameter, to which it gives no JSON form.
 - `synchronized`, concurrent collections, and `Random` or `AtomicLong` fields are refused, though a sequential run could keep their meaning.

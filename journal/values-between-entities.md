@@ -82,9 +82,7 @@ deploy they are computed afresh at the first look-up, inside a transaction.
 
 ## What is left
 
-- A getter that returns the entity's own list freezes it for good, even if the caller only read it. The
-  contract allows that. A freeze that ends with the transaction, where the compiler proves that the caller
-  keeps nothing, would be kinder.
+- A getter that returned the entity's own list froze it for good. [That freeze now ends with the transaction](getters.md).
 - A deploy that changes what a stored comparator means is not noticed. Sorted maps keep their old order.
 - A stored lambda is known by its method and its place in that method. A deploy that adds or removes one
   there is refused, but one that swaps two of the same shape is not. Lambdas held as `Object`, or given to a

@@ -48,6 +48,11 @@ public class Context {
     return previous;
   }
 
+  /** The cell of the entity whose code is running, or null. */
+  public Cell cell() {
+    return null;
+  }
+
   public final EntityType entityType(int number) {
     return entityTypes[number];
   }

@@ -20,4 +20,9 @@ public interface Host {
    * nested call returns, and before a parked frame resumes.
    */
   void reenter(Cell cell);
+
+  /** Whether other workers may have this entity too, for as long as nobody writes it. */
+  default boolean hasCopies(Cell cell) {
+    return false;
+  }
 }

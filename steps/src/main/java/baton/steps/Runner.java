@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
  * undoes nothing itself, even on an abort. No mutable object is ever reachable from two entities.
  */
 public interface Runner {
-  /** The frames that one transaction has parked on this worker. */
+  /** What one transaction has left on this worker for its later visits, such as parked frames. */
   interface Parking {
     /** Forgets every frame, and frees what they hold. The parking may then be used afresh. */
     void clear();

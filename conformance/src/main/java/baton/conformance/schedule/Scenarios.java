@@ -32,6 +32,12 @@ public final class Scenarios {
     static final Map<String, BothForms> COMPILED = new ConcurrentHashMap<>();
   }
 
+  /** Loaded when first needed. */
+  private static final class Galleries {
+    static final BothForms FORMS =
+        BothForms.of(ApplicationReader.fromSources(resource("/schedule/Gallery.java")));
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -120,6 +126,15 @@ public final class Scenarios {
           });
     }
     return numbered("tangle", TANGLE, calls);
+  }
+
+  public static Scenario gallery(SplittableRandom random) {
+    int rooms = 1 + random.nextInt(200);
+    List<Call> calls = new ArrayList<>(List.of(Call.of("Gallery", "open", rooms)));
+    for (int left = random.nextInt(120); left > 0; left--) {
+      calls.add(Call.of("Gallery", "tour", rooms, random.nextInt(100)));
+    }
+    return numbered("gallery", Galleries.FORMS, calls);
   }
 
   private static Call walk(SplittableRandom random, int from, int knots) {

@@ -6,6 +6,7 @@ import baton.conformance.seeds.Findings;
 import baton.conformance.seeds.Seeds;
 import baton.engine.schedule.Counter;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ScheduleCampaignTest {
@@ -24,6 +25,15 @@ class ScheduleCampaignTest {
           Counter.SPOILED_PREFIXES,
           Counter.OVERFULL_PREFIXES,
           Counter.DUPLICATE_REQUESTS);
+
+  @Test
+  void shownObjectsKeepTheirIdentityThroughCopiesAndRewinds() {
+    Findings<Counter> report =
+        Seeds.first(40)
+            .run(seed -> SeededRun.run(Scenarios.gallery(new SplittableRandom(seed)), seed));
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals().get(Counter.COPIES)).isPositive();
+  }
 
   @Test
   void everySeedEqualsTheSerialRunAndEveryRarePathRuns() {

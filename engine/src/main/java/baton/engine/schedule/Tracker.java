@@ -86,6 +86,11 @@ final class Tracker implements Host {
     reenterIfPresent((Timeline) cell);
   }
 
+  @Override
+  public boolean hasCopies(Cell cell) {
+    return ((Timeline) cell).isCopied;
+  }
+
   private void reenterIfPresent(Timeline timeline) {
     if (timeline == null || timeline == current) {
       return;

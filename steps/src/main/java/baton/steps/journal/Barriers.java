@@ -1,6 +1,7 @@
 package baton.steps.journal;
 
 import baton.steps.CompiledEntity;
+import baton.steps.Context;
 
 /** What compiled code calls when it makes an object or writes to one. */
 public final class Barriers {
@@ -16,6 +17,13 @@ public final class Barriers {
       tracked.batonMark(newMark());
     } else {
       Journal.current().arrays.born(made);
+    }
+  }
+
+  /** Precedes a read of a collection that has this mark, which may be an outdated copy. */
+  public static void beforeReading(long mark) {
+    if (Marks.isFrozen(mark) && Context.current() instanceof Context context) {
+      context.values.showings.requireCurrent(mark);
     }
   }
 

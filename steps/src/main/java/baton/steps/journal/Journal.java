@@ -104,9 +104,15 @@ public final class Journal implements Undo {
   /** Makes every later write to the object abort, and gives it the name that its copies share. */
   public void freeze(Object value, long name) {
     long mark = Marks.of(value);
-    if ((mark & ~Marks.KEPT) != epoch && !arrays.forgetNewborn(value)) {
+    if ((mark & ~Marks.KEPT) != epoch && !arrays.isNewborn(value)) {
       record(value, THAW, mark, null);
     }
+    freezeForNow(value, name);
+  }
+
+  /** Journals nothing, so the caller must thaw it before the visit ends. */
+  public void freezeForNow(Object value, long name) {
+    arrays.forgetNewborn(value);
     arrays.forgetSaved(value);
     Marks.set(value, name);
   }
@@ -120,6 +126,18 @@ public final class Journal implements Undo {
       throw frozen(collection);
     }
     return (mark & ~Marks.KEPT) != epoch;
+  }
+
+  /**
+   * Like {@link #isOld}, for a collection whose every read passes {@link Barriers#beforeReading}.
+   * Its owner may change it although it has shown it, after which it has another mark.
+   */
+  public boolean isOldOnceTakenBack(Tracked collection, long mark) {
+    if (Marks.isFrozen(mark) && Context.current() instanceof Context context) {
+      context.values.showings.takeBack(mark);
+      return isOld(collection.batonMark(), collection);
+    }
+    return isOld(mark, collection);
   }
 
   /** Whether saving this many elements at once now costs less than the visit's entries did. */
@@ -157,7 +175,8 @@ public final class Journal implements Undo {
     return meter.unsupported(
         "a change to a shared "
             + target.getClass().getSimpleName()
-            + ": it is a constant, or has passed between entities while the sender still held it."
+            + ": it is a constant, or has passed between entities while the sender still held it,"
+            + " in this request or in one where the receiver stored it."
             + " Pass a copy, or change a copy");
   }
 

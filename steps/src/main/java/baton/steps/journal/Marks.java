@@ -79,7 +79,8 @@ public final class Marks {
     set(value, of(value) | KEPT);
   }
 
-  static void thaw(Object value, long oldMark) {
+  /** Journals nothing. */
+  public static void thaw(Object value, long oldMark) {
     if (!(value instanceof Tracked)) {
       SIDE_TABLE.remove(new Key(value, null));
     }

@@ -103,6 +103,7 @@ public final class Execution extends Context {
     return (long) transaction.calls + transaction.lookups;
   }
 
+  @Override
   public Cell cell() {
     return cell;
   }
@@ -184,6 +185,7 @@ public final class Execution extends Context {
       return false;
     }
     cell = entered;
+    values.showings.entered(entered);
     return true;
   }
 
@@ -213,6 +215,7 @@ public final class Execution extends Context {
     } catch (RuntimeException | Error failure) {
       throw failed(failure);
     }
+    values.showings.entered(earlier);
   }
 
   /** Returns what to throw to get past the application's handlers. */

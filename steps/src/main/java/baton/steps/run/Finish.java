@@ -27,7 +27,9 @@ final class Finish extends Frame {
       int maxBytes = execution.meter.limits().valueBytes();
       // On a fiber, writing may pause half way while other transactions finish.
       byte[] scratch = execution.fiber == null ? execution.jsonScratch : new byte[160];
-      return new Outcome.Committed(endpoint.resultJson(execution.answer, maxBytes, scratch));
+      byte[] json = endpoint.resultJson(execution.answer, maxBytes, scratch);
+      execution.values.leave(execution.sender()); // An accessor may have stored something.
+      return new Outcome.Committed(json);
     } catch (ResultTooLarge tooLarge) {
       throw execution.meter.limitExceeded(tooLarge.getMessage());
     }

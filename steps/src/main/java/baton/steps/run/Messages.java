@@ -7,11 +7,12 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 
 /**
- * The two messages between visits, and the choice of which frames go in them.
+ * The messages between visits, and the choice of which frames go in them.
  *
  * <pre>
  * call:   transaction, meter, CALL, target, callee's frame, travelling frames, return address
  * answer: transaction, meter, RESULT or EXCEPTION, value, return address
+ * commit: transaction, meter, COMMIT, the workflow's result
  * </pre>
  *
  * The last byte is the length of the return address, so that the frames before it can be skipped.
@@ -21,6 +22,7 @@ final class Messages {
   private static final int RESULT = 1;
   private static final int EXCEPTION = 2;
   private static final int TRACED_EXCEPTION = 3;
+  private static final int COMMIT = 4;
 
   private final Execution execution;
   private final FrameWriter writer;
@@ -97,6 +99,12 @@ final class Messages {
     return new Outcome.Return(address.worker(), write(out, address).toByteArray());
   }
 
+  /** Asks a worker to do its part of the commit. */
+  Outcome commit(int worker, Outcome.Committed committed) {
+    ByteWriter out = begin(COMMIT).writeBytes(committed.resultJson());
+    return new Outcome.Return(worker, write(out, null).toByteArray());
+  }
+
   private ByteWriter begin(int kind) {
     ByteWriter out = writer.begin();
     execution.transaction.write(out);
@@ -123,6 +131,8 @@ final class Messages {
       execution.targetKey = reader.readString();
       execution.targetType = type;
       into.top = readUpToBoundary(in);
+    } else if (kind == COMMIT) {
+      execution.answer = new Outcome.Committed(in.readBytes());
     } else if (kind == RESULT) {
       execution.answer = reader.readObject();
     } else {

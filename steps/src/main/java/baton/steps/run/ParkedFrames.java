@@ -3,6 +3,7 @@ package baton.steps.run;
 import baton.Entity;
 import baton.steps.Cell;
 import baton.steps.Runner;
+import baton.steps.values.Originals;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,9 @@ final class ParkedFrames implements Runner.Parking {
   record Segment(ReturnAddress address, Cell cell, Frame top, ReturnAddress next, Segment older) {}
 
   private static final int MOST_REFERENCES = 16;
+
+  /** Null unless an entity here has shown something. */
+  Originals originals;
 
   private Segment newest;
   private List<Entity> references = List.of();
@@ -48,11 +52,12 @@ final class ParkedFrames implements Runner.Parking {
 
   @Override
   public boolean isEmpty() {
-    return newest == null;
+    return newest == null && originals == null;
   }
 
   @Override
   public void clear() {
+    originals = null;
     references = List.of();
     for (; newest != null; newest = newest.older) {
       FiberFrame.discardAll(newest.top);

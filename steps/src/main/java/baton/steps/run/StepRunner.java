@@ -10,6 +10,8 @@ import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.codec.Unencodable;
+import baton.steps.values.Originals;
+import baton.steps.values.Showings;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 final class StepRunner implements Runner {
   private final Execution execution;
   private final Messages messages;
+  private final Showings showings;
   private final Continuation rest = new Continuation();
   private final boolean usesFibers;
 
@@ -24,6 +27,7 @@ final class StepRunner implements Runner {
     execution = new Execution(program, host);
     execution.values.open(program.catalog());
     messages = new Messages(execution);
+    showings = execution.values.showings;
     usesFibers = program.index().usesFibers();
   }
 
@@ -34,20 +38,20 @@ final class StepRunner implements Runner {
 
   @Override
   public Outcome start(Parking parking, Facts facts, String requestId, byte[] call) {
-    Context outer = beginVisit(facts);
+    Context outer = beginVisit(facts, null);
     try {
       execution.transaction.begin(facts, requestId);
       execution.meter.begin(facts.limits());
       rest.top = new Entry(call);
       return run((ParkedFrames) parking);
     } finally {
-      endVisit(outer);
+      endVisit(outer, (ParkedFrames) parking);
     }
   }
 
   @Override
   public Outcome resume(Parking parking, Facts facts, byte[] message) {
-    Context outer = beginVisit(facts);
+    Context outer = beginVisit(facts, ((ParkedFrames) parking).originals);
     try {
       messages.receive(facts, message, rest);
       if (rest.top != null) {
@@ -55,12 +59,13 @@ final class StepRunner implements Runner {
       }
       return run((ParkedFrames) parking);
     } finally {
-      endVisit(outer);
+      endVisit(outer, (ParkedFrames) parking);
     }
   }
 
-  private Context beginVisit(Facts facts) {
+  private Context beginVisit(Facts facts, Originals originals) {
     execution.beginVisit(facts);
+    showings.beginVisit(facts.position(), execution.host, originals);
     return Context.install(execution);
   }
 
@@ -69,10 +74,12 @@ final class StepRunner implements Runner {
     if (execution.cell == null) {
       throw new IllegalStateException("a call came to a worker that does not have its target");
     }
+    showings.entered(execution.cell);
     execution.callCount += rest.top instanceof Lookup ? 0 : 1;
   }
 
-  private void endVisit(Context outer) {
+  private void endVisit(Context outer, ParkedFrames parking) {
+    parking.originals = showings.endVisit();
     if (execution.cell != null) {
       execution.reenter(null);
     }
@@ -93,7 +100,7 @@ final class StepRunner implements Runner {
         runStep(rest.pop());
       } else if (rest.next == null) {
         if (execution.answer instanceof Outcome finished) {
-          return finished;
+          return finished instanceof Outcome.Committed committed ? commit(committed) : finished;
         }
         runStep(new Finish());
       } else if (rest.next.worker() != execution.host.worker()) {
@@ -112,6 +119,15 @@ final class StepRunner implements Runner {
         return depart(parking);
       }
     }
+  }
+
+  /** What was shown and then stored elsewhere must first be frozen for good, where it lives. */
+  private Outcome commit(Outcome.Committed committed) {
+    if (showings.nextToPin() == execution.host.worker() && !showings.pin(execution::reenter)) {
+      return new Outcome.Stranded();
+    }
+    int worker = showings.nextToPin();
+    return worker == Showings.NOBODY ? committed : messages.commit(worker, committed);
   }
 
   /** A workflow's arguments are the only values that reach a message without having crossed. */

@@ -66,11 +66,13 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
 
   @Override
   final int count() {
+    Barriers.beforeReading(mark);
     return table.count;
   }
 
   @Override
   final int changes() {
+    Barriers.beforeReading(mark);
     return table.changes;
   }
 
@@ -125,6 +127,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   }
 
   private Link<K, V> find(Object key, int hash) {
+    Barriers.beforeReading(mark);
     if (staleBuild != null) {
       rehash();
     }
@@ -151,8 +154,8 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
         return link;
       }
     }
-    // The key may have been added before it was frozen, and so under another hash.
-    if (hasUnfrozenKeys && Marks.isFrozen(Marks.of(key))) {
+    // An original and its copies may be filed under different hashes.
+    if (Marks.isFrozen(Marks.of(key)) && (hasUnfrozenKeys || !TableKeys.isFiledByName(key))) {
       for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
         if (Identity.same(key, link.key)) {
           return link;
@@ -163,7 +166,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   }
 
   private void noteKey(Object key) {
-    hasUnfrozenKeys |= TableKeys.hasNoHashOfItsOwn(key) && !Marks.isFrozen(Marks.of(key));
+    hasUnfrozenKeys |= TableKeys.hasNoHashOfItsOwn(key) && !TableKeys.isFiledByName(key);
   }
 
   private void rehash() {
@@ -176,6 +179,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
 
   @Override
   final Iterator<Node<K, V>> nodes(boolean backwards) {
+    Barriers.beforeReading(mark);
     return new Walker(backwards);
   }
 

@@ -102,7 +102,7 @@ final class HashTable<K, V> implements Restorable {
   }
 
   private boolean needsEntry(Journal journal) {
-    if (!journal.isOld(owner.batonMark(), owner) || savedEpoch == journal.epoch()) {
+    if (!journal.isOldOnceTakenBack(owner, owner.batonMark()) || savedEpoch == journal.epoch()) {
       return false;
     }
     entriesSinceSaved = Math.min(entriesSinceSaved + 1, 1 << 30);

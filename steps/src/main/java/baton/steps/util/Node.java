@@ -45,19 +45,23 @@ public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
 
   @Override
   public V getValue() {
+    if (owner != null) {
+      Barriers.beforeReading(owner.batonMark());
+    }
     return value;
   }
 
   @Override
   public V setValue(V next) {
     V old = value;
-    long ownerMark = owner == null ? 0 : owner.batonMark();
     Journal journal = Journal.current();
-    if (Marks.isFrozen(mark) || owner == null || journal.isOld(ownerMark, owner)) {
+    if (Marks.isFrozen(mark)
+        || owner == null
+        || journal.isOldOnceTakenBack(owner, owner.batonMark())) {
       Barriers.beforeReference(this, mark, 0, old, next);
     }
     value = next;
-    if (Marks.isKept(ownerMark)) {
+    if (owner != null && Marks.isKept(owner.batonMark())) {
       journal.removals().add(old);
       journal.additions().add(next);
     }
@@ -91,7 +95,7 @@ public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
       out.refuse(this, "live entry of a map");
     }
     out.writeValue(key);
-    out.writeValue(value);
+    out.writeValue(getValue());
   }
 
   @Override
@@ -104,16 +108,16 @@ public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
   public boolean equals(Object other) {
     return other instanceof Map.Entry<?, ?> entry
         && Identity.equal(key, entry.getKey())
-        && Identity.equal(value, entry.getValue());
+        && Identity.equal(getValue(), entry.getValue());
   }
 
   @Override
   public int hashCode() {
-    return Hashes.of(key) ^ Hashes.of(value);
+    return Hashes.of(key) ^ Hashes.of(getValue());
   }
 
   @Override
   public String toString() {
-    return key + "=" + value;
+    return key + "=" + getValue();
   }
 }

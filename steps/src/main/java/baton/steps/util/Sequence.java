@@ -55,22 +55,26 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   int count() {
+    Barriers.beforeReading(mark);
     return count;
   }
 
   @Override
   @SuppressWarnings("unchecked")
   E at(int index) {
+    Barriers.beforeReading(mark);
     return (E) slots[head + index];
   }
 
   @Override
   int changes() {
+    Barriers.beforeReading(mark);
     return changes;
   }
 
   @Override
   Object[] snapshot() {
+    Barriers.beforeReading(mark);
     Object[] elements = new Object[count]; // Arrays.copyOfRange may make its array by reflection.
     System.arraycopy(slots, head, elements, 0, count);
     return elements;
@@ -145,7 +149,7 @@ public class Sequence<E> extends TrackedList<E> {
   }
 
   private boolean needsEntry(Journal journal, int weight) {
-    if (!journal.isOld(mark, this) || savedEpoch == journal.epoch()) {
+    if (!journal.isOldOnceTakenBack(this, mark) || savedEpoch == journal.epoch()) {
       return false;
     }
     entriesSinceSaved = Math.min(entriesSinceSaved + weight, 1 << 30);
@@ -221,7 +225,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   public void writeContents(ValueWriter out) {
-    out.uncounted().writeUnsigned(count);
+    out.uncounted().writeUnsigned(count());
     for (int i = 0; i < count; i++) {
       out.writeValue(slots[head + i]);
     }

@@ -1,6 +1,7 @@
 package baton.steps.util;
 
 import baton.Entity;
+import baton.steps.Context;
 import baton.steps.jdk.Hashes;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
@@ -33,13 +34,18 @@ final class TableKeys {
         && HAS_DEFAULT_HASH.get(key.getClass());
   }
 
-  /** A frozen object is filed under the name that its copies share, any other by its address. */
+  /** An object that will stay frozen goes by the name that its copies share. */
+  static boolean isFiledByName(Object key) {
+    return Marks.isFrozen(Marks.of(key))
+        && !(Context.current() instanceof Context context
+            && context.values.showings.isOriginal(key));
+  }
+
   static int hashOf(Object key) {
     if (!hasNoHashOfItsOwn(key)) {
       return Hashes.of(key);
     }
-    long mark = Marks.of(key);
-    return Marks.isFrozen(mark) ? Long.hashCode(mark) : System.identityHashCode(key);
+    return isFiledByName(key) ? Long.hashCode(Marks.of(key)) : System.identityHashCode(key);
   }
 
   /** Whether the key can be hashed as soon as it is decoded, with no code of the application's. */

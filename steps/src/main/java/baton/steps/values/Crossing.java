@@ -15,19 +15,21 @@ import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
 import baton.steps.util.Node;
 import baton.steps.util.TrackedMap;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Set;
 
 /**
  * Copies values for another entity. An object that the sender can no longer reach is moved: its
- * copy may be changed. Any other is frozen, and so is its copy.
+ * copy may be changed. Any other is frozen, and so is its copy. An entity's own object is frozen
+ * only while {@link Showings} needs it to be.
  *
  * <p>The sender reaches an object through its state or its frames. The state is known at run time,
  * from the kept marks. A result's frames are gone, and the compiler speaks for an argument's.
  */
 final class Crossing implements Walk {
-  /** How many objects the transaction has frozen. With its position, this names the next. */
+  /**
+   * How many objects the transaction has frozen outside any entity. With its position, this names
+   * the next.
+   */
   long namesGiven;
 
   private final Context context;
@@ -38,7 +40,7 @@ final class Crossing implements Walk {
   private final ValueWriter writer;
   private final ValueReader reader;
   private final ByteWriter scratch = new ByteWriter();
-  private Set<Object> movedMaps = newIdentitySet();
+  private Set<Object> movedMaps = Showings.newIdentitySet();
   private long position;
   private CompiledEntity sender;
 
@@ -49,7 +51,7 @@ final class Crossing implements Walk {
     this.keeper = keeper;
     this.moves = moves;
     journal = context.journal;
-    heldArrays = new HeldArrays(journal, catalog);
+    heldArrays = new HeldArrays(context, catalog);
     writer = new ValueWriter(catalog);
     reader = new ValueReader(catalog, context);
   }
@@ -73,7 +75,7 @@ final class Crossing implements Walk {
     } finally {
       moves.clear();
       if (!movedMaps.isEmpty()) {
-        movedMaps = newIdentitySet();
+        movedMaps = Showings.newIdentitySet();
       }
       heldArrays.forget();
       this.sender = null;
@@ -89,7 +91,8 @@ final class Crossing implements Walk {
     int[] mutableCount = {0};
     Walk count =
         (value, _) -> {
-          mutableCount[0] += Marks.isFrozen(Marks.of(value)) ? 0 : 1;
+          long mark = Marks.of(value);
+          mutableCount[0] += Marks.isFrozen(mark) && !context.values.showings.isShown(mark) ? 0 : 1;
           return value == exception && mutableCount[0] <= 1;
         };
     try {
@@ -136,11 +139,11 @@ final class Crossing implements Walk {
     }
   }
 
-  private static Set<Object> newIdentitySet() {
-    return Collections.newSetFromMap(new IdentityHashMap<>(2));
-  }
-
   private void freeze(Object value) {
-    journal.freeze(value, Marks.name(position, namesGiven++));
+    if (sender != null) {
+      context.values.showings.show(value);
+    } else {
+      journal.freeze(value, Marks.name(position, namesGiven++));
+    }
   }
 }

@@ -1,14 +1,13 @@
 package baton.steps.values;
 
 import baton.Entity;
+import baton.steps.Context;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.codec.Catalog;
 import baton.steps.codec.Unencodable;
 import baton.steps.codec.ValueWriter;
 import baton.steps.codec.Walk;
 import baton.steps.journal.Journal;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Set;
 
 /**
@@ -16,21 +15,25 @@ import java.util.Set;
  * by their mark. An array must be searched for, so that is put off until one is met.
  */
 final class HeldArrays implements Walk {
+  private final Context context;
   private final Journal journal;
   private final ValueWriter writer;
   private final ByteWriter scratch = new ByteWriter();
   private Set<Object> reached;
   private boolean stateSearched;
 
-  HeldArrays(Journal journal, Catalog catalog) {
-    this.journal = journal;
+  HeldArrays(Context context, Catalog catalog) {
+    this.context = context;
+    journal = context.journal;
     writer = new ValueWriter(catalog);
   }
 
   boolean isHeld(Object array, Entity sender, long limitBytes) {
     if (reached == null) {
-      reached = Collections.newSetFromMap(new IdentityHashMap<>(2));
-      journal.removals().ofThisTransaction().forEach(value -> search(value, limitBytes));
+      reached = Showings.newIdentitySet();
+      Set<Object> removed = journal.removals().ofThisTransaction();
+      context.values.showings.lookingAway(
+          () -> removed.forEach(value -> search(value, limitBytes)));
     }
     if (!stateSearched && sender != null && !journal.arrays().isNewborn(array)) {
       stateSearched = true;

@@ -3,8 +3,11 @@ package baton.steps.values;
 import baton.Entity;
 import baton.steps.Context;
 import baton.steps.codec.Sizes;
+import baton.steps.journal.Barriers;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
+import baton.steps.util.Sequence;
+import baton.steps.util.TrackedMap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -62,6 +65,12 @@ public final class Identity {
 
   private static boolean isCopy(Object first, Object second) {
     long mark = Marks.of(first);
+    boolean isCollection = first instanceof Sequence || first instanceof TrackedMap;
+    if (isCollection && first.getClass() == second.getClass()) {
+      // An outdated copy no longer has its original's name.
+      Barriers.beforeReading(mark);
+      Barriers.beforeReading(Marks.of(second));
+    }
     return Marks.isFrozen(mark) && mark == Marks.of(second);
   }
 

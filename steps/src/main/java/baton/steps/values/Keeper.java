@@ -11,6 +11,7 @@ import baton.steps.codec.Walk;
 import baton.steps.journal.Additions;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
+import baton.steps.util.Node;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -115,12 +116,20 @@ final class Keeper implements Walk {
   }
 
   private boolean markKept(Object value, Object holder) {
-    if (value.getClass().isArray()) {
+    long mark = Marks.of(value);
+    if (Marks.isFrozen(mark)) {
+      context.values.showings.stored(value, mark);
+    } else if (value.getClass().isArray()) {
       journal.arrays().forgetNewborn(value);
-    } else if (!Marks.isFrozen(Marks.of(value))) {
+    } else if (canKeep(value)) {
       Marks.keep(value);
     }
     return true;
+  }
+
+  /** A map's live entry cannot be stored, and the mark would hide it from the next attempt. */
+  static boolean canKeep(Object value) {
+    return !(value instanceof Node<?, ?> node && node.owner() != null);
   }
 
   private void measure(CompiledEntity entity) {

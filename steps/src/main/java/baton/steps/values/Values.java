@@ -23,6 +23,8 @@ import baton.steps.journal.Journal;
  * is local or remote, so placement cannot change an answer.
  */
 public final class Values {
+  public final Showings showings;
+
   final Moves moves = new Moves();
 
   private final Context context;
@@ -38,6 +40,7 @@ public final class Values {
 
   public Values(Context context) {
     this.context = context;
+    showings = new Showings(context);
     journal = context.journal;
     additions = journal.additions();
   }
@@ -63,10 +66,12 @@ public final class Values {
   /** Writes what the transaction's next visit needs to {@link #restore}. */
   public void save(ByteWriter out) {
     out.writeUnsigned(crossing.namesGiven);
+    showings.save(out);
   }
 
   public void restore(ByteReader in) {
     crossing.namesGiven = in.readUnsigned();
+    showings.restore(in);
   }
 
   /**

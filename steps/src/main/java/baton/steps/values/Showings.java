@@ -1,0 +1,264 @@
+package baton.steps.values;
+
+import baton.steps.Cell;
+import baton.steps.Context;
+import baton.steps.Host;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Restorable;
+import baton.steps.util.Node;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Freezes that end with the transaction. An entity <em>shows</em> an object when it passes one that
+ * it still holds, as a getter does. The original is then frozen only during that transaction's
+ * visits to the entity, so showing changes no state. Two things may follow:
+ *
+ * <ul>
+ *   <li>An entity stores a copy. The sharing then outlasts the transaction, so the original is
+ *       <em>pinned</em>: frozen for good, just before the commit.
+ *   <li>The owner changes a collection that it has shown. Its copies are then <em>outdated</em>,
+ *       and reading one aborts.
+ * </ul>
+ *
+ * Shown objects are numbered, and their names are consecutive, so a mark gives away its number.
+ */
+public final class Showings {
+  public static final int NOBODY = -1;
+
+  /** Bounds a message. More pins than this are rounded up, and more changes are refused. */
+  private static final int MOST_RUNS = 256;
+
+  private static final long NAME_SPACE = -1;
+  private static final Restorable NO_CHANGE = (_, _, _) -> {};
+
+  private final Context context;
+  private final Ranges pinned = new Ranges();
+  private final Ranges outdated = new Ranges();
+  private long count;
+
+  /** A bit, by hash, for each entity that has shown anything. */
+  private long showerBits;
+
+  private int newestWorker = NOBODY;
+
+  private Host host;
+  private long position;
+  private Originals originals;
+
+  /** What this visit has frozen and must thaw, and the cells for which it has done that. */
+  private Set<Object> frozenNow = newIdentitySet();
+
+  private Set<Cell> frozenCells = newIdentitySet();
+  private boolean isLookingAway;
+
+  Showings(Context context) {
+    this.context = context;
+  }
+
+  /** The originals are what the transaction's last visit to this worker left, or null. */
+  public void beginVisit(long position, Host host, Originals originals) {
+    this.position = position;
+    if (this.host != host || originals != null) {
+      this.host = host;
+      this.originals = originals;
+    }
+  }
+
+  /** Thaws what this visit froze, and returns what the next one here needs. */
+  public Originals endVisit() {
+    Originals left = originals;
+    if (count != 0 || left != null) {
+      thawAll();
+      originals = null;
+      count = 0;
+      showerBits = 0;
+      newestWorker = NOBODY;
+      pinned.clear();
+      outdated.clear();
+    }
+    return left;
+  }
+
+  void save(ByteWriter out) {
+    out.writeUnsigned(count);
+    if (count != 0) {
+      out.writeLong(showerBits).writeSigned(newestWorker);
+      pinned.write(out);
+      outdated.write(out);
+    }
+  }
+
+  void restore(ByteReader in) {
+    count = in.readUnsigned();
+    if (count != 0) {
+      showerBits = in.readLong();
+      newestWorker = (int) in.readSigned();
+      pinned.read(in);
+      outdated.read(in);
+    }
+  }
+
+  /** Follows every entry into a cell. */
+  public void entered(Cell cell) {
+    if (count != 0 && cell != null && (showerBits & bitOf(cell)) != 0) {
+      freezeAgain(cell);
+    }
+  }
+
+  private void freezeAgain(Cell cell) {
+    Map<Long, Object> shown = originals == null ? null : originals.byCell.get(cell);
+    if (shown == null && host.hasCopies(cell)) {
+      // It may have shown things on another worker. A write makes the host give up its copies.
+      context.journal.record(NO_CHANGE, 0, 0, null);
+    } else if (shown != null && frozenCells.add(cell)) {
+      shown.forEach(this::freeze);
+    }
+  }
+
+  /** Only a guess can meet an object that is frozen already, by a later transaction. */
+  private void freeze(long number, Object value) {
+    if (!Marks.isFrozen(Marks.of(value))) {
+      frozenNow.add(value);
+      context.journal.freezeForNow(value, nameOf(number));
+    }
+  }
+
+  /** Freezes an object of the current entity's, which is about to be copied. */
+  void show(Object value) {
+    if (originals == null) {
+      originals = new Originals(newestWorker);
+      newestWorker = host.worker();
+    }
+    Cell cell = context.cell();
+    showerBits |= bitOf(cell);
+    frozenCells.add(cell);
+    originals.of(cell).put(count, value);
+    freeze(count++, value);
+  }
+
+  /** Notes that a frozen object has been stored. A map's entry cannot be, once it thaws. */
+  void stored(Object value, long mark) {
+    if (isShown(mark) && context.cell() != null && (!isOriginal(value) || value instanceof Node)) {
+      pinned.add(numberOf(mark));
+      if (pinned.runCount() > MOST_RUNS) {
+        pinned.joinLowestRuns();
+      }
+    }
+  }
+
+  /**
+   * Thaws the current entity's collection that has this mark, if its copies can be outdated. The
+   * fields of an application's subclass could be read unseen, so that must stay frozen.
+   */
+  public void takeBack(long mark) {
+    long number = numberOf(mark);
+    Object original = originalOf(mark);
+    if (original != null
+        && original.getClass().getPackage() == Node.class.getPackage()
+        && !pinned.contains(number)
+        && outdated.runCount() < MOST_RUNS
+        && frozenNow.remove(original)) {
+      originals.of(context.cell()).remove(number);
+      outdated.add(number);
+      thaw(original);
+    }
+  }
+
+  /** Aborts if the mark is that of an outdated copy. */
+  public void requireCurrent(long mark) {
+    if (isShown(mark) && outdated.contains(numberOf(mark)) && !isLookingAway) {
+      throw context.meter.unsupported(
+          "a use of a collection that its entity has changed since passing it."
+              + " Ask for it again, or make a copy before the change");
+    }
+  }
+
+  /** Runs bookkeeping that may meet outdated copies, although the application does not. */
+  void lookingAway(Runnable action) {
+    isLookingAway = true;
+    try {
+      action.run();
+    } finally {
+      isLookingAway = false;
+    }
+  }
+
+  /** Whether it is itself an object that the current entity has shown, and not a copy. */
+  public boolean isOriginal(Object value) {
+    return count != 0 && originalOf(Marks.of(value)) == value;
+  }
+
+  boolean isShown(long mark) {
+    return count != 0 && Marks.isFrozen(mark) && numberOf(mark) < count;
+  }
+
+  /** The worker that must pin its originals before the transaction commits, or {@link #NOBODY}. */
+  public int nextToPin() {
+    return pinned.runCount() == 0 ? NOBODY : newestWorker;
+  }
+
+  /**
+   * Takes this worker's turn. Returns false if it has shown nothing, and a repair is on its way.
+   */
+  public boolean pin(Consumer<Cell> enter) {
+    if (originals == null) {
+      return false;
+    }
+    originals.byCell.forEach(
+        (cell, shown) -> {
+          if (shown.keySet().stream().anyMatch(pinned::contains)) {
+            enter.accept(cell);
+            shown.forEach(this::pinIfStored);
+          }
+        });
+    newestWorker = originals.earlierWorker;
+    return true;
+  }
+
+  private void pinIfStored(long number, Object value) {
+    if (pinned.contains(number) && frozenNow.remove(value)) {
+      thaw(value);
+      context.journal.freeze(value, nameOf(number));
+    }
+  }
+
+  private Object originalOf(long mark) {
+    Map<Long, Object> shown = originals == null ? null : originals.byCell.get(context.cell());
+    return shown == null || !isShown(mark) ? null : shown.get(numberOf(mark));
+  }
+
+  static <T> Set<T> newIdentitySet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>(2));
+  }
+
+  private void thawAll() {
+    if (!frozenCells.isEmpty()) {
+      frozenNow.forEach(Showings::thaw);
+      frozenNow = newIdentitySet();
+      frozenCells = newIdentitySet();
+    }
+  }
+
+  /** It may have been stored while it was frozen, so it counts as kept. */
+  private static void thaw(Object value) {
+    Marks.thaw(value, Keeper.canKeep(value) ? Marks.KEPT : 0);
+  }
+
+  private long nameOf(long number) {
+    return (Marks.name(position, NAME_SPACE) + number) | Long.MIN_VALUE;
+  }
+
+  private long numberOf(long mark) {
+    return (mark - Marks.name(position, NAME_SPACE)) & Long.MAX_VALUE;
+  }
+
+  private static long bitOf(Cell cell) {
+    return 1L << Marks.name(cell.key.hashCode(), cell.type.number());
+  }
+}
