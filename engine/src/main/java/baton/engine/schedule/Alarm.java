@@ -13,8 +13,13 @@ enum Alarm {
   UNFINISHED,
   /** A transaction came to an object that it had not met, and that a huddle would need. */
   FOUND,
-  /** Some replies cannot be given until the closing round has arrived. */
+  /** Some replies cannot be given until the outcomes have arrived. */
   WAITING;
+
+  /** Whether any says that there is work left. */
+  static boolean isAnyPendingIn(Tally tally) {
+    return (tally.alarmBits() & ~FOUND.bitIf(true) & ~WAITING.bitIf(true)) != 0;
+  }
 
   int bitIf(boolean isRaised) {
     return isRaised ? 1 << ordinal() : 0;

@@ -4,7 +4,7 @@ package baton.engine.schedule;
 public enum Counter {
   BATCHES,
   ROUNDS,
-  /** Transactions that ended on this worker. */
+  /** Transactions whose outcome this worker recorded. */
   TRANSACTIONS,
   VISITS,
   /** Calls of entity methods and constructors, repeats included. */
@@ -40,6 +40,8 @@ public enum Counter {
   COPIES,
   /** Prefixes that started again because a copied object was written after all. */
   SPOILED_PREFIXES,
+  /** Rounds in which the outcomes were sent. Any beyond one for each prefix came too soon. */
+  OFFERS,
   OVERFULL_PREFIXES,
   DUPLICATE_REQUESTS,
   /** The work of the busiest worker, added up round by round. */

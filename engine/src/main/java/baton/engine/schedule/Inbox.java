@@ -1,4 +1,5 @@
 package baton.engine.schedule;
+import baton.engine.batch.Reply;
 
 import baton.engine.grid.Delivery;
 import baton.engine.state.StateKey;
@@ -20,6 +21,8 @@ final class Inbox {
 
   /** Pairs of transaction and hop. Like visits, aborts must wait for the round's retractions. */
   private final IntList aborts = new IntArrayList();
+
+  private boolean acceptsOffers;
 
   Inbox(
       Worksite site,
@@ -58,7 +61,8 @@ final class Inbox {
   }
 
   /** Must follow {@link #readBroadcasts}. Returns how many there were. */
-  int readMessages(Delivery delivery) {
+  int readMessages(Delivery delivery, boolean acceptsOffers) {
+    this.acceptsOffers = acceptsOffers;
     for (int i = 0; i < aborts.size(); i += 2) {
       speculation.abort(aborts.getInt(i), aborts.getInt(i + 1));
     }
@@ -84,13 +88,27 @@ final class Inbox {
       }
       case SCOUT -> scouts.arrive(readNumber(in), readType(in), in.readString());
       case LOAN -> lending.borrow(readType(in), in.readString(), in.readBytes(), in.readBoolean());
-      case HOMECOMING -> site.timelines().replace(readType(in), in.readString(), in.readBytes());
+      case HOMECOMING -> readHomecoming(readType(in), in.readString(), in.readBytes());
       case BELONGING -> belongings.arrive(in);
       case GIVE_BACK -> lending.takeBack(readNumber(in), in.readBytes());
       case RECALL -> lending.recall(readNumber(in));
-      case RECORD -> ledger.record(readNumber(in), RequestRecord.readReply(in));
+      case RECORD, OUTCOME -> readOutcome(kind, readNumber(in), RequestRecord.readReply(in));
       case REPLY -> ledger.reply(readNumber(in), RequestRecord.readReply(in));
       default -> throw new IllegalStateException(kind + " was not broadcast");
+    }
+  }
+
+  private void readHomecoming(EntityType type, String key, byte[] state) {
+    if (acceptsOffers) {
+      lending.welcomeHome(type, key, state);
+    }
+  }
+
+  private void readOutcome(Kind kind, int transaction, Reply reply) {
+    if (acceptsOffers && kind == Kind.RECORD) {
+      ledger.record(transaction, reply);
+    } else if (acceptsOffers) {
+      ledger.reply(transaction, reply);
     }
   }
 

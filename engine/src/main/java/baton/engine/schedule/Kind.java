@@ -18,6 +18,7 @@ enum Kind {
   GIVE_BACK,
   RECALL,
   RECORD,
+  OUTCOME,
   REPLY,
 
   // To everyone.

@@ -84,6 +84,7 @@ final class Ledger {
     if (claim == null) {
       throw new IllegalStateException("position " + reply.position() + " ended without a claim");
     }
+    site.counters().increment(Counter.TRANSACTIONS);
     site.overlay().write(claim.name, new RequestRecord(claim.fingerprint, reply).encode(scratch));
   }
 

@@ -47,13 +47,19 @@ final class Lending {
 
   void takeBack(int ticket, byte[] state) {
     Timeline timeline = site.timelines().inPrefix().get(ticket);
-    timeline.givenBack = timeline.isRecalled ? null : state;
+    if (!timeline.isRecalled) {
+      timeline.givenBack = state;
+    }
   }
 
   void recall(int ticket) {
-    Timeline timeline = site.timelines().inPrefix().get(ticket);
-    timeline.isRecalled = true;
-    timeline.givenBack = null;
+    site.timelines().inPrefix().get(ticket).recall();
+  }
+
+  void welcomeHome(EntityType type, String key, byte[] state) {
+    Timeline timeline = site.timelines().find(type, key);
+    timeline.recall(); // The real recall may come later in the same round.
+    timeline.givenBack = state;
   }
 
   /** An object that was not written need not travel: its owner still has that state. */

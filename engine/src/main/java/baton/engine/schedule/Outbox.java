@@ -80,11 +80,11 @@ final class Outbox {
   }
 
   void loan(int worker, Timeline timeline, byte[] state) {
-    object(worker, Kind.LOAN, timeline, state).writeBoolean(timeline.isCopied);
+    object(to(worker, Kind.LOAN), timeline, state).writeBoolean(timeline.isCopied);
   }
 
   void homecoming(int owner, Timeline timeline, byte[] state) {
-    object(owner, Kind.HOMECOMING, timeline, state);
+    object(aside(owner, Kind.HOMECOMING), timeline, state);
   }
 
   /** Lends an object for one transaction alone. {@code ticket} names it in what comes back. */
@@ -104,8 +104,10 @@ final class Outbox {
     aside(lender, Kind.RECALL).writeUnsigned(ticket);
   }
 
-  void record(int recordKeeper, int transaction, Reply reply) {
-    RequestRecord.writeReply(to(recordKeeper, Kind.RECORD).writeUnsigned(transaction), reply);
+  void outcome(ReplyRoute route, int transaction, Reply reply) {
+    ByteWriter record = aside(route.recordKeeper(), Kind.RECORD);
+    RequestRecord.writeReply(record.writeUnsigned(transaction), reply);
+    RequestRecord.writeReply(aside(route.origin(), Kind.OUTCOME).writeUnsigned(transaction), reply);
   }
 
   void reply(int origin, int transaction, Reply reply) {
@@ -116,9 +118,8 @@ final class Outbox {
     return to(worker, kind).writeUnsigned(transaction).writeUnsigned(self).writeString(key);
   }
 
-  private ByteWriter object(int worker, Kind kind, Timeline timeline, byte[] state) {
-    ByteWriter out = to(worker, kind).writeUnsigned(timeline.type.number());
-    return out.writeString(timeline.key).writeBytes(state);
+  private static ByteWriter object(ByteWriter out, Timeline timeline, byte[] state) {
+    return out.writeUnsigned(timeline.type.number()).writeString(timeline.key).writeBytes(state);
   }
 
   private ByteWriter to(int worker, Kind kind) {

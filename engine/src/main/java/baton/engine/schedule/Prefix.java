@@ -27,8 +27,8 @@ final class Prefix {
     RUNNING,
     /** The reports for a huddle plan are on their way. */
     REPORTING,
-    /** The outcomes and the lent objects are on their way. */
-    CLOSING,
+    /** The outcomes and the lent objects are on their way, and stand if nothing else is. */
+    OFFERING,
     /** So are the replies that had to wait for those. */
     ANSWERING
   }
@@ -43,6 +43,7 @@ final class Prefix {
   private final Tuning tuning;
   private final PolicyChooser.Choice choice;
   private final Guess guess;
+  private final int expectedLastRound;
   private final Scouts scouts;
   private final Speculation speculation;
   private final Ledger ledger;
@@ -50,6 +51,7 @@ final class Prefix {
   private final Inbox inbox;
   private Phase phase = Phase.RUNNING;
   private int roundCount;
+  private int lastBusyRound;
   private int huddleCount;
   private int roundsSinceHuddle;
   private long roundWork;
@@ -64,7 +66,9 @@ final class Prefix {
       Tuning tuning,
       PolicyChooser.Choice choice,
       Guess guess,
+      int expectedLastRound,
       boolean copies) {
+    this.expectedLastRound = expectedLastRound;
     this.site = site;
     this.window = window;
     outbox = new Outbox(exchange, site.self(), site.counters());
@@ -82,8 +86,9 @@ final class Prefix {
     inbox = new Inbox(site, speculation, ledger, lending, belongings, scouts);
   }
 
-  int roundCount() {
-    return roundCount;
+  /** The last round in which anything ran or was sent, apart from the outcomes. */
+  int lastBusyRound() {
+    return lastBusyRound;
   }
 
   long criticalPathWork() {
@@ -140,19 +145,25 @@ final class Prefix {
     roundCount++;
     roundsSinceHuddle++;
     criticalPathWork += tally.peakWork();
-    digest += tally.digest();
-    return switch (phase) {
-      case RUNNING, REPORTING -> {
-        if (Alarm.OVERFULL.isRaisedIn(tally) || Alarm.SPOILED.isRaisedIn(tally)) {
-          abandon();
-          yield Alarm.OVERFULL.isRaisedIn(tally) ? Progress.OVERFULL : Progress.SPOILED;
-        }
-        guess.follow(tally, roundCount);
-        int pendingBits = tally.alarmBits() & ~Alarm.FOUND.bitIf(true);
-        yield tally.messageCount() == 0 && pendingBits == 0 ? close(delivery) : run(delivery);
-      }
-      case CLOSING, ANSWERING -> finish(delivery);
-    };
+    if (phase == Phase.ANSWERING) {
+      inbox.readMessages(delivery, false);
+      return Progress.SETTLED;
+    }
+    if (Alarm.OVERFULL.isRaisedIn(tally) || Alarm.SPOILED.isRaisedIn(tally)) {
+      abandon();
+      return Alarm.OVERFULL.isRaisedIn(tally) ? Progress.OVERFULL : Progress.SPOILED;
+    }
+    guess.follow(tally, roundCount);
+    if (tally.messageCount() > 0 || Alarm.isAnyPendingIn(tally)) {
+      lastBusyRound = roundCount;
+      return run(delivery);
+    }
+    if (phase == Phase.OFFERING) {
+      return settle(delivery);
+    }
+    inbox.readMessages(delivery, false); // Only asides, which the tally leaves out.
+    roundWork = 0;
+    return offer();
   }
 
   void discard() {
@@ -171,7 +182,7 @@ final class Prefix {
           new HuddlePlan(
               reports, window.count(), site.placement().workerCount(), guess.huddlesEveryone()));
     }
-    roundWork = inbox.readMessages(delivery);
+    roundWork = inbox.readMessages(delivery, false);
     ledger.judge();
     scouts.register();
     boolean endsGuess = !isHuddling && guess.endsWith(delivery.tally(), roundCount, policy());
@@ -180,7 +191,12 @@ final class Prefix {
       scouts.atHorizon();
     }
     // A report must be the last word of its round, and loans must arrive before any visit to them.
-    runVisits(phase == Phase.RUNNING && !isHuddling && isSparse(delivery.tally().messageCount()));
+    boolean isOrdinary = phase == Phase.RUNNING && !isHuddling;
+    boolean maySprint = isOrdinary && isSparse(delivery.tally().messageCount());
+    runVisits(maySprint);
+    if (isOrdinary && !maySprint && roundCount == expectedLastRound) {
+      return offer();
+    }
     if (phase == Phase.REPORTING) {
       outbox.report(
           HuddlePlan.report(site.timelines(), scouts.heldBack(), guess.isBeingCutShort()));
@@ -238,21 +254,25 @@ final class Prefix {
     site.counters().add(Counter.HUDDLE_CAPS, huddleCount == tuning.mostHuddles() ? 1 : 0);
   }
 
-  /** Nothing is in flight and nothing is hot, so what has run equals the serial run. */
-  private Progress close(Delivery delivery) {
-    inbox.readMessages(delivery); // Only what borrowers gave back, which the tally leaves out.
-    countCalls();
-    long ownDigest = speculation.sendOutcomes();
+  /** Says how the prefix ends, if this round turns out to have left nothing to do. */
+  private Progress offer() {
+    site.counters().increment(Counter.OFFERS);
+    long ownDigest = speculation.offerOutcomes();
     lending.sendHome();
-    outbox.finishRound(Alarm.WAITING.bitIf(ledger.hasWaiting()), 0, ownDigest);
-    phase = Phase.CLOSING;
-    noteHottestKeys();
-    site.timelines().commit(tuning.cacheBytes());
+    int alarmBits = speculation.alarmBits() | Alarm.WAITING.bitIf(ledger.hasWaiting());
+    outbox.finishRound(alarmBits, roundWork, ownDigest);
+    phase = Phase.OFFERING;
     return Progress.CLOSING;
   }
 
-  private Progress finish(Delivery delivery) {
-    inbox.readMessages(delivery);
+  /** Nothing is in flight and nothing is hot, so what has run equals the serial run. */
+  private Progress settle(Delivery delivery) {
+    digest = delivery.tally().digest();
+    countCalls();
+    speculation.freeParkedFrames();
+    inbox.readMessages(delivery, true);
+    noteHottestKeys();
+    site.timelines().commit(tuning.cacheBytes());
     ledger.answerWaiting();
     if (!Alarm.WAITING.isRaisedIn(delivery.tally())) {
       return Progress.SETTLED;

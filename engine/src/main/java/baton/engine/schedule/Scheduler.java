@@ -34,6 +34,7 @@ public final class Scheduler {
   }
 
   private static final int PREFIXES_WITHOUT_COPIES = 64;
+  private static final int ROUNDS_TO_SETTLE = 2;
 
   private final Tuning tuning;
   private final Effects effects;
@@ -42,6 +43,7 @@ public final class Scheduler {
   private final PolicyChooser chooser;
   private final PrefixSizer sizer;
   private final Horizon horizon;
+  private final Finale finale = new Finale();
   private final Worksite site;
   private int prefixesUntilCopies;
   private boolean isAdvancing;
@@ -170,20 +172,23 @@ public final class Scheduler {
     window = window.startingAt(position, chooser.pick(window.count()));
     PolicyChooser.Choice choice = chooser.choice(window.count());
     Guess guess = horizon.newGuess(window.count());
-    prefix = new Prefix(site, window, exchange, tuning, choice, guess, prefixesUntilCopies == 0);
+    prefix = new Prefix(site, window, exchange, tuning, choice, guess, finale.expectedRound(), prefixesUntilCopies == 0);
     prefix.start();
   }
 
   private void settlePrefix() {
+    finale.learn(prefix.lastBusyRound());
+    // Whether an early offer saved one is luck, and no merit of the policy or the guess.
+    int rounds = prefix.lastBusyRound() + ROUNDS_TO_SETTLE;
     chooser.learn(
         window.count(),
-        prefix.roundCount(),
+        rounds,
         prefix.criticalPathWork(),
         prefix.guess().hasHuddled());
     counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
     sizer.learn(window.count(), prefix.wasTiedByChance());
-    horizon.learn(prefix.guess(), window.count(), prefix.roundCount());
+    horizon.learn(prefix.guess(), window.count(), rounds);
     counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
     site.wanderers().prefixSettled();
     digest += prefix.digest();

@@ -43,6 +43,11 @@ final class Speculation {
   private final BitSet due = new BitSet();
   private final BitSet cancelled = new BitSet();
   private final BitSet huddledHere = new BitSet();
+
+  // Those that ever ended here, or left a frame here. They spare the end a look at every stay.
+  private final BitSet ended = new BitSet();
+  private final BitSet parked = new BitSet();
+
   private final Int2IntMap abortHops = new Int2IntOpenHashMap();
   private final Int2IntMap retractedThisRound = new Int2IntOpenHashMap();
   private final BitSet droppedThisRound = new BitSet();
@@ -187,34 +192,35 @@ final class Speculation {
   }
 
   /** Sends off the outcomes of the transactions that ended here, and returns their digest. */
-  long sendOutcomes() {
+  long offerOutcomes() {
     long digest = 0;
-    for (Stay stay : stays) {
-      if (stay == null) {
-        continue;
-      }
-      stay.parking.clear(); // An abort that cannot be caught leaves frames behind.
-      Reply reply = stay.lastVisit == null ? null : replyOf(stay);
-      if (reply != null) {
-        outbox.record(stay.route.recordKeeper(), stay.transaction, reply);
-        outbox.reply(stay.route.origin(), stay.transaction, reply);
+    for (int at = ended.nextSetBit(0); at >= 0; at = ended.nextSetBit(at + 1)) {
+      if (stays[at] instanceof Stay stay && replyOf(stay) instanceof Reply reply) {
+        outbox.outcome(stay.route, at, reply);
         digest += Fingerprint.of(reply.position(), reply.body());
-        site.counters().increment(Counter.TRANSACTIONS);
       }
     }
     return digest;
   }
 
+  /** An abort that cannot be caught leaves frames behind. */
+  void freeParkedFrames() {
+    for (int at = parked.nextSetBit(0); at >= 0; at = parked.nextSetBit(at + 1)) {
+      if (stays[at] != null) {
+        stays[at].parking.clear();
+      }
+    }
+  }
+
+  /** Null unless the transaction, as things stand, ends here. */
   private Reply replyOf(Stay stay) {
-    return switch (stay.lastVisit.outcome) {
-      case Outcome.Committed(byte[] result) ->
-          window.replyOf(stay.transaction, Reply.Status.COMMITTED, result);
-      case Outcome.Aborted(byte[] error) ->
-          window.replyOf(stay.transaction, Reply.Status.ABORTED, error);
-      case Outcome.Call _, Outcome.Return _ -> null;
-      case Outcome.Stranded _ ->
-          throw new IllegalStateException("settled with " + stay.transaction + " stranded");
-    };
+    Outcome outcome = stay.lastVisit == null ? null : stay.lastVisit.outcome;
+    if (outcome instanceof Outcome.Committed(byte[] result)) {
+      return window.replyOf(stay.transaction, Reply.Status.COMMITTED, result);
+    }
+    return outcome instanceof Outcome.Aborted(byte[] error)
+        ? window.replyOf(stay.transaction, Reply.Status.ABORTED, error)
+        : null;
   }
 
   private void recallStrays() {
@@ -279,6 +285,12 @@ final class Speculation {
         };
     site.tracker().endVisit(outcome);
     belongings.putAway(stay, outcome);
+    if (outcome instanceof Outcome.Committed || outcome instanceof Outcome.Aborted) {
+      ended.set(stay.transaction);
+    }
+    if (!stay.parking.isEmpty()) {
+      parked.set(stay.transaction);
+    }
     return outcome;
   }
 

@@ -31,10 +31,10 @@ final class Timeline extends Cell {
   int lentTo = HERE;
   boolean isBorrowed;
 
-  /** What its borrower gave back early, if it was lent as a belonging. */
+  /** The state that its borrower left it in, if that was changed. */
   byte[] givenBack;
 
-  /** Whatever was given back is void, even if it has yet to arrive. */
+  /** What was given back as a belonging is void, even if it has yet to arrive. */
   boolean isRecalled;
 
   /** Several workers hold it, so nobody may write it. */
@@ -133,6 +133,13 @@ final class Timeline extends Cell {
     entity = null;
     isDecoded = false;
     forgetVisits();
+  }
+
+  void recall() {
+    if (!isRecalled) {
+      isRecalled = true;
+      givenBack = null;
+    }
   }
 
   void leavePrefix() {

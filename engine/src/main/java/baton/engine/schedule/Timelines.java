@@ -37,6 +37,11 @@ final class Timelines {
     this.runner = runner;
   }
 
+  /** Returns null unless this prefix has met the object here. */
+  Timeline find(EntityType type, String key) {
+    return table.find(type, key);
+  }
+
   /** Returns null if the object is on another worker now. */
   Timeline findHere(EntityType type, String key) {
     Timeline timeline = table.find(type, key);
@@ -125,14 +130,6 @@ final class Timelines {
     }
   }
 
-  /** A lent object has come home changed. */
-  void replace(EntityType type, String key, byte[] state) {
-    StateKey name = new StateKey(type.name(), key);
-    changedTypes.set(type.number());
-    cache.remove(name);
-    overlay.write(name, state);
-  }
-
   /** Between prefixes. Returns null if there is no such entity. */
   byte[] inspect(StateKey name) {
     Timeline timeline = cache.get(name);
@@ -167,14 +164,14 @@ final class Timelines {
         .toList();
   }
 
-  /** Makes the prefix's writes the settled state. Borrowed objects must have been sent home. */
+  /** Makes the prefix's writes the settled state. Lent objects must be home. */
   void commit(long cacheBytes) {
     for (Timeline timeline : inPrefix) {
       if (timeline.lastWrite != null && timeline.encoded != Timeline.ABSENT) {
         changedTypes.set(timeline.type.number());
       }
       if (timeline.givenBack != null) {
-        replace(timeline.type, timeline.key, timeline.givenBack);
+        commitGivenBack(timeline);
       } else if (!timeline.isBorrowed) {
         commit(timeline);
       }
@@ -201,6 +198,14 @@ final class Timelines {
     cache.values().removeIf(timeline -> !timeline.isUsedSinceCut);
     cache.values().forEach(timeline -> timeline.isUsedSinceCut = false);
     cachedBytes = 0;
+  }
+
+  private void commitGivenBack(Timeline timeline) {
+    changedTypes.set(timeline.type.number());
+    if (timeline.isCached) {
+      cache.remove(timeline.name());
+    }
+    overlay.write(timeline.name(), timeline.givenBack);
   }
 
   private void flush(Timeline timeline) {
