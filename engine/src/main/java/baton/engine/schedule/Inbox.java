@@ -1,6 +1,6 @@
 package baton.engine.schedule;
-import baton.engine.batch.Reply;
 
+import baton.engine.batch.Reply;
 import baton.engine.grid.Delivery;
 import baton.engine.state.StateKey;
 import baton.steps.EntityType;

@@ -172,7 +172,16 @@ public final class Scheduler {
     window = window.startingAt(position, chooser.pick(window.count()));
     PolicyChooser.Choice choice = chooser.choice(window.count());
     Guess guess = horizon.newGuess(window.count());
-    prefix = new Prefix(site, window, exchange, tuning, choice, guess, finale.expectedRound(), prefixesUntilCopies == 0);
+    prefix =
+        new Prefix(
+            site,
+            window,
+            exchange,
+            tuning,
+            choice,
+            guess,
+            finale.expectedRound(),
+            prefixesUntilCopies == 0);
     prefix.start();
   }
 
@@ -180,11 +189,7 @@ public final class Scheduler {
     finale.learn(prefix.lastBusyRound());
     // Whether an early offer saved one is luck, and no merit of the policy or the guess.
     int rounds = prefix.lastBusyRound() + ROUNDS_TO_SETTLE;
-    chooser.learn(
-        window.count(),
-        rounds,
-        prefix.criticalPathWork(),
-        prefix.guess().hasHuddled());
+    chooser.learn(window.count(), rounds, prefix.criticalPathWork(), prefix.guess().hasHuddled());
     counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
     sizer.learn(window.count(), prefix.wasTiedByChance());
