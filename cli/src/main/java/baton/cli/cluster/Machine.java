@@ -62,7 +62,8 @@ record Machine(int cores, long memoryMegabytes) {
   List<String> workerFlags(int workerCount) {
     return workerCount <= 2 * cores
         ? List.of()
-        : List.of("--set=heartbeatMillis=400", "--set=silenceMillis=3000");
+        : List.of(
+            "--set=heartbeatMillis=400", "--set=detourMillis=400", "--set=silenceMillis=3000");
   }
 
   List<String> logOptions() {

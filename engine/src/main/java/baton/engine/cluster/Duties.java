@@ -94,6 +94,7 @@ final class Duties {
       household.shelf().resumeOthersSoon();
     }
     scribe.tick();
+    deltaWriter.tick();
     baseWriter.tick();
     reports.blameLaggards(trouble);
   }

@@ -19,6 +19,7 @@ import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Post;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -157,7 +158,10 @@ public final class Founding {
     if (allHere || environment.now() - lastArrivalAt >= gatheringPatienceMillis) {
       gathering = false;
       List<Member> members = new ArrayList<>(List.of(environment.self));
-      members.addAll(gathered.values());
+      // Workers on one host then share a row of the grid, whose packets need not leave it.
+      gathered.values().stream()
+          .sorted(Comparator.comparing(Member::address))
+          .forEach(members::add);
       record(Planner.afterFailure(history.roster(), members));
     }
   }

@@ -2,12 +2,14 @@ package baton.engine.cluster.snapshot;
 
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
+import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.storage.Shelf;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Message.Report;
@@ -28,6 +30,15 @@ public final class DeltaWriter {
   /** A larger copy would hold up pings and rounds, so that standby is left to read the log. */
   private static final int MAX_COPY_BYTES = 16 << 20;
 
+  /** What the log is taken to accept. Far more at once loses packets, and stalls other paths. */
+  private static final int LOG_BYTES_PER_MILLI = 250_000;
+
+  /** A few workers with large deltas are no crowd, and need not wait for each other. */
+  private static final int LONGEST_TURN_MILLIS = 3;
+
+  /** A delta that waits for its turn at the log. */
+  private record Turn(long dueMillis, long number, List<Chunk> chunks) {}
+
   private record Packed(List<Chunk> chunks, Map<Integer, byte[]> copiesByStandby) {}
 
   private final Environment environment;
@@ -42,6 +53,7 @@ public final class DeltaWriter {
   private Scheduler scheduler;
   private long cutNumber;
   private long storedNumber;
+  private Turn turn;
   private Report unsent;
 
   public DeltaWriter(
@@ -78,6 +90,13 @@ public final class DeltaWriter {
     jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
   }
 
+  public void tick() {
+    if (turn != null && environment.realMillis() >= turn.dueMillis()) {
+      append(turn.number(), turn.chunks());
+      turn = null;
+    }
+  }
+
   /** Whether a delta is in the log, and its report waits only for this worker's disk. */
   public boolean awaitsDisk() {
     return unsent != null;
@@ -102,8 +121,26 @@ public final class DeltaWriter {
             (standby, frame) ->
                 environment.effects.send(channel.roster().member(standby).address(), frame));
     List<Chunk> chunks = packed.chunks();
+    long bytes = bytesOf(chunks);
+    environment.count("delta_bytes", bytes);
+    turn = new Turn(environment.realMillis() + waitMillis(bytes), number, chunks);
+    tick();
+  }
+
+  /** The workers append one after another, but all within the first half of the period. */
+  private long waitMillis(long bytes) {
+    int workerCount = channel.roster().size();
+    long allMillis =
+        Math.min(
+            workerCount
+                * Math.min(bytes, LONGEST_TURN_MILLIS * LOG_BYTES_PER_MILLI)
+                / LOG_BYTES_PER_MILLI,
+            Timeouts.of(environment.settings, workerCount).snapshotMillis() / 2);
+    return allMillis * channel.self() / workerCount - Settings.TICK_MILLIS;
+  }
+
+  private void append(long number, List<Chunk> chunks) {
     int choice = channel.self();
-    environment.count("delta_bytes", bytesOf(chunks));
     jobs.insist(
         failures -> Chunk.appendAll(environment.log, Streams.state(choice + failures), chunks),
         parts -> {

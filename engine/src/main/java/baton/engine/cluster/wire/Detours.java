@@ -12,11 +12,12 @@ import java.util.List;
  *
  * <p>An overdue ping is followed by a probe through a relay. If the probe's echo wins, the path is
  * at fault and not the worker. Whatever the echo lacks is then sent again, and messages go both
- * ways until a ping is answered. The direct way still carries every message in order, so nothing
- * rests on a detour.
+ * ways for a while. The direct way still carries every message in order, so nothing rests on a
+ * detour.
  */
 final class Detours {
-  static final int DIRECT = -1;
+  /** A connection that has stood still is slow for a while, since TCP has backed off. */
+  private static final int HEARTBEATS_IN_A_DETOUR = 4;
 
   /** A path that is silent for this many times the limit is cut, and one of its ends must go. */
   private static final int MOST_SILENCES_EXCUSED = 4;
@@ -42,17 +43,18 @@ final class Detours {
     if (keptBytes > environment.settings.maxUnconfirmedBytes) {
       keepLast(link, 0);
     }
-    if (link.via != DIRECT) {
+    if (environment.now() < link.detouredUntil) {
       relay(link.via, link.worker, frame);
     }
   }
 
-  void confirmed(Link link) {
-    keepLast(link, link.sent - link.confirmed);
+  /** That many messages have arrived, one way or the other. */
+  void arrived(Link link, long count) {
+    keepLast(link, link.sent - count);
   }
 
   void probeIfOverdue(Link link) {
-    if (environment.now() - link.unansweredSince >= timeouts.detourMillis()) {
+    if (environment.now() - link.waitingSince() >= timeouts.detourMillis()) {
       probe(link);
     }
   }
@@ -63,7 +65,8 @@ final class Detours {
     if (now < link.nextProbeAt) {
       return;
     }
-    link.nextProbeAt = now + Math.max(timeouts.detourMillis(), (now - link.unansweredSince) / 4);
+    long pauseMillis = Math.min((now - link.waitingSince()) / 2, timeouts.heartbeatMillis());
+    link.nextProbeAt = now + Math.max(timeouts.detourMillis(), pauseMillis);
     int[] relays = relaysOf(link);
     if (relays.length > 0) {
       int via = relays[(self + link.probeCount++) % relays.length];
@@ -76,15 +79,16 @@ final class Detours {
     relay(via, link.worker, Frame.CODEC.encode(echo));
   }
 
-  /** The link must already have been told of the echo's count. */
   void echoed(Link link, Frame.Echo echo, int via) {
-    if (link.unansweredSince > echo.sentAt()) {
-      return;
+    arrived(link, echo.count());
+    long now = environment.now();
+    if (link.unansweredSince <= echo.sentAt()) {
+      link.lastOvertakenAt = now;
     }
-    environment.count("detours", link.via == DIRECT ? 1 : 0);
-    link.via = via;
-    link.lastDetouredAt = environment.now();
-    if (link.kept.size() == link.sent - link.confirmed) {
+    if (link.unconfirmedSince <= echo.sentAt()) {
+      environment.count("detours", now < link.detouredUntil ? 0 : 1);
+      link.via = via;
+      link.detouredUntil = now + HEARTBEATS_IN_A_DETOUR * timeouts.heartbeatMillis();
       link.kept.forEach(frame -> relay(via, link.worker, frame));
     }
   }
@@ -92,7 +96,7 @@ final class Detours {
   /** Whether the worker has lately been heard the long way round, for a time that may yet end. */
   boolean excusesSilence(Link link) {
     long now = environment.now();
-    return link.lastDetouredAt > now - timeouts.silenceMillis()
+    return link.lastOvertakenAt > now - timeouts.silenceMillis()
         && now - link.unansweredSince < MOST_SILENCES_EXCUSED * timeouts.silenceMillis();
   }
 

@@ -28,11 +28,20 @@ final class Link {
 
   int probeCount;
   long nextProbeAt;
-  int via = Detours.DIRECT;
-  long lastDetouredAt = Long.MIN_VALUE;
+
+  /** When an echo last came before the answer to an earlier ping. */
+  long lastOvertakenAt = Long.MIN_VALUE;
+
+  int via;
+  long detouredUntil = Long.MIN_VALUE;
 
   Link(int worker) {
     this.worker = worker;
+  }
+
+  /** A ping is answered twice, on two connections, and either may stand still alone. */
+  long waitingSince() {
+    return Math.min(unansweredSince, unconfirmedSince);
   }
 
   long meanRoundTripMillis() {

@@ -122,7 +122,6 @@ public final class Links {
     if (frame instanceof Frame.Probe probe) {
       probed(link(probe.from()), probe, relayed.via());
     } else if (frame instanceof Frame.Echo echo) {
-      confirm(link(echo.from()), echo.count());
       detours.echoed(link(echo.from()), echo, relayed.via());
     } else if (frame instanceof Numbered numbered && take(numbered)) {
       return Optional.of(numbered);
@@ -140,7 +139,10 @@ public final class Links {
   }
 
   public void confirmed(Frame.Received receipt) {
-    confirm(link(receipt.from()), receipt.count());
+    Link link = link(receipt.from());
+    link.confirmed = Math.max(link.confirmed, receipt.count());
+    link.unconfirmedSince = NEVER;
+    detours.arrived(link, link.confirmed);
   }
 
   public void answered(Pong pong) {
@@ -150,9 +152,8 @@ public final class Links {
       return;
     }
     link.unansweredSince = NEVER;
-    link.via = Detours.DIRECT;
     link.lastAnsweredPingAt = Math.max(link.lastAnsweredPingAt, pong.ping().sentAt());
-    if (pong.ping().sentAt() > link.lastDetouredAt) { // Else it timed the path, not the worker.
+    if (pong.ping().sentAt() > link.lastOvertakenAt) { // Else it timed the path, not the worker.
       link.roundTripsMillis += environment.now() - pong.ping().sentAt();
       link.roundTrips++;
     }
@@ -214,16 +215,10 @@ public final class Links {
     return true;
   }
 
-  private void confirm(Link link, long count) {
-    link.confirmed = Math.max(link.confirmed, count);
-    link.unconfirmedSince = NEVER;
-    detours.confirmed(link);
-  }
-
   /** TCP needs both directions, so this end is probably in the same trouble. */
   private void probed(Link link, Frame.Probe probe, int via) {
     detours.echo(link, probe, via);
-    if (link.unansweredSince == NEVER && link.confirmed < link.sent) {
+    if (link.unconfirmedSince == NEVER && link.confirmed < link.sent) {
       ping(link);
       detours.probe(link);
     }
