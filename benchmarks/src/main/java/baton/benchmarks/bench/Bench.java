@@ -63,7 +63,7 @@ final class Bench {
       for (Stage stage : schedule.runs()) {
         chores.meetOtherShares("run" + runs.size());
         if (faultyAnswers.isEmpty()) {
-          runs.add(measure(driver, stage));
+          runs.add(measure(driver, stage, settings.faultOfRun(runs.size()).map(Fault::parse)));
         }
       }
       chores.meetOtherShares("audit");
@@ -111,8 +111,7 @@ final class Bench {
     }
   }
 
-  private Run measure(Driver driver, Stage stage) throws IOException, InterruptedException {
-    Optional<Fault> fault = Fault.parse(settings.fault());
+  private Run measure(Driver driver, Stage stage, Optional<Fault> fault) throws IOException, InterruptedException {
     Traffic traffic = start(driver, stage);
     long startMillis =
         System.currentTimeMillis() + (traffic.zeroNanos() - System.nanoTime()) / 1_000_000;

@@ -1,5 +1,6 @@
 package baton.benchmarks.bench;
 
+import java.util.stream.Stream;
 import baton.benchmarks.cluster.Baton;
 import baton.benchmarks.cluster.Cluster;
 import baton.benchmarks.cluster.ClusterOptions;
@@ -81,7 +82,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "WHAT:WHOM@S",
       description =
-          "In each run, kill (with its disk) or freeze the hot, leader, worker or log node at second S, as in kill:hot@20. Give outside@S for a fault that you cause yourself.")
+          "In each run, kill (with its disk) or freeze the hot, leader, worker or log node at second S, as in kill:hot@20. Several, with commas, are used in turn. Give outside@S for a fault that you cause yourself.")
   String fault;
 
   @Option(
@@ -171,7 +172,8 @@ public final class BenchCommand implements Callable<Integer> {
         "--bulk, --in-flight and --threads must be above 0.");
     require(share.count() == 1 || seed != null, "Drivers that --share a run need a common --seed.");
     require(
-        Fault.parse(fault).map(Fault::second).orElse(0) < seconds,
+        fault == null
+            || Stream.of(fault.split(",")).allMatch(each -> Fault.parse(each).second() < seconds),
         "The --fault must come before the run ends.");
     long chosenSeed = seed != null ? seed : new SecureRandom().nextLong(1L << 48);
     return new Settings(

@@ -27,19 +27,14 @@ record Fault(Harm harm, Victim victim, int second) {
   private static final Pattern FORM =
       Pattern.compile("(?:(KILL|FREEZE):(HOT|LEADER|WORKER|LOG)|OUTSIDE)@(\\d{1,6})");
 
-  /** Takes null for no fault. */
-  static Optional<Fault> parse(String text) {
-    if (text == null) {
-      return Optional.empty();
-    }
+  static Fault parse(String text) {
     Matcher parts = FORM.matcher(text.toUpperCase(Locale.ROOT));
     if (!parts.matches()) {
       throw new Mistake("A fault looks like kill:hot@20, freeze:log@20 or outside@20.");
     }
     int second = Integer.parseInt(parts.group(3));
-    return Optional.of(
-        parts.group(1) == null
+    return         parts.group(1) == null
             ? new Fault(Harm.OUTSIDE, null, second)
-            : new Fault(Harm.valueOf(parts.group(1)), Victim.valueOf(parts.group(2)), second));
+            : new Fault(Harm.valueOf(parts.group(1)), Victim.valueOf(parts.group(2)), second);
   }
 }

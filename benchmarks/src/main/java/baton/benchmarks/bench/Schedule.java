@@ -23,6 +23,10 @@ final class Schedule {
 
   private static final int WARM_UP_STAGE_SECONDS = 5;
   private static final int LEAD_IN_SECONDS = 2;
+
+  /** A victim that is still cold would raise the next run's usual p99, and flatter its recovery. */
+  private static final int LEAD_IN_AFTER_FAULT_SECONDS = 12;
+
   private static final int SPARE_DEVIATIONS = 8;
 
   private final Settings settings;
@@ -43,7 +47,10 @@ final class Schedule {
       warmUps.add(stage(eased, 0, Math.min(left, WARM_UP_STAGE_SECONDS)));
     }
     long warmUpRequests = nextIndex;
-    settings.rates().forEach(each -> runs.add(stage(each, LEAD_IN_SECONDS, settings.seconds())));
+    for (int each : settings.rates()) {
+      boolean followsFault = settings.fault() != null && !runs.isEmpty();
+      runs.add(stage(each, followsFault ? LEAD_IN_AFTER_FAULT_SECONDS : LEAD_IN_SECONDS, settings.seconds()));
+    }
     plan =
         new Plan(
             settings.seed(),

@@ -1,5 +1,6 @@
 package baton.benchmarks.report;
 
+import java.util.Optional;
 import baton.workloads.Profile;
 import java.util.List;
 
@@ -17,4 +18,9 @@ public record Settings(
     int shares,
     Driver driver) {
   public record Driver(int threads, int inFlight, int bulk, int loadWindow) {}
+
+  /** Several faults are used in turn. */
+  public Optional<String> faultOfRun(int number) {
+    return Optional.ofNullable(fault).map(all -> all.split(",")).map(all -> all[number % all.length]);
+  }
 }

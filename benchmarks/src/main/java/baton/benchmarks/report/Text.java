@@ -40,6 +40,7 @@ public final class Text {
                 + " of "
                 + settings.shares()
                 + ". Only --merge completes the audit.");
+    lines.addAll(RecoveryTable.of(report));
     lines.add(headline(report));
     return String.join("\n", lines);
   }
