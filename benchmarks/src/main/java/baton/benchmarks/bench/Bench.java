@@ -61,6 +61,9 @@ final class Bench {
       warmUp(driver);
       List<Run> runs = new ArrayList<>();
       for (Stage stage : schedule.runs()) {
+        if (faultyAnswers.isEmpty()) {
+          schedule.warmUpsBefore(runs.size()).forEach(each -> finish(start(driver, each)));
+        }
         chores.meetOtherShares("run" + runs.size());
         if (faultyAnswers.isEmpty()) {
           runs.add(measure(driver, stage, settings.faultOfRun(runs.size()).map(Fault::parse)));

@@ -23,16 +23,13 @@ final class Schedule {
 
   private static final int WARM_UP_STAGE_SECONDS = 5;
   private static final int LEAD_IN_SECONDS = 2;
-
-  /** A victim that is still cold would raise the next run's usual p99, and flatter its recovery. */
-  private static final int LEAD_IN_AFTER_FAULT_SECONDS = 12;
-
   private static final int SPARE_DEVIATIONS = 8;
 
   private final Settings settings;
   private final Share share;
   private final List<Stage> warmUps = new ArrayList<>();
   private final List<Stage> runs = new ArrayList<>();
+  private final List<List<Stage>> rewarms = new ArrayList<>();
   private final Plan plan;
   private final Workload workload;
   private long nextIndex;
@@ -49,7 +46,13 @@ final class Schedule {
     long warmUpRequests = nextIndex;
     for (int each : settings.rates()) {
       boolean followsFault = settings.fault() != null && !runs.isEmpty();
-      runs.add(stage(each, followsFault ? LEAD_IN_AFTER_FAULT_SECONDS : LEAD_IN_SECONDS, settings.seconds()));
+      rewarms.add(
+          followsFault
+              ? List.of(
+                  stage(Math.ceilDiv(each, 3), 0, WARM_UP_STAGE_SECONDS),
+                  stage(each, 0, WARM_UP_STAGE_SECONDS))
+              : List.of());
+      runs.add(stage(each, LEAD_IN_SECONDS, settings.seconds()));
     }
     plan =
         new Plan(
@@ -88,6 +91,11 @@ final class Schedule {
 
   List<Stage> warmUps() {
     return warmUps;
+  }
+
+  /** A victim that came back cold would raise this run's usual p99, and flatter its recovery. */
+  List<Stage> warmUpsBefore(int run) {
+    return rewarms.get(run);
   }
 
   List<Stage> runs() {

@@ -21,7 +21,7 @@ import java.util.Optional;
 
 /** The work of every member of a generation: restoring, batches and snapshots. */
 final class Duties {
-  /** New standbys wait for the backlog of a recovery to clear, but no longer than this. */
+  /** New standbys and bases wait for the backlog of a recovery to clear, but no longer than this. */
   private static final long BACKLOG_PATIENCE_MILLIS = 8_000;
 
   private final Household household;
@@ -95,7 +95,9 @@ final class Duties {
     }
     scribe.tick();
     deltaWriter.tick();
-    baseWriter.tick();
+    if (!household.shelf().areOthersSuspended()) {
+      baseWriter.tick(); // A base that the last generation left unfinished starts again at once.
+    }
     reports.blameLaggards(trouble);
   }
 

@@ -42,6 +42,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   /** Loads classes and connects, which would otherwise delay the first batch or failover. */
   public void warmUp() {
     try {
+      control.warmUp();
       input.warmUp();
       bulk.warmUp();
       reading(

@@ -79,6 +79,10 @@ public final class Shelf {
     othersResumeAt = Long.MAX_VALUE;
   }
 
+  public boolean areOthersSuspended() {
+    return environment.now() < othersResumeAt;
+  }
+
   public void resumeOthersSoon() {
     othersResumeAt = Math.min(othersResumeAt, environment.now() + BREATHER_MILLIS);
   }
@@ -186,7 +190,7 @@ public final class Shelf {
     if (environment.now() - targetSince < GRACE_MILLIS) {
       behind.and(stamps.between(0, target.number() - 1));
     }
-    restore(restoringOthers, environment.now() >= othersResumeAt ? behind : new BitSet());
+    restore(restoringOthers, areOthersSuspended() ? new BitSet() : behind);
     if (stampsChanged && !stamping.busy) {
       stampAndTidy();
     }
