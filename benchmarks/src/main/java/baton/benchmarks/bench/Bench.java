@@ -114,7 +114,8 @@ final class Bench {
     }
   }
 
-  private Run measure(Driver driver, Stage stage, Optional<Fault> fault) throws IOException, InterruptedException {
+  private Run measure(Driver driver, Stage stage, Optional<Fault> fault)
+      throws IOException, InterruptedException {
     Traffic traffic = start(driver, stage);
     long startMillis =
         System.currentTimeMillis() + (traffic.zeroNanos() - System.nanoTime()) / 1_000_000;

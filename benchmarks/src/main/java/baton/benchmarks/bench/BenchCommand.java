@@ -1,6 +1,5 @@
 package baton.benchmarks.bench;
 
-import java.util.stream.Stream;
 import baton.benchmarks.cluster.Baton;
 import baton.benchmarks.cluster.Cluster;
 import baton.benchmarks.cluster.ClusterOptions;
@@ -21,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

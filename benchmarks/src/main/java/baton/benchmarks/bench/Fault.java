@@ -2,7 +2,6 @@ package baton.benchmarks.bench;
 
 import baton.cli.Mistake;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,8 +32,8 @@ record Fault(Harm harm, Victim victim, int second) {
       throw new Mistake("A fault looks like kill:hot@20, freeze:log@20 or outside@20.");
     }
     int second = Integer.parseInt(parts.group(3));
-    return         parts.group(1) == null
-            ? new Fault(Harm.OUTSIDE, null, second)
-            : new Fault(Harm.valueOf(parts.group(1)), Victim.valueOf(parts.group(2)), second);
+    return parts.group(1) == null
+        ? new Fault(Harm.OUTSIDE, null, second)
+        : new Fault(Harm.valueOf(parts.group(1)), Victim.valueOf(parts.group(2)), second);
   }
 }

@@ -1,8 +1,8 @@
 package baton.benchmarks.report;
 
-import java.util.Optional;
 import baton.workloads.Profile;
 import java.util.List;
+import java.util.Optional;
 
 /** What was asked for; see {@code baton bench --help}. The fault may be null. */
 public record Settings(
@@ -21,6 +21,8 @@ public record Settings(
 
   /** Several faults are used in turn. */
   public Optional<String> faultOfRun(int number) {
-    return Optional.ofNullable(fault).map(all -> all.split(",")).map(all -> all[number % all.length]);
+    return Optional.ofNullable(fault)
+        .map(all -> all.split(","))
+        .map(all -> all[number % all.length]);
   }
 }

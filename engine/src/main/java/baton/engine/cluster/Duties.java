@@ -21,7 +21,9 @@ import java.util.Optional;
 
 /** The work of every member of a generation: restoring, batches and snapshots. */
 final class Duties {
-  /** New standbys and bases wait for the backlog of a recovery to clear, but no longer than this. */
+  /**
+   * New standbys and bases wait for the backlog of a recovery to clear, but no longer than this.
+   */
   private static final long BACKLOG_PATIENCE_MILLIS = 8_000;
 
   private final Household household;
