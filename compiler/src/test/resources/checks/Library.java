@@ -42,6 +42,9 @@ public class Library {
     System.nanoTime(); // B005
     java.time.Instant.now(); // B005
     java.time.LocalDate.now(java.time.ZoneOffset.UTC); // B005
+    java.time.ZoneId.systemDefault(); // B009
+    java.util.stream.Collectors.toList().finisher(); // B010
+    java.util.stream.StreamSupport.stream(() -> null, 0, false); // B010
     java.time.Clock.systemUTC(); // B005
     new Date(); // B005
     LongSupplier later = System::currentTimeMillis; // B005

@@ -80,6 +80,71 @@ public class Main extends Boxes {
     return Stream.of(1).collect(chain);
   }
 
+  // > exceeds
+  @Workflow
+  public static Object flattenings() {
+    Stream<Integer> chain = Stream.of(1);
+    for (int i = a().pass(1_500); i > 0; i--) {
+      Stream<Integer> inner = chain;
+      chain = i % 2 == 0 ? Stream.of(1).flatMap(x -> inner) : collected(inner);
+    }
+    return chain.toList();
+  }
+
+  static Stream<Integer> collected(Stream<Integer> inner) {
+    return IntStream.of(1).flatMap(x -> inner.mapToInt(y -> y)).boxed();
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object spliterators() {
+    Stream<Integer> chain = Stream.of(1);
+    for (int i = a().pass(600); i > 0; i--) {
+      chain = StreamSupport.stream(Spliterators.spliteratorUnknownSize(chain.iterator(), 0), false);
+    }
+    return chain.toList();
+  }
+
+  /** Each level is within the limits, and so is their number, but not the two together. */
+  // > exceeds
+  @Workflow
+  public static Object aLongChainAtEveryLevel() {
+    return beneathAChain(a().pass(900), 300);
+  }
+
+  @Workflow
+  public static Object aShortChainAtEveryLevel() {
+    return beneathAChain(a().pass(5), 300);
+  }
+
+  static int beneathAChain(int links, int levels) {
+    IntUnaryOperator[] chain = {null};
+    chain[0] = level -> level == 0 ? b().tick() : chain[0].applyAsInt(level - 1) + 1;
+    for (int i = 0; i < links; i++) {
+      chain[0] = chain[0].andThen(x -> x);
+    }
+    return chain[0].applyAsInt(levels);
+  }
+
+  @Workflow
+  public static Object manyShortFlattenings() {
+    return IntStream.range(0, a().pass(3_000))
+        .boxed()
+        .collect(Collectors.flatMapping(x -> Stream.of(x, x).flatMap(Stream::of), Collectors.counting()));
+  }
+
+  @Workflow
+  public static Object reversedAgainAndAgain() {
+    LinkedHashMap<Integer, Integer> map = new LinkedHashMap<>();
+    map.put(1, 2);
+    map.put(3, a().tick());
+    SequencedSet<Integer> set = new LinkedHashSet<>(List.of(5, 6));
+    for (int i = 0; i < 1_001; i++) {
+      set = set.reversed();
+    }
+    return "" + set + map.sequencedValues().reversed().reversed();
+  }
+
   @Workflow
   public static Object shortFunctions() {
     Function<Integer, Integer> chain = x -> b().tick();

@@ -2,8 +2,11 @@ package baton.steps;
 
 /** The best thread for visits: it finds its context without a look-up, and has a deep stack. */
 public class RunnerThread extends Thread {
-  /** Room for the deepest call that the limits allow, with JDK frames between all of its levels. */
-  public static final long STACK_BYTES = 16 << 20;
+  /**
+   * Room for the deepest call that the limits allow, with the longest chains of the JDK's frames
+   * between all of its levels. Only what is used takes memory.
+   */
+  public static final long STACK_BYTES = 256 << 20;
 
   Context context;
 

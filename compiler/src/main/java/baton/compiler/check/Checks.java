@@ -16,6 +16,7 @@ public final class Checks {
     new EntityCheck(application, findings).run();
     new LibraryCheck(application, findings).run();
     new StaticsCheck(application, reach, findings).run();
+    new InitialiserCycles(application, findings).run();
     new IdentityCheck(application, findings).run();
     new SharingCheck(application, reach, findings).run();
     DeadCode.disarm(application, reach, findings.refusedButUnreachable());

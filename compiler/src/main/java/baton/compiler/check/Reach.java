@@ -120,7 +120,7 @@ public final class Reach {
   }
 
   /** A lambda that an initialiser stores is run by requests. */
-  private static boolean isKeptLambda(AbstractInsnNode instruction) {
+  static boolean isKeptLambda(AbstractInsnNode instruction) {
     if (!(instruction instanceof InvokeDynamicInsnNode)) {
       return false;
     }

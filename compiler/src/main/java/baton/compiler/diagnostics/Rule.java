@@ -67,7 +67,11 @@ public enum Rule {
   CANNOT_SPLIT(
       "B017",
       "The compiler cannot turn this code into steps with the same meaning.",
-      "Move this code into a smaller method of its own.");
+      "Move this code into a smaller method of its own."),
+  INITIALISER_CYCLE(
+      "B018",
+      "What each of them sees depends on which class the first request happens to use.",
+      "Move the fields that one of them needs into a class of their own, or use a method.");
 
   private final String code;
   private final String why;

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -33,12 +34,19 @@ final class CallMeter {
   private static final MemberTable<Cost> COSTS =
       new MemberTable<>(CallMeter.class, "costs.txt", Cost::parse);
   private static final Cost STREAM_SOURCE = Cost.parse("result=MeteredStreams.source(result)");
+  private static final Cost FREE = Cost.parse("");
+  private static final Charge LINK = Charge.named("Chains.link", 2);
   private static final Charge SIZE_BEFORE = Charge.named("Allocation.sizeBefore", 1);
   private static final Charge PRINTED = Charge.named("Nesting.printed", 1);
   private static final Charge DEEP = Charge.named("Nesting.deep", 1);
   private static final Charge DEEP_ELEMENTS = Charge.named("Nesting.deepElements", 1);
   private static final String STREAM = "java/util/stream/BaseStream";
   private static final Type STRING = Type.getType(String.class);
+
+  /** The JDK makes these from one another, and using one then uses the other beneath it. */
+  private static final Pattern LINKS =
+      Pattern.compile(
+          "java/util/(function/.*|Iterator|Spliterator|Enumeration|stream/(BaseStream|Collector|Gatherer))");
 
   /** Up to this many strings are joined first and paid for afterwards, which is cheaper. */
   private static final int FEW_STRINGS = 6;
@@ -104,9 +112,32 @@ final class CallMeter {
         result.getSort() == Type.OBJECT
             && hierarchy.isSubtype(result.getInternalName(), STREAM)
             && (target.isStatic() || !hierarchy.isSubtype(call.owner, STREAM));
-    return COSTS
-        .find(hierarchy.supertypes(call.owner), call.name, call.desc)
-        .or(() -> isStreamSource ? Optional.of(STREAM_SOURCE) : Optional.empty());
+    Cost listed =
+        COSTS
+            .find(hierarchy.supertypes(call.owner), call.name, call.desc)
+            .orElse(isStreamSource ? STREAM_SOURCE : FREE);
+    List<Term> terms = new ArrayList<>(listed.terms());
+    terms.addAll(isLink(result) ? linksOf(call) : List.of());
+    return terms.isEmpty() && listed.instead() == null
+        ? Optional.empty()
+        : Optional.of(new Cost(listed.instead(), terms));
+  }
+
+  private List<Term> linksOf(MethodInsnNode call) {
+    List<String> parts = new ArrayList<>();
+    if (call.getOpcode() != INVOKESTATIC && isLink(Type.getObjectType(call.owner))) {
+      parts.add(Cost.THIS);
+    }
+    Type[] arguments = Type.getArgumentTypes(call.desc);
+    IntStream.range(0, arguments.length)
+        .filter(index -> isLink(arguments[index]))
+        .forEach(index -> parts.add(String.valueOf(index)));
+    return parts.stream().map(part -> new Term(null, LINK, List.of(Cost.RESULT, part))).toList();
+  }
+
+  private boolean isLink(Type type) {
+    return type.getSort() == Type.OBJECT
+        && hierarchy.supertypes(type.getInternalName()).stream().anyMatch(LINKS.asMatchPredicate());
   }
 
   private static void concatenation(Site site, InvokeDynamicInsnNode call) {

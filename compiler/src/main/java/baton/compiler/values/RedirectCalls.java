@@ -14,6 +14,7 @@ import baton.steps.jdk.Defaults;
 import baton.steps.jdk.Exceptions;
 import baton.steps.jdk.Factories;
 import baton.steps.jdk.Hashes;
+import baton.steps.jdk.RawBits;
 import baton.steps.jdk.Replaces;
 import baton.steps.values.Identity;
 import java.util.ArrayList;
@@ -55,8 +56,9 @@ final class RedirectCalls {
     if (call.owner.equals("java/lang/Math")) {
       boolean isStrictToo =
           hierarchy.resolveMethod("java/lang/StrictMath", call.name, call.desc) != null;
-      // Only what gives a double may vary, and the rest is faster left as it is.
-      call.owner = isStrictToo && call.desc.endsWith("D") ? "java/lang/StrictMath" : call.owner;
+      // Only these may vary, and the rest are faster left as they are.
+      boolean mayVary = call.desc.endsWith("D") || call.name.equals("copySign");
+      call.owner = isStrictToo && mayVary ? "java/lang/StrictMath" : call.owner;
     } else if (call.name.equals("of") && call.owner.matches("java/util/(Set|Map)")) {
       Instructions.replace(method, call, gather(call, firstSlot));
     } else if (call.getOpcode() == INVOKESPECIAL) {
@@ -125,6 +127,7 @@ final class RedirectCalls {
             Collecting.class,
             Composing.class,
             Defaults.class,
+            RawBits.class,
             Exceptions.class)
         .flatMap(type -> Arrays.stream(type.getMethods()))
         .filter(method -> method.isAnnotationPresent(Replaces.class))

@@ -2,11 +2,10 @@ package baton.steps.jdk;
 
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 
-/** What the JDK takes from the host: here it is always US English, UTC, UTF-8 and a line feed. */
+/** What the JDK takes from the host: here it is always US English, UTF-8 and a line feed. */
 public final class Defaults {
   private static final Locale LOCALE = Locale.US;
 
@@ -20,11 +19,6 @@ public final class Defaults {
   @Replaces(Locale.class)
   public static Locale getDefault(Locale.Category category) {
     return LOCALE;
-  }
-
-  @Replaces(ZoneId.class)
-  public static ZoneId systemDefault() {
-    return ZoneId.of("UTC");
   }
 
   @Replaces(Charset.class)

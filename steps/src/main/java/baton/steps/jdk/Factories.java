@@ -1,5 +1,7 @@
 package baton.steps.jdk;
 
+import baton.steps.Context;
+import baton.steps.meter.Chains;
 import baton.steps.util.ArrayList;
 import baton.steps.util.ArrayView;
 import baton.steps.util.HashMap;
@@ -146,28 +148,28 @@ public final class Factories {
   public static <E> SortedSet<E> unmodifiableSortedSet(SortedSet<E> set) {
     return set instanceof TreeSet<E> tree
         ? TreeSet.readOnly(tree)
-        : Collections.unmodifiableSortedSet(set);
+        : Collections.unmodifiableSortedSet(requireNoView(set));
   }
 
   @Replaces(Collections.class)
   public static <E> NavigableSet<E> unmodifiableNavigableSet(NavigableSet<E> set) {
     return set instanceof TreeSet<E> tree
         ? TreeSet.readOnly(tree)
-        : Collections.unmodifiableNavigableSet(set);
+        : Collections.unmodifiableNavigableSet(requireNoView(set));
   }
 
   @Replaces(Collections.class)
   public static <K, V> SortedMap<K, V> unmodifiableSortedMap(SortedMap<K, V> map) {
     return map instanceof TreeMap<K, V> tree
         ? TreeMap.readOnly(tree)
-        : Collections.unmodifiableSortedMap(map);
+        : Collections.unmodifiableSortedMap(requireNoView(map));
   }
 
   @Replaces(Collections.class)
   public static <K, V> NavigableMap<K, V> unmodifiableNavigableMap(NavigableMap<K, V> map) {
     return map instanceof TreeMap<K, V> tree
         ? TreeMap.readOnly(tree)
-        : Collections.unmodifiableNavigableMap(map);
+        : Collections.unmodifiableNavigableMap(requireNoView(map));
   }
 
   @Replaces(Collections.class)
@@ -200,5 +202,15 @@ public final class Factories {
   @Replaces(Collections.class)
   public static <E> Queue<E> asLifoQueue(Deque<E> deque) {
     return new LastInFirstOut<>(deque);
+  }
+
+  /** The JDK's views of the application's own sorted class could otherwise nest without a count. */
+  private static <T> T requireNoView(T sorted) {
+    if (Chains.isOfTheJdk(sorted)) {
+      throw Context.current()
+          .meter
+          .unsupported("a view of a view of the application's own sorted collection");
+    }
+    return sorted;
   }
 }

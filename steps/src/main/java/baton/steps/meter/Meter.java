@@ -15,11 +15,18 @@ public final class Meter {
   /** Sums and differences of anything up to this cannot overflow. */
   static final long HUGE = Long.MAX_VALUE / 4;
 
+  /**
+   * Every level of calls may have the transaction's longest chain beneath it. Up to this length
+   * they all fit on the stack, and above it fewer levels are allowed.
+   */
+  private static final int LINKS_PER_LEVEL = 100;
+
   final Chains chains = new Chains();
 
   private Limits limits;
   private long ticksLeft;
   private long bytesLeft;
+  private int depthLimit;
   private Abort pending;
 
   public Meter() {
@@ -30,6 +37,7 @@ public final class Meter {
     this.limits = limits;
     ticksLeft = tickLimit();
     bytesLeft = byteLimit();
+    depthLimit = limits.depth();
     pending = null;
   }
 
@@ -37,16 +45,35 @@ public final class Meter {
   public void save(ByteWriter out) {
     out.writeUnsigned(tickLimit() - ticksLeft);
     out.writeUnsigned(byteLimit() - bytesLeft);
+    out.writeUnsigned(limits.depth() - depthLimit);
   }
 
   public void restore(Limits limits, ByteReader in) {
     begin(limits);
     ticksLeft -= in.readUnsigned();
     bytesLeft -= in.readUnsigned();
+    depthLimit -= (int) in.readUnsigned();
   }
 
   public Limits limits() {
     return limits;
+  }
+
+  public int depthLimit() {
+    return depthLimit;
+  }
+
+  /** Notes that the JDK may recurse this many times with no call of the application's between. */
+  void noteChain(int links) {
+    if (links > limits.depth()) {
+      throw tooDeep();
+    } else if (links > LINKS_PER_LEVEL) {
+      limitDepth((int) ((long) limits.depth() * LINKS_PER_LEVEL / links));
+    }
+  }
+
+  public void limitDepth(int levels) {
+    depthLimit = Math.min(depthLimit, levels);
   }
 
   /** The amount is from 0 to {@link #HUGE}. */
@@ -81,7 +108,7 @@ public final class Meter {
   }
 
   public Abort tooDeep() {
-    return limitExceeded("a call depth over " + limits.depth());
+    return limitExceeded("a call depth over " + depthLimit);
   }
 
   /** The abort that was raised in this visit, even if the JDK has since swallowed or wrapped it. */

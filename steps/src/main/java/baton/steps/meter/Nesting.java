@@ -99,9 +99,7 @@ public final class Nesting {
       return;
     }
     meter.spendTicks(TICKS_PER_OBJECT);
-    if (depth > meter.limits().depth()) {
-      throw meter.tooDeep();
-    }
+    meter.noteChain(depth);
     if (entersArrays && value.getClass().isArray()) {
       elements(value, depth);
     } else {

@@ -10,6 +10,7 @@ import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.codec.Catalog;
+import baton.steps.meter.Meter;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -29,6 +30,9 @@ final class CompiledProgram implements Program {
   private final Catalogue catalogue;
   private final Endpoint[] endpoints;
   private final int[] workflowOfEndpoint;
+
+  /** Lower if a constant holds a long chain, which any request may use. */
+  private int depthLimit = Integer.MAX_VALUE;
 
   CompiledProgram(JarLoader loader, boolean isTracing) {
     byte[] indexBytes = loader.entry(ProgramIndex.RESOURCE);
@@ -67,10 +71,14 @@ final class CompiledProgram implements Program {
   }
 
   private Class<?> initialise(String className) {
-    Context.current().meter.begin(Limits.DEFAULT);
+    Meter meter = Context.current().meter;
+    meter.begin(Limits.DEFAULT);
     Class<?> type = load(className, true);
     // The JDK keeps an enum's constants once asked, and so never needs a context to ask again.
     var _ = type.getEnumConstants();
+    if (meter.depthLimit() < Limits.DEFAULT.depth()) {
+      depthLimit = Math.min(depthLimit, meter.depthLimit());
+    }
     return type;
   }
 
@@ -121,6 +129,10 @@ final class CompiledProgram implements Program {
   public byte[] resource(String name) {
     byte[] entry = loader.entry(name);
     return entry == null ? null : entry.clone();
+  }
+
+  int depthLimit() {
+    return depthLimit;
   }
 
   boolean isTracing() {

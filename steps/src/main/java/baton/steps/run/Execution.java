@@ -9,7 +9,6 @@ import baton.steps.Context;
 import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Host;
-import baton.steps.Limits;
 import baton.steps.Shells;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +57,6 @@ public final class Execution extends Context {
   final byte[] jsonScratch = new byte[1024];
 
   private final List<Object> gathered = new ArrayList<>();
-  private int depthLimit = Limits.DEFAULT.depth();
   private Frame newestPushed;
   private Frame firstPushed;
 
@@ -81,7 +79,6 @@ public final class Execution extends Context {
   }
 
   void beginVisit(Facts facts) {
-    depthLimit = facts.limits().depth();
     values.beginVisit(facts);
     references.clear();
     depth = 0;
@@ -92,7 +89,7 @@ public final class Execution extends Context {
 
   /** Enters a method, and returns its depth. */
   public int descend() {
-    if (depth >= depthLimit) {
+    if (depth >= meter.depthLimit()) {
       throw meter.tooDeep();
     }
     return ++depth;

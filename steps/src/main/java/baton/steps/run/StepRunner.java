@@ -42,6 +42,7 @@ final class StepRunner implements Runner {
     try {
       execution.transaction.begin(facts, requestId);
       execution.meter.begin(facts.limits());
+      execution.meter.limitDepth(execution.program.depthLimit());
       rest.top = new Entry(call);
       return run((ParkedFrames) parking);
     } finally {
@@ -184,10 +185,14 @@ final class StepRunner implements Runner {
     }
   }
 
-  /** A bug of Baton's must neither pass for the application's doing, nor stop every replay. */
+  /**
+   * A bug of Baton's must not pass for the application's doing. One that strikes while suspending
+   * would spare the same request on another placement, so it cannot be an outcome at all.
+   */
   private void doomOnInternalError(Throwable thrown) {
-    boolean isForeseen = thrown instanceof Abort || thrown instanceof VirtualMachineError;
-    if (!isForeseen && (execution.suspended || JvmExceptions.isBadCode(thrown))) {
+    if (execution.suspended && !(thrown instanceof Abort || thrown instanceof OutOfMemoryError)) {
+      execution.hostFailure = thrown;
+    } else if (JvmExceptions.isBadCode(thrown)) {
       execution.meter.unsupported("Baton failed to run this code: " + thrown);
     }
   }

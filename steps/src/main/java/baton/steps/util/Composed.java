@@ -6,6 +6,7 @@ import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Tracked;
+import baton.steps.meter.Chains;
 import baton.steps.run.Execution;
 import baton.steps.values.Identity;
 import java.util.Comparator;
@@ -80,11 +81,14 @@ public abstract class Composed implements Tracked, Coded {
    * A chain of these is as deep as it is long, so each link counts as a call. The last gives zero.
    */
   final int descend() {
-    if ((first instanceof Composed || second instanceof Composed)
-        && Context.current() instanceof Execution execution) {
+    if ((isChain(first) || isChain(second)) && Context.current() instanceof Execution execution) {
       return execution.descend();
     }
     return 0;
+  }
+
+  private static boolean isChain(Object part) {
+    return part instanceof Composed || Chains.isOfTheJdk(part);
   }
 
   static void ascend(int depth) {

@@ -36,6 +36,6 @@ final class Entries<K, V> extends MapSet<K, V, Map.Entry<K, V>>
 
   @Override
   public SequencedSet<Map.Entry<K, V>> reversed() {
-    return new Entries<>(new ReversedMap<>(map));
+    return new Entries<>(ReversedMap.of(map));
   }
 }

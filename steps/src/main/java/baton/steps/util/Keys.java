@@ -14,6 +14,6 @@ final class Keys<K> extends KeySet<K> implements SequencedSet<K> {
 
   @Override
   public SequencedSet<K> reversed() {
-    return new Keys<>(new ReversedMap<>(map));
+    return new Keys<>(ReversedMap.of(map));
   }
 }

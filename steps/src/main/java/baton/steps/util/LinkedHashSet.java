@@ -52,6 +52,6 @@ public class LinkedHashSet<E> extends HashSet<E> implements SequencedSet<E> {
 
   @Override
   public SequencedSet<E> reversed() {
-    return new LinkedHashSet<>(new ReversedMap<>(map));
+    return new LinkedHashSet<>(ReversedMap.of(map));
   }
 }

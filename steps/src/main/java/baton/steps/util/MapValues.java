@@ -20,7 +20,7 @@ final class MapValues<K, V> extends MapView<K, V, V> implements SequencedCollect
 
   @Override
   public SequencedCollection<V> reversed() {
-    return new MapValues<>(new ReversedMap<>(map));
+    return new MapValues<>(ReversedMap.of(map));
   }
 
   @Override

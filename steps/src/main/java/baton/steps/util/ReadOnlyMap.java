@@ -111,7 +111,7 @@ public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements Sequenc
 
   @Override
   public Collection<V> values() {
-    return new ReadOnlyCollection<>(backing.values(), Style.VIEW);
+    return new ReadOnlyCollection<>(backing.values(), immutable ? Style.IMMUTABLE : Style.VIEW);
   }
 
   @Override

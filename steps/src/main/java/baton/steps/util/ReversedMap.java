@@ -17,6 +17,11 @@ final class ReversedMap<K, V> extends TrackedMap<K, V> implements OrderedMap<K, 
     this.forwards = forwards;
   }
 
+  /** Reversing twice gives the map itself, so that views do not pile up. */
+  static <K, V> TrackedMap<K, V> of(TrackedMap<K, V> map) {
+    return map instanceof ReversedMap<K, V> view ? view.forwards : new ReversedMap<>(map);
+  }
+
   @Override
   public long batonMark() {
     return mark;

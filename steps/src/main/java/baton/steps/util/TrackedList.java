@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.steps.Context;
 import baton.steps.codec.Coded;
 import baton.steps.jdk.Hashes;
 import baton.steps.journal.Barriers;
@@ -110,24 +111,30 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
     return index >= 0;
   }
 
+  /** Like the JDK's, it tests every element before it moves any. */
   boolean deleteIf(Predicate<? super E> unwanted) {
     requireWritable();
     int expectedChanges = changes();
-    Object[] survivors = new Object[count()];
-    int survivorCount = 0;
-    int firstGone = -1;
-    for (int i = 0; i < survivors.length && i < count(); i++) {
-      if (unwanted.test(at(i))) {
-        firstGone = firstGone < 0 ? i : firstGone;
-      } else if (firstGone >= 0 && changes() == expectedChanges) {
-        survivors[survivorCount++] = at(i);
+    Object[] before = snapshot();
+    java.util.BitSet gone = new java.util.BitSet();
+    for (int i = 0; i < before.length; i++) {
+      if (changes() != expectedChanges && (i >= count() || !Identity.same(at(i), before[i]))) {
+        // What the JDK would test next depends on the room that its array happened to have.
+        throw Context.current().meter.unsupported("a list was rearranged by its own removeIf");
       }
+      gone.set(i, unwanted.test(at(i)));
     }
     requireUnchanged(expectedChanges);
-    if (firstGone >= 0) {
-      splice(firstGone, count(), Arrays.copyOf(survivors, survivorCount));
+    if (!gone.isEmpty()) {
+      int first = gone.nextSetBit(0);
+      Object[] survivors = new Object[before.length - first - gone.cardinality()];
+      for (int i = 0, next = first; i < survivors.length; i++, next++) {
+        next = gone.nextClearBit(next);
+        survivors[i] = at(next);
+      }
+      splice(first, count(), survivors);
     }
-    return firstGone >= 0;
+    return !gone.isEmpty();
   }
 
   @Override
