@@ -51,10 +51,21 @@ Every handler is entered through a guard that rethrows an abort. The guard canno
 lets the range of a `finally` cover its own handler, and the abort would circle there. Guards go after the method's last
 instruction. The abort is also remembered in the meter, in case the JDK swallows it.
 
+## The JDK's own recursion
+
+Where a stack overflows depends on the JIT, so it must never be reached by anything that would have ended. Nested collections and regular
+expressions are counted first. Chains were at first listed by hand in `costs.txt`, and the list missed some: a stream made from another's
+iterator, for one. Now any JDK call that makes a stream, function, collector or iterator from another is a link, by its types. The stream
+that `flatMap` runs counts as a call until it is closed. Three rare ways round the count are refused: taking a collector apart, a stream
+from a supplier of spliterators, and nested views of an application's own sorted class.
+
+That left a chain of 1,000 links at each of 1,000 levels, a million frames and more. Counting each use of each link would mean wrapping all of
+the JDK's functions. Instead a request that makes a chain of over 100 links gets a lower depth in proportion, so that levels times links stay
+under 100,000, and the stack grew from 16 to 256 MB of address space. The worst program that we could write within that (990 levels, each beneath 97
+concatenations and 97 collectors, with the streams interpreted) overflowed 16 and 32 MB, and passed in 64.
+
 ## What is still not counted
 
-- A `StackOverflowError` wholly inside the JDK becomes `LimitExceeded`. For nested collections and regular expressions we count
-  the depth first. Chains of functions, comparators, collectors, stream stages and list views are counted too (see
-  `independent-check-compiler.md`, which also lists the chains that are not).
+- A `StackOverflowError` still becomes `LimitExceeded`, as a last resort. We know of no way to get one.
 - A regular expression pays for the characters that it reads. One that could backtrack far without reading any is refused by an
   estimate from its text, which comments in the pattern can fool.

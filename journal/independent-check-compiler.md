@@ -23,7 +23,7 @@ The machine was at a load of 70 to 105 on 32 cores throughout, so nothing here i
   when a message happens to be written (`values/arguments-that-cannot-be-sent`). That costs one more encoding, only where a
   workflow's arguments include records or plain classes; the checkout's do not. The compiler also verifies and links its own output, so a
   bad frame class stops the compilation instead of aborting remote calls (`LinkageTest`). Any other bug of Baton's that throws
-  while suspending is still an `Unsupported` that placement could change. None is known.
+  while suspending was an `Unsupported` that placement could change, and now stops the worker instead. None is known.
 - **Long chains** of functions, comparators, collectors and stream stages count against the call depth, and list views may nest 200
   deep (`limits/chains`). Raising the price of a link until memory ran out first was considered, and dropped on paper: it needs a stack
   of hundreds of megabytes.
@@ -44,12 +44,19 @@ The machine was at a load of 70 to 105 on 32 cores throughout, so nothing here i
   parameter, to which it gives no JSON form.
 - `synchronized`, concurrent collections, and `Random` or `AtomicLong` fields are refused, though a sequential run could keep their meaning.
 - A worker that started after a deploy cannot read a removed workflow's call, and still answers its retry with 404.
-- Still not counted: streams nested through `flatMap` lambdas or through `spliterator`, read-only views of sets and maps that alternate with
-  other views, and a long chain that is entered again at each level of a deep recursion.
-- Answers that differ from a plain run: static initialisers that read each other in a cycle run in another order; a NaN loses
-  its payload when stored or sent; `Map.of(..).values().contains(null)` is false and does not throw; `ZoneId.systemDefault()` is UTC.
 - The judge's bank and shop runs failed, and the mismatches that it printed were all that freeze. The other four passed, the JSON one once
   its `"NaN"` argument, which the judge cannot read, was changed. The social graph ran without its getters.
+
+## Closed later
+
+| was | now | case |
+| --- | --- | --- |
+| Streams nested through `flatMap` or `spliterator`, views reversed again and again, and a long chain at each level of a recursion were not counted | [counted](counted-limits.md), or flat | `limits/chains` |
+| Static initialisers that read each other ran in another order | refused (B018). Plain Java's own order depends on the first request, so there was nothing to imitate | `checks/InitialiserCycles` |
+| A NaN lost its payload when stored or sent | asking for a NaN's raw bits aborts. Storing them was rejected: they differ between processors and between folded and computed values, and stored bytes must not | `values/corners-of-the-jdk` |
+| A list changed inside its own `removeIf` tested other elements | as the JDK for `set` and for adding at the end. If elements move, it aborts, since the JDK's answer depends on its array's spare room | the same |
+| `Map.of(..).values().contains(null)` did not throw | throws | the same |
+| `ZoneId.systemDefault()` was UTC | refused (B009), as `TimeZone.getDefault` was already. The default locale stays US English, since `String.format` uses it | `checks/Library` |
 
 ## Campaigns, at d80a3eb
 

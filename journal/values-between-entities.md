@@ -83,7 +83,11 @@ deploy they are computed afresh at the first look-up, inside a transaction.
 ## What is left
 
 - A getter that returned the entity's own list froze it for good. [That freeze now ends with the transaction](getters.md).
-- A deploy that changes what a stored comparator means is not noticed. Sorted maps keep their old order.
+- A deploy that changed what a stored comparator means went unnoticed. Sorting again at the first use, as hashes are computed again, was
+  dropped on paper: keys that become equal would be lost, and every read would need the check. Instead the compiler keeps a digest of the
+  code and constants behind each comparator and `compareTo` (`SortOrders`), and a deploy that changes one for a collection that may be
+  stored is refused, even for a harmless rewrite. Still missed: a comparator that changes two deploys after the code that made its
+  collection was removed, and a view of a sorted collection that is stored without the collection itself being passed anywhere.
 - A stored lambda is known by its method and its place in that method. A deploy that adds or removes one
   there is refused, but one that swaps two of the same shape is not. Lambdas held as `Object`, or given to a
   sorted collection from outside its holder's constructor, are not checked.

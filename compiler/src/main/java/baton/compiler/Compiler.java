@@ -25,7 +25,9 @@ import baton.compiler.meter.Meters;
 import baton.compiler.split.SplitMethod;
 import baton.compiler.split.SplitProgram;
 import baton.compiler.split.Splitter;
+import baton.compiler.values.SortOrders;
 import baton.compiler.values.ValuePasses;
+import baton.steps.codec.Orders;
 import baton.steps.run.Linkage;
 import baton.steps.run.ProgramIndex;
 import java.nio.file.Path;
@@ -72,6 +74,7 @@ public final class Compiler {
     diagnostics.throwIfAny();
 
     run(new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
+    Orders orders = SortOrders.of(application);
     Meters.insert(application);
     ValuePasses values = new ValuePasses(application);
     values.runBeforeSplitting();
@@ -93,6 +96,7 @@ public final class Compiler {
 
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());
     resources.put(ProgramIndex.RESOURCE, index.toBytes());
+    resources.put(Orders.RESOURCE, orders.toBytes());
     byte[] jar = JarWriter.write(application, resources);
     Linkage.check(jar);
     return new Result(jar, explanation);

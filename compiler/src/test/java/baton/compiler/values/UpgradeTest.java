@@ -83,6 +83,65 @@ class UpgradeTest {
         .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart."));
   }
 
+  private static final String SORTED =
+      """
+      public class Main {
+        static final Comparator<Bid> BY_PRICE = Comparator.comparingInt(Bid::price);
+        static final List<String> RANKS = List.of("gold", "silver");
+        static int rank(String name) { return RANKS.indexOf(name); }
+        @Workflow public static void open() { new Book("b").add(); }
+        @Workflow public static String local() {
+          Set<String> names = new TreeSet<>((x, y) -> x.length() - y.length());
+          return "" + names + List.of(1).stream().sorted((x, y) -> x - y).toList();
+        }
+      }
+      enum Size { SMALL, LARGE }
+      enum Side { BUY, SELL }
+      record Bid(int price, Side side) {}
+      record Day(int number) implements Comparable<Day> {
+        public int compareTo(Day other) { return number - other.number; }
+      }
+      class Book extends Entity {
+        Set<Bid> bids = new TreeSet<>(Main.BY_PRICE);
+        Queue<Bid> queue = new PriorityQueue<>(Comparator.comparing(Bid::side));
+        Map<Day, String> days = new TreeMap<>();
+        Set<Size> sizes = new TreeSet<>();
+        Map<String, SortedSet<String>> medals = new HashMap<>();
+        Book(String key) { super(key); }
+        void add() { medals.put("a", new TreeSet<>((a, b) -> Main.rank(a) - Main.rank(b))); }
+      }
+      """;
+
+  @Test
+  void everyChangeToAStoredOrderIsNamedAndNoOther() {
+    Program old = OneWorker.compile(SORTED);
+    String harmless =
+        SORTED
+            .replace("x.length() - y.length()", "y.length() - x.length()")
+            .replace("x - y", "y - x")
+            .replace("SMALL, LARGE", "TINY, SMALL, MEDIUM, LARGE")
+            .replace("BUY, SELL", "HOLD, BUY, SELL")
+            .replace("static int rank", "static final Object NOTE = List.of();\nstatic int rank")
+            .replace("rank(", "placeOf(");
+    assertThat(Compatibility.check(old, OneWorker.compile(harmless))).isEmpty();
+
+    String changed =
+        SORTED
+            .replace("(Bid::price)", "(Bid::price).reversed()")
+            .replace("BUY, SELL", "SELL, BUY")
+            .replace("number - other.number", "other.number - number")
+            .replace("SMALL, LARGE", "LARGE, SMALL")
+            .replace("\"gold\", \"silver\"", "\"silver\", \"gold\"");
+    assertThat(Compatibility.check(old, OneWorker.compile(changed)))
+        .map(reason -> reason.replaceFirst(" has changed how it compares, but (\\S+) .*", " in $1"))
+        .contains(
+            "The constant shop.Main.BY_PRICE in Book.bids",
+            "The class Side in Book.queue",
+            "The class Day in Book.days",
+            "The class Size in Book.sizes",
+            "A lambda in Book.add in Book.medals");
+  }
+
   @Test
   void anEntityClassCannotGo() {
     assertThat(Compatibility.check(OLD, OneWorker.compile(FIRST.replace("Cart", "Basket"))))

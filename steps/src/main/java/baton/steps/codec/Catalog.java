@@ -119,6 +119,12 @@ public final class Catalog {
     return byName.containsKey(new Description(sort, name));
   }
 
+  /** The constant that has or had this name, or null. */
+  Object constantNamed(String name) {
+    Kind kind = byName.get(new Description(Sort.CONSTANT, name));
+    return kind == null ? null : kind.readHead(null);
+  }
+
   int build() {
     return build;
   }

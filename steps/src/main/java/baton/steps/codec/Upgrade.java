@@ -51,16 +51,19 @@ public final class Upgrade {
 
   private final Catalog old;
   private final Catalog next;
+  private final OrderChanges orderChanges;
   private final Set<Class<?>> checked = new HashSet<>();
   private final Set<String> obstacles = new LinkedHashSet<>();
 
-  private Upgrade(Catalog old, Catalog next) {
+  private Upgrade(Catalog old, Orders oldOrders, Catalog next, Orders nextOrders) {
     this.old = old;
     this.next = next;
+    orderChanges = new OrderChanges(old, oldOrders, next, nextOrders, this::successor);
   }
 
-  public static List<String> obstacles(Catalog old, Catalog next) {
-    Upgrade upgrade = new Upgrade(old, next);
+  public static List<String> obstacles(
+      Catalog old, Orders oldOrders, Catalog next, Orders nextOrders) {
+    Upgrade upgrade = new Upgrade(old, oldOrders, next, nextOrders);
     old.classes().stream()
         .filter(Entity.class::isAssignableFrom)
         .forEach(type -> upgrade.checkClass(type, "the cluster"));
@@ -162,6 +165,21 @@ public final class Upgrade {
       }
     }
     checkConstants(raw, holder);
+    checkOrder(raw, arguments, field, holder);
+  }
+
+  private void checkOrder(Class<?> declared, List<Type> arguments, Field field, String holder) {
+    Class<?> key = arguments.isEmpty() ? Object.class : erase(arguments.getFirst());
+    for (String name : orderChanges.within(declared, key, field)) {
+      obstacles.add(
+          "%s has changed how it compares, but %s may be stored in its old order. Leave it as it was, and fill a new field that has the new order."
+              .formatted(describe(name), holder));
+    }
+  }
+
+  private String describe(String className) {
+    Class<?> type = old.classNamed(className);
+    return type == Object.class ? "The constant " + className : describe(type);
   }
 
   private boolean isSupertype(Type now, Class<?> was, Class<?> successor) {

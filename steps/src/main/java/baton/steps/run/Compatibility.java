@@ -1,8 +1,10 @@
 package baton.steps.run;
 
 import baton.steps.Program;
+import baton.steps.codec.Orders;
 import baton.steps.codec.Upgrade;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides whether a new version of an application can read all that the old one may have stored.
@@ -16,6 +18,15 @@ public final class Compatibility {
   }
 
   public static List<String> check(Program old, Program next) {
-    return Upgrade.obstacles(((CompiledProgram) old).catalog(), ((CompiledProgram) next).catalog());
+    return Upgrade.obstacles(
+        ((CompiledProgram) old).catalog(),
+        ordersOf(old),
+        ((CompiledProgram) next).catalog(),
+        ordersOf(next));
+  }
+
+  private static Orders ordersOf(Program program) {
+    byte[] bytes = program.resource(Orders.RESOURCE);
+    return bytes == null ? new Orders(List.of(), Map.of()) : Orders.fromBytes(bytes);
   }
 }

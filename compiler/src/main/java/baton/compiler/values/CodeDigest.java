@@ -1,0 +1,160 @@
+package baton.compiler.values;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.steps.codec.Orders.Meaning;
+import java.util.*;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/**
+ * Sums up some code, with all of the application's that it calls and the constants that it reads.
+ * Lines, and the names of the application's methods and lambdas, do not count.
+ */
+final class CodeDigest {
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final StringBuilder text = new StringBuilder();
+  private final Map<Object, Integer> numbers = new HashMap<>();
+  private final Deque<List<AbstractInsnNode>> waiting = new ArrayDeque<>();
+  private final Set<String> enums = new TreeSet<>();
+
+  CodeDigest(Application application) {
+    this.application = application;
+    hierarchy = application.hierarchy();
+  }
+
+  /** Adds the methods by which objects of the class compare, or give a key to compare. */
+  CodeDigest addComparing(ClassNode type) {
+    boolean isLambda = (type.access & ACC_SYNTHETIC) != 0;
+    for (String supertype : hierarchy.supertypes(type.name)) {
+      if (application.find(supertype) instanceof ClassNode owner) {
+        owner.methods.stream()
+            .filter(method -> isLambda || method.name.matches("compare(To)?"))
+            .forEach(method -> add(new Method(owner, method)));
+      }
+    }
+    return this;
+  }
+
+  /** Adds the statements of the class's initialiser that name the field, or all if it is null. */
+  CodeDigest addConstant(ClassNode owner, String field) {
+    if (isNew(owner.name + "." + field)) {
+      owner.methods.stream()
+          .filter(method -> method.name.equals("<clinit>"))
+          .flatMap(method -> statementsOf(method).stream())
+          .filter(statement -> field == null || statement.stream().anyMatch(i -> names(i, field)))
+          .forEach(waiting::add);
+    }
+    return this;
+  }
+
+  Meaning finish() {
+    while (!waiting.isEmpty()) {
+      waiting.remove().forEach(this::add);
+    }
+    long digest = UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).getMostSignificantBits();
+    return new Meaning(digest, List.copyOf(enums));
+  }
+
+  private static List<List<AbstractInsnNode>> statementsOf(MethodNode initialiser) {
+    List<List<AbstractInsnNode>> statements = new ArrayList<>(List.of(new ArrayList<>()));
+    for (AbstractInsnNode instruction : initialiser.instructions) {
+      statements.getLast().add(instruction);
+      if (instruction.getOpcode() == PUTSTATIC) {
+        statements.add(new ArrayList<>());
+      }
+    }
+    return statements;
+  }
+
+  private static boolean names(AbstractInsnNode instruction, String field) {
+    return instruction instanceof FieldInsnNode access && access.name.equals(field);
+  }
+
+  private boolean isNew(Object thing) {
+    boolean isNew = numbers.putIfAbsent(thing, numbers.size()) == null;
+    text.append('#').append(numbers.get(thing));
+    return isNew;
+  }
+
+  private void add(Method method) {
+    if (isNew(method)) {
+      waiting.add(List.of(method.node().instructions.toArray()));
+      // The JDK compares what a key function returns.
+      addKey(Type.getReturnType(method.node().desc).getInternalName());
+    }
+  }
+
+  private void addKey(String className) {
+    ClassNode type = application.find(className);
+    if (type != null && (type.access & ACC_ENUM) != 0) {
+      enums.add(className.replace('/', '.'));
+    } else if (type != null && hierarchy.isSubtype(className, "java/lang/Comparable")) {
+      hierarchy.subtypes(className).forEach(this::addComparing);
+    }
+  }
+
+  private void add(AbstractInsnNode instruction) {
+    text.append(instruction.getOpcode() < 0 ? "" : " " + instruction.getOpcode() + ":");
+    switch (instruction) {
+      case LabelNode label when numbers.containsKey(label) -> isNew(label);
+      case JumpInsnNode jump -> isNew(jump.label);
+      case VarInsnNode variable -> text.append(variable.var);
+      case IntInsnNode number -> text.append(number.operand);
+      case IincInsnNode increment -> text.append(increment.var).append('+').append(increment.incr);
+      case LdcInsnNode constant -> text.append(constant.cst);
+      case InvokeDynamicInsnNode dynamic -> text.append(Arrays.toString(dynamic.bsmArgs));
+      case TableSwitchInsnNode table -> addSwitch(List.of(table.min), table.labels, table.dflt);
+      case LookupSwitchInsnNode lookup -> addSwitch(lookup.keys, lookup.labels, lookup.dflt);
+      case TypeInsnNode type -> addType(type);
+      case FieldInsnNode field -> addField(field);
+      case MethodInsnNode call -> addCall(call);
+      default -> {}
+    }
+  }
+
+  private void addSwitch(List<Integer> keys, List<LabelNode> targets, LabelNode otherwise) {
+    text.append(keys);
+    targets.forEach(this::isNew);
+    isNew(otherwise);
+  }
+
+  private void addType(TypeInsnNode instruction) {
+    ClassNode type = application.find(instruction.desc);
+    if (type != null && instruction.getOpcode() == NEW) {
+      addComparing(type);
+    } else if (type == null || instruction.getOpcode() == INSTANCEOF) {
+      text.append(instruction.desc);
+    }
+  }
+
+  private void addField(FieldInsnNode access) {
+    text.append(access.name);
+    ClassNode owner = application.find(access.owner);
+    boolean isOfEnum = owner != null && (owner.access & ACC_ENUM) != 0;
+    boolean isEnumConstant = isOfEnum && access.desc.equals("L" + access.owner + ";");
+    if (owner != null && access.getOpcode() == GETSTATIC && !isEnumConstant) {
+      addConstant(
+          hierarchy.resolveField(access.owner, access.name, access.desc).owner(), access.name);
+    } else if (isOfEnum && access.getOpcode() == GETFIELD) {
+      addConstant(owner, null);
+    }
+  }
+
+  private void addCall(MethodInsnNode call) {
+    List<Method> targets =
+        application.contains(call.owner) || call.name.equals("compareTo")
+            ? hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc)
+            : List.of();
+    targets.forEach(this::add);
+    if (targets.isEmpty() || !application.contains(call.owner)) {
+      text.append(application.contains(call.owner) ? "" : call.owner).append(call.name + call.desc);
+      addKey(call.owner);
+    }
+  }
+}

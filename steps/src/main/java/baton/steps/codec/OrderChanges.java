@@ -1,0 +1,73 @@
+package baton.steps.codec;
+
+import baton.steps.codec.Orders.Meaning;
+import baton.steps.codec.Orders.Source;
+import java.lang.reflect.Field;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Finds what a new version would compare differently in the sorted collections of the old. */
+record OrderChanges(
+    Catalog old,
+    Orders oldOrders,
+    Catalog next,
+    Orders nextOrders,
+    UnaryOperator<Class<?>> successor) {
+
+  /** The names of what has changed, for a collection of this type and key in that field. */
+  List<String> within(Class<?> declared, Class<?> key, Field field) {
+    return oldOrders.sources().stream()
+        .filter(source -> mayFill(source, declared, field))
+        .flatMap(
+            source ->
+                Stream.concat(
+                    source.parts().stream().flatMap(part -> changesOf(part, part)),
+                    source.mayBeNatural() ? naturalChanges(key) : Stream.empty()))
+        .distinct()
+        .toList();
+  }
+
+  private boolean mayFill(Source source, Class<?> declared, Field field) {
+    boolean fits = declared.isAssignableFrom(old.classNamed(source.className()));
+    return fits
+        && (source.field().isEmpty()
+            || (field != null
+                && source
+                    .field()
+                    .equals(field.getDeclaringClass().getName() + "." + field.getName())));
+  }
+
+  private Stream<String> naturalChanges(Class<?> key) {
+    return old.classes().stream()
+        .filter(type -> key.isAssignableFrom(type) && successor.apply(type) != null)
+        .flatMap(
+            type ->
+                type.isEnum()
+                    ? Stream.of(type.getName()).filter(this::isReordered)
+                    : changesOf(type.getName(), successor.apply(type).getName()));
+  }
+
+  private Stream<String> changesOf(String name, String newName) {
+    Meaning was = oldOrders.meanings().get(name);
+    Meaning now = nextOrders.meanings().get(newName);
+    if (was == null) {
+      return Stream.empty();
+    }
+    return now == null || now.digest() != was.digest()
+        ? Stream.of(name)
+        : was.enums().stream().filter(this::isReordered);
+  }
+
+  private boolean isReordered(String enumName) {
+    List<Integer> ordinals =
+        Arrays.stream(old.classNamed(enumName).getEnumConstants())
+            .map(constant -> next.constantNamed(enumName + "." + ((Enum<?>) constant).name()))
+            .map(constant -> constant instanceof Enum<?> survivor ? survivor.ordinal() : null)
+            .filter(Objects::nonNull)
+            .toList();
+    return !ordinals.equals(ordinals.stream().sorted().toList());
+  }
+}
