@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -17,11 +19,14 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class Appender implements AutoCloseable {
   private final KafkaSettings settings;
   private final Cargo cargo;
+  private final Runnable late;
   private Producer<byte[], byte[]> producer;
 
-  Appender(KafkaSettings settings, Cargo cargo) {
+  /** Runs {@code late} when an append has waited for half of a request's time, or has failed. */
+  Appender(KafkaSettings settings, Cargo cargo, Runnable late) {
     this.settings = settings;
     this.cargo = cargo;
+    this.late = late;
   }
 
   long[] append(int stream, List<byte[]> records) {
@@ -35,14 +40,25 @@ final class Appender implements AutoCloseable {
       }
       long[] offsets = new long[sent.size()];
       for (int i = 0; i < offsets.length; i++) {
-        offsets[i] = sent.get(i).get().offset();
+        offsets[i] = await(sent.get(i)).offset();
       }
       return offsets;
     } catch (ExecutionException | KafkaException failure) {
+      late.run();
       throw new LogUnavailable("Cannot append: " + failure.getMessage(), failure);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new LogUnavailable("Interrupted", interrupted);
+    }
+  }
+
+  private RecordMetadata await(Future<RecordMetadata> sent)
+      throws ExecutionException, InterruptedException {
+    try {
+      return sent.get(cargo.requestMillis / 2, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException notYet) {
+      late.run();
+      return sent.get();
     }
   }
 

@@ -22,6 +22,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   private static final int TRIM_MILLIS = 2_000;
 
   private final KafkaSettings settings;
+  private final Pathfinder pathfinder;
   private final BlockingDeque<Reader> idleReaders = new LinkedBlockingDeque<>(MAX_IDLE_READERS);
 
   // A broker serves one request of a connection at a time, fsync and replication included. So a
@@ -34,9 +35,10 @@ public final class KafkaLog implements Log, AutoCloseable {
 
   public KafkaLog(KafkaSettings settings) {
     this.settings = settings;
-    control = new Appender(settings, Cargo.URGENT);
-    input = new Appender(settings, Cargo.URGENT);
-    bulk = new Appender(settings, Cargo.BULK);
+    pathfinder = new Pathfinder(settings);
+    control = new Appender(settings, Cargo.URGENT, pathfinder::alarm);
+    input = new Appender(settings, Cargo.URGENT, pathfinder::alarm);
+    bulk = new Appender(settings, Cargo.BULK, pathfinder::alarm);
   }
 
   /** Loads classes and connects, which would otherwise delay the first batch or failover. */
@@ -93,14 +95,19 @@ public final class KafkaLog implements Log, AutoCloseable {
   private <T> T reading(Function<Reader, T> read) {
     Reader reader = idleReaders.pollFirst();
     boolean kept = false;
+    boolean answered = false;
     try {
       reader = reader == null ? new Reader(settings) : reader;
       T result = read.apply(reader);
+      answered = true;
       kept = idleReaders.offerFirst(reader);
       return result;
     } catch (KafkaException failure) {
       throw new LogUnavailable("Cannot read: " + failure.getMessage(), failure);
     } finally {
+      if (!answered) {
+        pathfinder.alarm();
+      }
       if (!kept && reader != null) {
         reader.close();
       }
@@ -116,6 +123,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
   @Override
   public synchronized void close() {
+    pathfinder.close();
     List.of(control, input, bulk).forEach(Appender::close);
     idleReaders.forEach(Reader::close);
     if (admin != null) {

@@ -1,0 +1,67 @@
+package baton.server.kafka;
+
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link Detour} on a thread of its own. It costs nothing while the log is prompt. */
+final class Pathfinder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Pathfinder.class);
+
+  private final KafkaSettings settings;
+  private final Detour detour = new Detour();
+  private final Semaphore alarms = new Semaphore(0);
+  private final Thread thread;
+
+  Pathfinder(KafkaSettings settings) {
+    this.settings = settings;
+    thread = Thread.ofPlatform().name("pathfinder").daemon().start(this::run);
+  }
+
+  /** Says that the log is late. Any thread may call it. */
+  void alarm() {
+    if (alarms.availablePermits() == 0) {
+      alarms.release();
+    }
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        alarms.acquire();
+        try (Brokers brokers = new Brokers(settings)) {
+          do {
+            callTheRoll(brokers);
+          } while (alarms.drainPermits() > 0 || detour.isWatching());
+        } catch (KafkaException failure) {
+          LOG.warn("Cannot tell which log nodes answer: {}", failure.getMessage());
+        }
+      }
+    } catch (InterruptedException closed) {
+      // The thread ends.
+    }
+  }
+
+  private void callTheRoll(Brokers brokers) throws InterruptedException {
+    Brokers.Roll roll = brokers.callTheRoll(Detour.ROLL_CALL_MILLIS);
+    if (roll.streams().isEmpty()) {
+      return;
+    }
+    Detour.Move move = detour.after(roll.answered(), roll.streams());
+    if (move.orders().isEmpty() || !brokers.reorder(move.orders())) {
+      return;
+    }
+    detour.made(move);
+    if (move.avoided().isEmpty()) {
+      LOG.info("Every log node answers again, and is asked to lead its share");
+    } else {
+      LOG.warn("Log node {} does not answer; the others are asked to lead", move.avoided());
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}
