@@ -35,8 +35,8 @@ public final class ClusterCommand {
         throw new Mistake("There is no node " + name + " in " + path.resolve("cluster.json") + ".");
       }
       if (nodes.get(index).process().isEmpty()) {
-        nodes.set(index, processes.start(nodes.get(index), List.of()));
-        folder.list(nodes);
+        nodes.set(index, nodes.get(index).withPid(Node.NO_PID));
+        nodes = processes.startAndList(nodes, List.of());
       }
       node = nodes.get(index);
     }

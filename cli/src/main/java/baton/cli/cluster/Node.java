@@ -8,7 +8,7 @@ import java.util.Optional;
 /**
  * One entry of {@code cluster.json}.
  *
- * @param pid of its latest process, or -1 if it never had one
+ * @param pid of its latest process, or -1 if it is yet to be started
  * @param http null for a log node
  * @param address where other nodes reach it
  * @param javaOptions what was worked out for this machine

@@ -4,7 +4,6 @@ import baton.cli.Main;
 import baton.cli.Mistake;
 import baton.cli.log.LogNode;
 import baton.server.net.Address;
-import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;
@@ -26,13 +25,44 @@ record Processes(ClusterFolder folder) {
   private static final int POLL_MILLIS = 50;
   private static final int PROBE_MILLIS = 2_000;
 
-  /** Returns the node with its new pid. The process outlives this one and its terminal. */
-  Node start(Node node, List<String> moreArguments) throws IOException {
+  /** Runs its arguments once it is given a line, and ends if its input does first. */
+  private static final List<String> GATE =
+      List.of("/bin/sh", "-c", "read -r go && exec \"$@\" </dev/null", "baton");
+
+  /**
+   * Starts the nodes that have no pid, and lists all with theirs. None runs before it is listed,
+   * whenever this process is killed. They outlive it and its terminal.
+   */
+  List<Node> startAndList(List<Node> nodes, List<String> moreWorkerArguments) throws IOException {
+    List<Node> listed = new ArrayList<>(nodes);
+    List<Process> held = new ArrayList<>();
+    try {
+      for (int i = nodes.size() - 1; i >= 0; i--) { // The log nodes are listed last.
+        Node node = nodes.get(i);
+        if (node.pid() == Node.NO_PID) {
+          held.add(launch(node, node.hasRole(Node.WORKER) ? moreWorkerArguments : List.of()));
+          listed.set(i, node.withPid(held.getLast().pid()));
+        }
+      }
+      folder.list(listed);
+      for (Process process : held) {
+        process.getOutputStream().write('\n');
+      }
+    } finally {
+      for (Process process : held) {
+        process.getOutputStream().close();
+      }
+    }
+    return listed;
+  }
+
+  private Process launch(Node node, List<String> moreArguments) throws IOException {
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
+    command.addAll(GATE);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(node.marker());
     command.add("-Dbaton.home=" + System.getProperty("baton.home"));
@@ -46,12 +76,11 @@ record Processes(ClusterFolder folder) {
     Files.createDirectories(Path.of(node.data()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(folder.outputOf(node).toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-    return node.withPid(builder.start().pid());
+    return builder.start();
   }
 
   private static List<String> optionsFromEnvironment(Node node) {

@@ -140,21 +140,8 @@ final class UpCommand implements Callable<Integer> {
     kept.removeAll(unwanted);
     List<Node> nodes = wanted.stream().map(node -> named(kept, node).orElse(node)).toList();
     nodes.stream().filter(node -> node.pid() == Node.NO_PID).forEach(UpCommand::requireFreePorts);
-
-    List<Node> started = new ArrayList<>(nodes);
-    try {
-      for (int i = started.size() - 1; i >= 0; i--) { // The log nodes are listed last.
-        Node node = started.get(i);
-        if (node.pid() == Node.NO_PID) {
-          // Only `up` names the application, or restarting one worker would undo a deploy.
-          List<String> code = List.of("--app", compiled.jar().toString());
-          started.set(i, processes.start(node, node.hasRole(Node.WORKER) ? code : List.of()));
-        }
-      }
-    } finally {
-      processes.folder().list(started);
-    }
-    return started;
+    // Only `up` names the application, or restarting one worker would undo a deploy.
+    return processes.startAndList(nodes, List.of("--app", compiled.jar().toString()));
   }
 
   private static Optional<Node> named(List<Node> nodes, Node like) {
