@@ -1,5 +1,7 @@
 package baton.cli.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import baton.cli.log.Testimony.Election;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -28,8 +30,8 @@ import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 /** What we read and write in Kafka's data folder, behind Kafka's back. */
 final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
+  private static final String KEPT = "damaged-";
   private static final int RECOVERED_SEGMENTS = 2;
-  private static final Pattern CHECKPOINT_LINE = Pattern.compile("([\\w.-]+) (\\d+) (\\d{1,18})");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path folder;
@@ -44,9 +46,33 @@ final class KafkaFolder {
     suspicion = folder.resolve("baton-suspect");
   }
 
+  Path resolve(String name) {
+    return folder.resolve(name);
+  }
+
+  Path identityFile() {
+    return folder.resolve("meta.properties");
+  }
+
+  Path controllerLog() {
+    return folder.resolve(METADATA);
+  }
+
+  Path electionFile() {
+    return controllerLog().resolve("quorum-state");
+  }
+
+  List<Path> controllerSnapshots() throws IOException {
+    return newestFirst(controllerLog(), ".checkpoint");
+  }
+
+  List<Path> offsetCheckpoints() throws IOException {
+    return newestFirst(folder, "-offset-checkpoint");
+  }
+
   /** Empty if the folder is not formatted. */
   String clusterId() throws IOException {
-    Path file = folder.resolve("meta.properties");
+    Path file = identityFile();
     Properties properties = new Properties();
     if (Files.exists(file)) {
       try (Reader reader = Files.newBufferedReader(file)) {
@@ -71,13 +97,13 @@ final class KafkaFolder {
   /** The end of the last whole batch in the controller's log, or else of its last snapshot. */
   Progress progress() throws IOException {
     Progress progress = Progress.NONE;
-    for (Path segment : newestFirst(folder.resolve(METADATA), ".log")) {
+    for (Path segment : newestFirst(controllerLog(), ".log")) {
       progress = endOf(segment);
       if (!progress.equals(Progress.NONE)) {
         break;
       }
     }
-    for (Path snapshot : newestFirst(folder.resolve(METADATA), ".checkpoint")) {
+    for (Path snapshot : controllerSnapshots()) {
       String[] offsetAndEpoch = snapshot.getFileName().toString().split("[-.]");
       Progress end =
           new Progress(Integer.parseInt(offsetAndEpoch[1]), Long.parseLong(offsetAndEpoch[0]));
@@ -87,7 +113,7 @@ final class KafkaFolder {
   }
 
   Election election() throws IOException {
-    Path file = folder.resolve(METADATA).resolve("quorum-state");
+    Path file = electionFile();
     if (!Files.exists(file)) {
       return Election.NONE;
     }
@@ -96,11 +122,7 @@ final class KafkaFolder {
   }
 
   void rememberBrokerEpoch(long epoch) throws IOException {
-    Path draft = folder.resolve("baton-broker-epoch.draft");
-    Files.writeString(draft, Long.toString(epoch));
-    sync(draft);
-    Files.move(draft, brokerEpoch, StandardCopyOption.ATOMIC_MOVE);
-    sync(folder);
+    replace(brokerEpoch, Long.toString(epoch));
   }
 
   /**
@@ -109,7 +131,8 @@ final class KafkaFolder {
    * leader even if that is the one with the old disk.
    */
   void vouchForBroker() throws Exception {
-    if (!Files.exists(brokerEpoch)) {
+    String epoch = Files.exists(brokerEpoch) ? Files.readString(brokerEpoch, ISO_8859_1) : "";
+    if (!epoch.matches("\\d{1,18}")) {
       return;
     }
     // A clean broker checks only segments that lack an index, and the last may have a torn end.
@@ -120,8 +143,12 @@ final class KafkaFolder {
         sync(replica);
       }
     }
-    long epoch = Long.parseLong(Files.readString(brokerEpoch));
-    new CleanShutdownFileHandler(folder.toString()).write(epoch);
+    new CleanShutdownFileHandler(folder.toString()).write(Long.parseLong(epoch));
+  }
+
+  /** True if the broker has replicas, and nobody has said that they lack nothing. */
+  boolean isBrokerInDoubt() throws IOException {
+    return !replicas().isEmpty() && !new CleanShutdownFileHandler(folder.toString()).exists();
   }
 
   /** Makes the controller take this broker out of every in-sync set until it has caught up. */
@@ -139,20 +166,18 @@ final class KafkaFolder {
         .toList();
   }
 
+  /** The replicas, and the controller's. */
+  List<Path> logs() throws IOException {
+    return Stream.concat(replicas().stream(), Stream.of(controllerLog())).toList();
+  }
+
   /** Each replica, even a missing one, with an offset that it reached a few seconds ago. */
   Map<Path, Long> replicasWithCommittedOffsets() throws IOException {
     Map<Path, Long> offsets = new TreeMap<>();
     replicas().forEach(replica -> offsets.put(replica, 0L));
-    Path checkpoint = folder.resolve("replication-offset-checkpoint");
-    if (Files.exists(checkpoint)) {
-      for (String line : Files.readAllLines(checkpoint, StandardCharsets.ISO_8859_1)) {
-        Matcher entry = CHECKPOINT_LINE.matcher(line);
-        if (entry.matches()) {
-          Path replica = folder.resolve(entry.group(1) + "-" + entry.group(2));
-          offsets.put(replica, Long.parseLong(entry.group(3)));
-        }
-      }
-    }
+    new OffsetFile(folder.resolve("replication-offset-checkpoint"))
+        .read()
+        .forEach((replica, offset) -> offsets.put(folder.resolve(replica), offset));
     return offsets;
   }
 
@@ -186,9 +211,9 @@ final class KafkaFolder {
     Segment first = lastSegments.getFirst();
     Path replica = first.file().getParent();
     for (Segment later : lastSegments.subList(1, lastSegments.size()).reversed()) {
-      Files.move(later.file(), keepingPlace(later));
+      Files.move(later.file(), keepingPlace(later.file()));
     }
-    Files.copy(first.file(), keepingPlace(first));
+    Files.copy(first.file(), keepingPlace(first.file()));
     Files.deleteIfExists(indexOf(first));
     sync(replica);
     try (FileChannel channel = FileChannel.open(first.file(), StandardOpenOption.WRITE)) {
@@ -196,10 +221,52 @@ final class KafkaFolder {
     }
   }
 
-  private Path keepingPlace(Segment segment) {
-    Path replica = segment.file().getParent().getFileName();
-    return folder.resolve(
-        "damaged-%s-%d-%d".formatted(replica, segment.baseOffset(), System.currentTimeMillis()));
+  /** Kafka rebuilds it from the records, once it is made to read them all. */
+  void discardCheckpoint(Path damaged) throws IOException {
+    Files.move(damaged, keepingPlace(damaged));
+    Files.deleteIfExists(folder.resolve("recovery-point-offset-checkpoint"));
+  }
+
+  /**
+   * Leaves the folder as good as empty, but keeps the records for the operator. The damaged file
+   * goes last, so that a crash in between leads here again.
+   */
+  void giveUp(Path damaged) throws IOException {
+    try (Stream<Path> tree = Files.walk(folder)) {
+      for (Path file : tree.skip(1).sorted(Comparator.reverseOrder()).toList()) {
+        if (file.toString().endsWith(".log") && !file.getParent().equals(folder)) {
+          Files.move(file, keepingPlace(file));
+        } else if (isKafkas(file) && !damaged.startsWith(file)) {
+          Files.delete(file);
+        }
+      }
+    }
+    sync(folder);
+    Files.move(damaged, keepingPlace(damaged));
+    if (!damaged.getParent().equals(folder)) {
+      Files.delete(damaged.getParent());
+    }
+  }
+
+  private boolean isKafkas(Path file) {
+    String top = folder.relativize(file).getName(0).toString();
+    return top.matches(".+-\\d+(\\..+)?|.+-checkpoint|meta\\.properties|baton-[a-z-]+")
+        && !top.startsWith(KEPT);
+  }
+
+  /** A plain file, since Kafka refuses a folder that it does not know. */
+  private Path keepingPlace(Path file) {
+    String name = folder.relativize(file).toString().replace('/', '-');
+    return folder.resolve(KEPT + name + "-" + System.currentTimeMillis());
+  }
+
+  /** Readers see the old text or the new one, also after a loss of power. */
+  static void replace(Path file, String text) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Files.writeString(draft, text);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(file.getParent());
   }
 
   private static Path indexOf(Segment segment) {

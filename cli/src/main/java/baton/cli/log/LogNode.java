@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.reflect.Field;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,10 +28,17 @@ public final class LogNode {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
+  private static final int HEALTH_MILLIS = 500;
+
+  private interface Watch {
+    void run() throws IOException, InterruptedException;
+  }
 
   private final LogNodeSettings settings;
   private final KafkaConfig config;
   private final KafkaFolder folder;
+  private final DiskProbe disk = new DiskProbe();
+  private final Warden warden = new Warden(disk, this::healthOfPeers);
   private volatile boolean running;
   private volatile boolean serving;
 
@@ -51,35 +59,85 @@ public final class LogNode {
    * @param trustDisk skips the question to the other nodes, on the operator's word
    */
   public void run(boolean trustDisk) throws Exception {
-    Witness.serve(settings.witness(settings.self()), this::testimony);
     Scrubber scrubber = new Scrubber(folder);
+    if (trustDisk) {
+      requireWholeFolder();
+    } else {
+      giveUpIfDamaged();
+      scrubber.repairSmallParts();
+    }
+    Witness.serve(settings.witness(settings.self()), this::testimony);
     if (!trustDisk) {
       scrubber.repair();
       awaitAdmission();
-    } else if (folder.clusterId().isEmpty()) {
-      throw new Mistake("--trust-disk needs a folder that holds this node's data.");
     }
+    Trims trims = new Trims(folder);
+    trims.lowerToOurCopy();
     running = true;
-    KafkaRaftServer kafka = new KafkaRaftServer(config, Time.SYSTEM);
-    Runtime.getRuntime().addShutdownHook(new Thread(kafka::shutdown, "kafka-shutdown"));
-    kafka.startup();
-    BrokerServer broker = brokerOf(kafka);
-    folder.rememberBrokerEpoch(broker.lifecycleManager().brokerEpoch());
-    awaitVote(broker);
+    RunningKafka kafka = new RunningKafka(config, folder.isBrokerInDoubt());
+    folder.rememberBrokerEpoch(kafka.brokerEpoch());
+    awaitVote(kafka);
     serving = true;
     LOG.info("Log node {} serves at {}", settings.self(), settings.nodes().get(settings.self()));
-    Thread.ofPlatform().name("scrubber").daemon().start(() -> stopOnDamage(scrubber));
+    watch("disk-probe", () -> disk.run(folder.resolve("baton-probe")));
+    watch("trims", () -> trims.keepCopying(kafka::startOffsets));
+    watch("warden", () -> warden.run(kafka));
+    // Readers ask only a stream's leader, so they reach a good copy only once this node is gone.
+    watch(
+        "scrubber",
+        () ->
+            LOG.error("{} is damaged; start this node again, and it will rebuild", scrubber.patrol()));
     kafka.awaitShutdown();
   }
 
-  /** Readers ask only a stream's leader, so they reach a good copy only once this node is gone. */
-  private static void stopOnDamage(Scrubber scrubber) {
-    try {
-      LOG.error("{} is damaged; start this node again, and it will rebuild", scrubber.patrol());
-    } catch (IOException | InterruptedException failure) {
-      LOG.error("This node cannot read its own disk", failure);
+  private void requireWholeFolder() throws IOException {
+    SmallFiles files = new SmallFiles(folder);
+    List<Path> damaged = new ArrayList<>(files.damagedCheckpoints());
+    files.damagedEssential().ifPresent(damaged::add);
+    if (!damaged.isEmpty()) {
+      throw new Mistake(damaged.getFirst() + " is damaged; start this node without --trust-disk.");
     }
-    Runtime.getRuntime().halt(1);
+    if (folder.clusterId().isEmpty()) {
+      throw new Mistake("--trust-disk needs a folder that holds this node's data.");
+    }
+  }
+
+  /** Starts afresh, as on an empty disk, but only if no other node has had to. */
+  private void giveUpIfDamaged() throws IOException, InterruptedException {
+    Optional<Path> damaged = new SmallFiles(folder).damagedEssential();
+    if (damaged.isEmpty()) {
+      return;
+    }
+    LOG.error("{} is damaged; this node will copy everything from the others", damaged.get());
+    for (int node : settings.others()) {
+      if (!hear(node).voting()) {
+        throw new Mistake(
+            "%s is damaged, and the log node at %s has lost its disk too. Mend the file, or start this node again once that one serves."
+                .formatted(damaged.get(), settings.nodes().get(node)));
+      }
+    }
+    folder.giveUp(damaged.get());
+  }
+
+  /** Runs it on a thread of its own, and stops the node when it ends. */
+  private static void watch(String name, Watch watch) {
+    Runnable untilTrouble =
+        () -> {
+          try {
+            watch.run();
+          } catch (IOException | InterruptedException | RuntimeException failure) {
+            LOG.error("This node stops, because its {} has failed", name, failure);
+          }
+          Runtime.getRuntime().halt(1);
+        };
+    Thread.ofPlatform().name(name).daemon().start(untilTrouble);
+  }
+
+  private List<Health> healthOfPeers() {
+    return settings.others().stream()
+        .map(settings::witness)
+        .map(peer -> Witness.ask(peer, HEALTH_MILLIS).map(Testimony::health).orElse(Health.ABSENT))
+        .toList();
   }
 
   private Testimony testimony() throws IOException {
@@ -89,7 +147,8 @@ public final class LogNode {
         folder.election(),
         running,
         folder.isVoting(),
-        serving);
+        serving,
+        warden.health());
   }
 
   private void awaitAdmission() throws Exception {
@@ -116,22 +175,26 @@ public final class LogNode {
 
   private List<Testimony> hearAll() throws IOException, InterruptedException {
     List<Testimony> nodes = new ArrayList<>();
-    for (int polls = 1; nodes.size() < settings.nodes().size(); polls++) {
-      int node = nodes.size();
-      Optional<Testimony> answer =
-          node == settings.self() ? Optional.of(testimony()) : Witness.ask(settings.witness(node));
-      answer.ifPresent(nodes::add);
-      if (answer.isEmpty()) {
-        if (polls % POLLS_BETWEEN_REMINDERS == 0) {
-          LOG.warn(
-              "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
-                  + " it, on an empty folder if need be, or restart this one with --trust-disk.",
-              settings.nodes().get(node));
-        }
-        Thread.sleep(POLL_MILLIS);
-      }
+    for (int node = 0; node < settings.nodes().size(); node++) {
+      nodes.add(node == settings.self() ? testimony() : hear(node));
     }
     return nodes;
+  }
+
+  private Testimony hear(int node) throws InterruptedException {
+    for (int polls = 1; ; polls++) {
+      Optional<Testimony> answer = Witness.ask(settings.witness(node));
+      if (answer.isPresent()) {
+        return answer.get();
+      }
+      if (polls % POLLS_BETWEEN_REMINDERS == 0) {
+        LOG.warn(
+            "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
+                + " it, on an empty folder if need be, or restart this one with --trust-disk.",
+            settings.nodes().get(node));
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
   }
 
   private String agreedClusterId(List<Testimony> nodes) {
@@ -174,25 +237,10 @@ public final class LogNode {
         .collect(Collectors.joining(","));
   }
 
-  private void awaitVote(BrokerServer broker) throws IOException, InterruptedException {
-    while (!folder.isVoting()) {
-      String state =
-          broker.sharedServer().metrics().metrics().entrySet().stream()
-              .filter(metric -> metric.getKey().name().equals("current-state"))
-              .map(metric -> metric.getValue().metricValue().toString())
-              .findAny()
-              .orElseThrow();
-      if (state.equals("follower") || state.equals("leader")) {
-        folder.markVoting();
-      }
+  private void awaitVote(RunningKafka kafka) throws IOException, InterruptedException {
+    while (!folder.isVoting() && !kafka.hasVote()) {
       Thread.sleep(POLL_MILLIS);
     }
-  }
-
-  /** Kafka has no public way to the broker's epoch. */
-  private static BrokerServer brokerOf(KafkaRaftServer kafka) throws ReflectiveOperationException {
-    Field field = KafkaRaftServer.class.getDeclaredField("broker");
-    field.setAccessible(true);
-    return (BrokerServer) ((Option<?>) field.get(kafka)).get();
+    folder.markVoting();
   }
 }

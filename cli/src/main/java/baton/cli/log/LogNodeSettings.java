@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Where a log node lives, and what Kafka is told.
@@ -25,6 +26,10 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
 
   Address witness(int node) {
     return nodes.get(node).plusPorts(2);
+  }
+
+  List<Integer> others() {
+    return IntStream.range(0, nodes.size()).filter(node -> node != self).boxed().toList();
   }
 
   Properties forKafka() {

@@ -27,6 +27,26 @@ final class Scrubber {
     this.folder = folder;
   }
 
+  /**
+   * Before the node testifies, so that it claims no more than Kafka will find. A controller's log
+   * that is cut short is just an old one, which {@link Admission} deals with.
+   */
+  void repairSmallParts() throws Exception {
+    for (Path checkpoint : new SmallFiles(folder).damagedCheckpoints()) {
+      distrust(checkpoint + " is damaged");
+      folder.discardCheckpoint(checkpoint);
+    }
+    List<Segment> segments = KafkaFolder.segmentsOf(folder.controllerLog());
+    for (int index = 0; index < segments.size(); index++) {
+      Segment.Verdict verdict = segments.get(index).check();
+      if (isBad(segments, index, verdict)) {
+        LOG.error("{} is damaged at offset {}; this node will catch up before it votes", segments.get(index).file(), verdict.endOffset());
+        folder.cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
+        break;
+      }
+    }
+  }
+
   /** Before Kafka starts: cuts off what is damaged, so that it is copied from the other nodes. */
   void repair() throws Exception {
     for (Map.Entry<Path, Long> replica : folder.replicasWithCommittedOffsets().entrySet()) {
@@ -39,7 +59,7 @@ final class Scrubber {
         }
         Segment.Verdict verdict = segment.check();
         endOffset = verdict.endOffset();
-        if (verdict.damaged() || leavesGap(segments, index, verdict)) {
+        if (isBad(segments, index, verdict)) {
           distrust(segment.file() + " is damaged at offset " + endOffset);
           folder.cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
           endOffset = Long.MAX_VALUE;
@@ -81,15 +101,15 @@ final class Scrubber {
       List<Segment> segments = KafkaFolder.segmentsOf(segment.file().getParent());
       Segment.Verdict verdict = segment.check();
       int index = segments.indexOf(segment);
-      return index >= 0 && (verdict.damaged() || leavesGap(segments, index, verdict));
+      return index >= 0 && isBad(segments, index, verdict);
     } catch (NoSuchFileException | EOFException trimmed) {
       return false;
     }
   }
 
-  private static boolean leavesGap(List<Segment> segments, int index, Segment.Verdict verdict) {
-    return index + 1 < segments.size()
-        && segments.get(index + 1).baseOffset() != verdict.endOffset();
+  private static boolean isBad(List<Segment> segments, int index, Segment.Verdict verdict) {
+    return verdict.damaged() || (index + 1 < segments.size()
+        && segments.get(index + 1).baseOffset() != verdict.endOffset());
   }
 
   private void distrust(String why) throws Exception {

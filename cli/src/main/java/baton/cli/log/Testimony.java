@@ -14,7 +14,8 @@ record Testimony(
     Election election,
     boolean running,
     boolean voting,
-    boolean serving) {
+    boolean serving,
+    Health health) {
   /** The latest that the node knows of. The leader is -1 if it knows of none. */
   record Election(int epoch, int leader) {
     static final Election NONE = new Election(0, -1);

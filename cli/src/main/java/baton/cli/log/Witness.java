@@ -35,9 +35,13 @@ final class Witness {
 
   /** Empty if the node is down or cannot be reached. */
   static Optional<Testimony> ask(Address address) {
+    return ask(address, TIMEOUT_MILLIS);
+  }
+
+  static Optional<Testimony> ask(Address address, int timeoutMillis) {
     try (Socket socket = new Socket()) {
-      socket.connect(address.resolve(), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.connect(address.resolve(), timeoutMillis);
+      socket.setSoTimeout(timeoutMillis);
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       if (in.readInt() != MAGIC) {
         return Optional.empty();
@@ -47,7 +51,7 @@ final class Witness {
       Election election = new Election(in.readInt(), in.readInt());
       return Optional.of(
           new Testimony(
-              clusterId, progress, election, in.readBoolean(), in.readBoolean(), in.readBoolean()));
+              clusterId, progress, election, in.readBoolean(), in.readBoolean(), in.readBoolean(), new Health(in.readBoolean(), in.readInt())));
     } catch (IOException unreachable) {
       return Optional.empty();
     }
@@ -67,6 +71,8 @@ final class Witness {
         out.writeBoolean(testimony.running());
         out.writeBoolean(testimony.voting());
         out.writeBoolean(testimony.serving());
+        out.writeBoolean(testimony.health().fit());
+        out.writeInt(testimony.health().syncMillis());
         out.flush();
       } catch (IOException failure) {
         LOG.debug("No testimony given; the other node will ask again", failure);

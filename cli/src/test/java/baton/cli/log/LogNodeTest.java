@@ -88,6 +88,24 @@ class LogNodeTest {
     writers.assertNothingLost();
   }
 
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aLeaderThatIsCutBackIntoAnEarlierEpochIsWholeAfterOneStart() throws Exception {
+    for (int turn = 0; turn < 4; turn++) {
+      nodes.kill(0, 1, 2);
+      if (turn >= 2) {
+        nodes.damageDisk(turn - 2);
+      }
+      nodes.start(0, 1, 2);
+      nodes.awaitServing(0, 1, 2);
+      Thread.sleep(3_000); // The nodes are all in sync again, and every epoch has records.
+      nodes.spreadLeaders();
+      Thread.sleep(1_000);
+      assertThat(nodes.damagedSegments()).isEmpty();
+    }
+    writers.assertNothingLost();
+  }
+
   private void refusesAnUnsafeTopic() throws Exception {
     KafkaSettings unsafe = nodes.settings("unsafe", new Properties());
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", unsafe.bootstrapServers()))) {

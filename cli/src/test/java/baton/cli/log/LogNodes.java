@@ -11,9 +11,12 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.ElectionType;
 
 /** Three real log nodes, each a process, and the ways to harm them. */
 final class LogNodes implements AutoCloseable {
@@ -107,6 +110,27 @@ final class LogNodes implements AutoCloseable {
         file.seek(position);
         file.write(original ^ 1);
       }
+    }
+  }
+
+  List<Segment> damagedSegments() throws IOException {
+    List<Segment> damaged = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      for (Path replica : new KafkaFolder(Path.of(data(node))).replicas()) {
+        for (Segment segment : KafkaFolder.segmentsOf(replica)) {
+          if (segment.check().damaged()) {
+            damaged.add(segment);
+          }
+        }
+      }
+    }
+    return damaged;
+  }
+
+  /** Has every node lead its share now, which Kafka would see to within a minute. */
+  void spreadLeaders() throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", settings().bootstrapServers()))) {
+      admin.electLeaders(ElectionType.PREFERRED, null).partitions().get();
     }
   }
 

@@ -41,6 +41,15 @@ class ScrubberTest {
   }
 
   @Test
+  void aTrimmedBatchMayNotBeOfALaterEpoch() throws IOException {
+    Segment segment = write(8, twoBatchesFrom(8));
+    Files.writeString(Epochs.fileOf(replica), "0\n1\n5 12\n");
+    assertThat(segment.check().damaged()).isFalse();
+    Files.writeString(Epochs.fileOf(replica), "0\n1\n4 12\n");
+    assertThat(segment.check().damaged()).isTrue();
+  }
+
+  @Test
   void anUnfinishedAppendIsNotDamage() throws Exception {
     byte[] whole = twoBatchesFrom(8);
     for (int length = 0; length < whole.length; length++) {
@@ -78,6 +87,16 @@ class ScrubberTest {
     assertThat(isTrustedAfterRepair()).isFalse();
     assertThat(KafkaFolder.segmentsOf(replica)).map(Segment::baseOffset).containsExactly(0L, 4L);
     assertThat(cutShort.check().endOffset()).isEqualTo(6);
+  }
+
+  @Test
+  void aControllerClaimsNoProgressBeyondDamage() throws Exception {
+    replica = Files.createDirectory(folder.controllerLog());
+    write(0, Arrays.copyOf(twoBatchesFrom(0), 100));
+    write(4, twoBatchesFrom(4));
+    assertThat(folder.progress()).isEqualTo(new Progress(5, 8));
+    new Scrubber(folder).repairSmallParts();
+    assertThat(folder.progress()).isEqualTo(new Progress(5, 2));
   }
 
   private boolean isTrustedAfterRepair() throws Exception {
