@@ -5,23 +5,18 @@ import baton.server.net.Address;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
-import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.raft.DynamicVoters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import scala.Option;
 
 /** Starts Kafka on whatever the node's folder holds, once that cannot lose anything. */
 public final class LogNode {
@@ -86,7 +81,8 @@ public final class LogNode {
     watch(
         "scrubber",
         () ->
-            LOG.error("{} is damaged; start this node again, and it will rebuild", scrubber.patrol()));
+            LOG.error(
+                "{} is damaged; start this node again, and it will rebuild", scrubber.patrol()));
     kafka.awaitShutdown();
   }
 

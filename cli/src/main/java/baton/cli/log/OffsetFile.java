@@ -53,7 +53,9 @@ record OffsetFile(Path file) {
   private static String format(Map<String, Long> offsets) {
     StringBuilder text = new StringBuilder("0\n" + offsets.size() + "\n");
     new TreeMap<>(offsets)
-        .forEach((replica, offset) -> text.append(replica.replaceFirst("-(\\d+)$", " $1") + " " + offset + "\n"));
+        .forEach(
+            (replica, offset) ->
+                text.append(replica.replaceFirst("-(\\d+)$", " $1") + " " + offset + "\n"));
     return text.toString();
   }
 }

@@ -6,11 +6,11 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
-import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.metadata.PartitionRegistration;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.RaftClient;
@@ -31,7 +31,8 @@ final class RunningKafka {
    *
    * @param inDoubt whether its replicas may be shorter than they were
    */
-  RunningKafka(KafkaConfig config, boolean inDoubt) throws ReflectiveOperationException, InterruptedException {
+  RunningKafka(KafkaConfig config, boolean inDoubt)
+      throws ReflectiveOperationException, InterruptedException {
     self = config.nodeId();
     readyToUnfence = opened(BrokerLifecycleManager.class, "readyToUnfence");
     server = new KafkaRaftServer(config, Time.SYSTEM);
@@ -51,7 +52,8 @@ final class RunningKafka {
     controller.startup();
     for (; ; Thread.sleep(POLL_MILLIS)) {
       MetadataImage image = controller.metadataCache().currentImage();
-      if (!image.isEmpty() && partitionsIn(image).noneMatch(partition -> partition.leader == self)) {
+      if (!image.isEmpty()
+          && partitionsIn(image).noneMatch(partition -> partition.leader == self)) {
         return;
       }
     }
@@ -64,7 +66,10 @@ final class RunningKafka {
   /** By the name of each replica's folder. */
   Map<String, Long> startOffsets() {
     Map<String, Long> offsets = new TreeMap<>();
-    broker.logManager().allLogs().forEach(log -> offsets.put(log.topicPartition().toString(), log.logStartOffset()));
+    broker
+        .logManager()
+        .allLogs()
+        .forEach(log -> offsets.put(log.topicPartition().toString(), log.logStartOffset()));
     return offsets;
   }
 
@@ -105,7 +110,8 @@ final class RunningKafka {
   }
 
   private static Stream<PartitionRegistration> partitionsIn(MetadataImage image) {
-    return image.topics().topicsById().values().stream().flatMap(topic -> topic.partitions().values().stream());
+    return image.topics().topicsById().values().stream()
+        .flatMap(topic -> topic.partitions().values().stream());
   }
 
   private Object part(String name) throws ReflectiveOperationException {

@@ -40,7 +40,10 @@ final class Scrubber {
     for (int index = 0; index < segments.size(); index++) {
       Segment.Verdict verdict = segments.get(index).check();
       if (isBad(segments, index, verdict)) {
-        LOG.error("{} is damaged at offset {}; this node will catch up before it votes", segments.get(index).file(), verdict.endOffset());
+        LOG.error(
+            "{} is damaged at offset {}; this node will catch up before it votes",
+            segments.get(index).file(),
+            verdict.endOffset());
         folder.cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
         break;
       }
@@ -108,8 +111,9 @@ final class Scrubber {
   }
 
   private static boolean isBad(List<Segment> segments, int index, Segment.Verdict verdict) {
-    return verdict.damaged() || (index + 1 < segments.size()
-        && segments.get(index + 1).baseOffset() != verdict.endOffset());
+    return verdict.damaged()
+        || (index + 1 < segments.size()
+            && segments.get(index + 1).baseOffset() != verdict.endOffset());
   }
 
   private void distrust(String why) throws Exception {

@@ -59,7 +59,8 @@ record SmallFiles(KafkaFolder folder) {
           log.resolve("partition.metadata"),
           file -> {
             String id = read(file);
-            return TOPIC_ID.matcher(id).matches() && id.equals(idsByTopic.computeIfAbsent(topic, _ -> id));
+            return TOPIC_ID.matcher(id).matches()
+                && id.equals(idsByTopic.computeIfAbsent(topic, _ -> id));
           });
     }
     return checks.keySet().stream().filter(file -> fails(file, checks.get(file))).findFirst();
@@ -92,7 +93,8 @@ record SmallFiles(KafkaFolder folder) {
   }
 
   private static boolean isSnapshot(Path file) throws IOException {
-    MemoryRecords records = MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(file)));
+    MemoryRecords records =
+        MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(file)));
     records.batches().forEach(RecordBatch::ensureValid);
     return records.sizeInBytes() > 0 && records.validBytes() == records.sizeInBytes();
   }

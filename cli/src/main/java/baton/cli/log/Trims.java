@@ -31,7 +31,8 @@ final class Trims {
   }
 
   /** While Kafka runs, from its memory. Returns only by failing. */
-  void keepCopying(Supplier<Map<String, Long>> startOffsets) throws IOException, InterruptedException {
+  void keepCopying(Supplier<Map<String, Long>> startOffsets)
+      throws IOException, InterruptedException {
     for (; ; Thread.sleep(BETWEEN_COPIES)) {
       copy(startOffsets.get());
     }

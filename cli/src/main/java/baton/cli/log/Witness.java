@@ -51,7 +51,13 @@ final class Witness {
       Election election = new Election(in.readInt(), in.readInt());
       return Optional.of(
           new Testimony(
-              clusterId, progress, election, in.readBoolean(), in.readBoolean(), in.readBoolean(), new Health(in.readBoolean(), in.readInt())));
+              clusterId,
+              progress,
+              election,
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readBoolean(),
+              new Health(in.readBoolean(), in.readInt())));
     } catch (IOException unreachable) {
       return Optional.empty();
     }

@@ -20,7 +20,15 @@ class ProcessesTest {
     ClusterFolder folder = ClusterFolder.create(path);
     Processes processes = new Processes(folder);
     Node node =
-        new Node("w", Node.WORKER, Node.NO_PID, path.resolve("w").toString(), null, "", List.of("-version"), List.of());
+        new Node(
+            "w",
+            Node.WORKER,
+            Node.NO_PID,
+            path.resolve("w").toString(),
+            null,
+            "",
+            List.of("-version"),
+            List.of());
     List<ProcessHandle> before = ProcessHandle.current().children().toList();
 
     // To the new process, a failure to list it looks just like the death of this one.
@@ -37,6 +45,9 @@ class ProcessesTest {
   }
 
   private static void awaitChildrenOtherThan(List<ProcessHandle> before) {
-    ProcessHandle.current().children().filter(child -> !before.contains(child)).forEach(child -> child.onExit().join());
+    ProcessHandle.current()
+        .children()
+        .filter(child -> !before.contains(child))
+        .forEach(child -> child.onExit().join());
   }
 }

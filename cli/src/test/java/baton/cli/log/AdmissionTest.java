@@ -9,11 +9,13 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private static Testimony waiting(int epoch, long end) {
-    return new Testimony("c", new Progress(epoch, end), Election.NONE, false, true, false, Health.ABSENT);
+    return new Testimony(
+        "c", new Progress(epoch, end), Election.NONE, false, true, false, Health.ABSENT);
   }
 
   private static Testimony running(int epoch, long end) {
-    return new Testimony("c", new Progress(epoch, end), Election.NONE, true, true, true, Health.ABSENT);
+    return new Testimony(
+        "c", new Progress(epoch, end), Election.NONE, true, true, true, Health.ABSENT);
   }
 
   private static List<Integer> admitted(Testimony... nodes) {
@@ -43,14 +45,16 @@ class AdmissionTest {
 
   @Test
   void aNodeWithNoVoteHoldsNobodyUp() {
-    Testimony wiped = new Testimony("c", Progress.NONE, Election.NONE, true, false, false, Health.ABSENT);
+    Testimony wiped =
+        new Testimony("c", Progress.NONE, Election.NONE, true, false, false, Health.ABSENT);
     assertThat(admitted(running(3, 90), waiting(3, 80), wiped)).containsExactly(1);
   }
 
   @Test
   void aLeaderThatHasForgottenItsElectionGoesLast() {
     Testimony follower =
-        new Testimony("c", new Progress(4, 90), new Election(4, 1), false, true, false, Health.ABSENT);
+        new Testimony(
+            "c", new Progress(4, 90), new Election(4, 1), false, true, false, Health.ABSENT);
     assertThat(admitted(follower, waiting(3, 80), waiting(3, 20))).containsExactly(0, 2);
   }
 }

@@ -21,13 +21,20 @@ class SmallFilesTest {
           "cluster.id=AAC6cCTK80EAAAAAAAAAAQ\ndirectory.id=AAC6cCTK80EAAAAAAAAAAg\nnode.id=0\nversion=1\n",
           "__cluster_metadata-0/quorum-state",
           "{\"leaderId\":2,\"leaderEpoch\":10,\"votedId\":-1,\"votedDirectoryId\":\"AAAAAAAAAAAAAAAAAAAAAA\",\"data_version\":1}",
-          "baton-0/partition.metadata", TOPIC_ID,
-          "baton-1/partition.metadata", TOPIC_ID,
-          "baton-1/leader-epoch-checkpoint", "0\n2\n0 0\n3 16\n",
-          "baton-1/00000000000000000000.log", "records",
-          "cleaner-offset-checkpoint", "",
-          "replication-offset-checkpoint", "0\n1\nbaton 1 5024\n",
-          STARTS, "0\n2\nbaton 0 4351\nbaton 1 4899\n");
+          "baton-0/partition.metadata",
+          TOPIC_ID,
+          "baton-1/partition.metadata",
+          TOPIC_ID,
+          "baton-1/leader-epoch-checkpoint",
+          "0\n2\n0 0\n3 16\n",
+          "baton-1/00000000000000000000.log",
+          "records",
+          "cleaner-offset-checkpoint",
+          "",
+          "replication-offset-checkpoint",
+          "0\n1\nbaton 1 5024\n",
+          STARTS,
+          "0\n2\nbaton 0 4351\nbaton 1 4899\n");
 
   @TempDir Path root;
   KafkaFolder folder;

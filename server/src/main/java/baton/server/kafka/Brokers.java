@@ -85,7 +85,8 @@ final class Brokers implements AutoCloseable {
     List<PartitionMetadata> latest = List.of();
     for (long end = Time.SYSTEM.hiResClockMs() + millis; Time.SYSTEM.hiResClockMs() < end; ) {
       for (Node node : nodes) {
-        if (!asked.contains(node) && send(node, new MetadataRequest.Builder(List.of(topic), false))) {
+        if (!asked.contains(node)
+            && send(node, new MetadataRequest.Builder(List.of(topic), false))) {
           asked.add(node);
         }
       }
@@ -123,7 +124,8 @@ final class Brokers implements AutoCloseable {
             .setTopics(List.of(reordered))
             .setTimeoutMs(REQUEST_MILLIS);
     return settles(new AlterPartitionReassignmentsRequest.Builder(reassignment))
-        && settles(new ElectLeadersRequest.Builder(ElectionType.PREFERRED, partitions, REQUEST_MILLIS));
+        && settles(
+            new ElectLeadersRequest.Builder(ElectionType.PREFERRED, partitions, REQUEST_MILLIS));
   }
 
   private boolean settles(AbstractRequest.Builder<?> request) throws InterruptedException {
@@ -133,7 +135,9 @@ final class Brokers implements AutoCloseable {
     Optional<ClientResponse> response = Optional.empty();
     while (response.isEmpty()) { // A request that times out has a response too.
       response =
-          poll().stream().filter(each -> each.requestHeader().apiKey() == request.apiKey()).findAny();
+          poll().stream()
+              .filter(each -> each.requestHeader().apiKey() == request.apiKey())
+              .findAny();
     }
     if (!response.get().hasResponse()) {
       return false;

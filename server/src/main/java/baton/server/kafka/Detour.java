@@ -45,8 +45,7 @@ final class Detour {
     credit = Math.min(credit + 1, MOVES_IN_A_ROW * CALM_CALLS);
     Set<Integer> brokers = new TreeSet<>();
     streams.forEach(stream -> brokers.addAll(stream.order()));
-    brokers.forEach(
-        broker -> missedCalls.merge(broker, 1, Integer::sum));
+    brokers.forEach(broker -> missedCalls.merge(broker, 1, Integer::sum));
     missedCalls.keySet().removeIf(broker -> answered.contains(broker) || !brokers.contains(broker));
     leadersAnswer = streams.stream().noneMatch(stream -> missedCalls.containsKey(stream.leader()));
     boolean calm =

@@ -26,7 +26,8 @@ class DetourTest {
     assertThat(moves).isZero();
     calls(worker, 10 * Detour.CALM_CALLS, 1, 2);
     assertThat(moves).isOne();
-    assertThat(streams).map(Replicas::order)
+    assertThat(streams)
+        .map(Replicas::order)
         .containsExactly(List.of(1, 2, 0), List.of(1, 2, 0), List.of(2, 1, 0));
   }
 

@@ -1,0 +1,236 @@
+#!/usr/bin/env python3
+"""Cuts workers off from one log node, or slows its disk, while `baton faults run` records and checks.
+
+It needs Linux, root, nftables and the blkio controller of cgroup v1. Everything runs in a network
+namespace of its own, and the slow disk is a loop device, so nothing else on the host is touched.
+Each fault's stall is the longest time with no answer, from its start until the next fault.
+"""
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from contextlib import ExitStack, contextmanager
+from datetime import datetime
+from pathlib import Path
+
+HOME = Path(__file__).resolve().parents[2]
+BATON = str(HOME / "bin/baton")
+WORKERS = 4
+FIRST_GROUP = 54_320  # Worker i runs in this group plus i, which is how the firewall knows its packets.
+BLKIO = Path("/sys/fs/cgroup/blkio")
+RESTART_SECONDS = 16
+SECOND_FAULT_SECONDS = 6
+PATIENCE_SECONDS = 180
+
+
+def run(*command, **options):
+    words = [str(word) for word in command]
+    return subprocess.run(words, check=True, text=True, stdout=subprocess.PIPE, **options).stdout.strip()
+
+
+def say(text):
+    print(datetime.now().strftime("%H:%M:%S.%f")[:-3], text, flush=True)
+
+
+def is_ready(worker):
+    try:
+        return urllib.request.urlopen(worker + "/readyz", timeout=2).status == 200
+    except OSError:
+        return False
+
+
+class Cluster:
+    def __init__(self, folder, iops, cleanup):
+        self.folder, self.iops, self.disks = folder, iops, []
+        self.cgroup = BLKIO / f"baton-{os.getpid()}"
+        self.cgroup.mkdir()
+        cleanup.callback(self.cgroup.rmdir)
+        for log in range(3):
+            self.mount_disk(folder / f"log-{log}", cleanup)
+        cleanup.callback(run, BATON, "cluster", "down", "--dir", folder)
+        app = HOME / "examples/kestrel/src/main/java"
+        run(BATON, "cluster", "up", app, "--workers", WORKERS, "--dir", folder, "--worker-memory", 2000)
+        self.restart([f"worker-{worker}" for worker in range(WORKERS)])
+
+    def mount_disk(self, data, cleanup):
+        image = data.with_suffix(".image")
+        run("truncate", "--size=4G", image)
+        cleanup.callback(image.unlink)
+        run("mkfs.ext4", "-q", "-O", "^has_journal", image)  # A journal's writes escape the throttle.
+        device = run("losetup", "--find", "--show", image)
+        cleanup.callback(run, "losetup", "--detach", device)
+        data.mkdir()
+        run("mount", device, data)
+        cleanup.callback(run, "umount", "--lazy", data)
+        (data / "lost+found").rmdir()
+        self.disks.append(os.stat(device).st_rdev)
+
+    def nodes(self):
+        return {node["name"]: node for node in json.loads((self.folder / "cluster.json").read_text())["nodes"]}
+
+    def signal(self, name, number):
+        os.kill(self.nodes()[name]["pid"], number)
+
+    def restart(self, names):
+        """Returns as soon as the workers serve, for which they need only two log nodes."""
+        for name in names:
+            self.signal(name, signal.SIGKILL)
+        time.sleep(0.5)
+        for name in names:
+            role, number = name.split("-")
+            group = FIRST_GROUP + int(number) if role == "worker" else None
+            subprocess.Popen([BATON, "cluster", "start", name, "--dir", self.folder],
+                             stdout=subprocess.DEVNULL, group=group)
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not all(is_ready(node["http"]) for node in self.nodes().values() if "http" in node):
+            if time.monotonic() > deadline:
+                sys.exit("FAILED: the workers do not serve again.")
+            time.sleep(0.05)
+
+    def blackout(self, ragged):
+        """In a ragged one the leading controller dies last, so the other two come back behind it."""
+        if ragged:
+            state = json.loads((self.folder / "log-0/__cluster_metadata-0/quorum-state").read_text())
+            for log in {0, 1, 2} - {state["leaderId"]}:
+                self.signal(f"log-{log}", signal.SIGSTOP)
+            time.sleep(0.5)
+        self.restart(list(self.nodes()))
+
+    @contextmanager
+    def cut(self, log, workers=WORKERS, direction="{ original, reply }"):
+        port = self.nodes()[f"log-{log}"]["address"].split(":")[1]
+        groups = ", ".join(str(FIRST_GROUP + worker) for worker in range(workers))
+        run("nft", "-f", "-", input=f"""table inet cut {{
+            chain leaving {{ type filter hook output priority 0
+                meta skgid {{ {groups} }} tcp dport {port} ct mark set 1; }}
+            chain arriving {{ type filter hook input priority 0
+                ct mark 1 ct direction {direction} drop; }}
+        }}""")
+        try:
+            yield
+        finally:
+            run("nft", "delete", "table", "inet", "cut")
+
+    @contextmanager
+    def slow(self, log):
+        limit = self.cgroup / "blkio.throttle.write_iops_device"
+        device = f"{os.major(self.disks[log])}:{os.minor(self.disks[log])}"
+        (self.cgroup / "cgroup.procs").write_text(str(self.nodes()[f"log-{log}"]["pid"]))
+        limit.write_text(f"{device} {self.iops}")
+        try:
+            yield
+        finally:
+            limit.write_text(f"{device} 0")
+
+    @contextmanager
+    def freeze(self, log):
+        self.signal(f"log-{log}", signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal(f"log-{log}", signal.SIGCONT)
+
+    @contextmanager
+    def freeze_beside(self, fault, log):
+        """A second fault, once the first has been dealt with."""
+        with fault(log):
+            time.sleep(SECOND_FAULT_SECONDS)
+            with self.freeze((log + 1) % 3):
+                yield
+
+    def faults(self):
+        return {
+            "cut": self.cut,
+            "cut-replies": lambda log: self.cut(log, direction="reply"),
+            "cut-some": lambda log: self.cut(log, workers=WORKERS // 2),
+            "cut-and-freeze": lambda log: self.freeze_beside(self.cut, log),
+            "slow": self.slow,
+            "slow-and-freeze": lambda log: self.freeze_beside(self.slow, log),
+            "freeze": self.freeze,
+            "blackout-then-freeze": self.freeze,
+            "ragged-blackout-then-freeze": self.freeze,
+        }
+
+
+def lead_in_seconds(fault):
+    return RESTART_SECONDS if "blackout" in fault else SECOND_FAULT_SECONDS if "-and-" in fault else 0
+
+
+def strike_all(cluster, trials, flags):
+    """Returns when each fault began and when the rest after it ended, on the monotonic clock."""
+    windows = []
+    for fault, log in trials:
+        if "blackout" in fault:
+            cluster.blackout(ragged="ragged" in fault)
+            time.sleep(0.5)
+        say(f"{fault} log-{log}")
+        start = time.monotonic()
+        with cluster.faults()[fault](log):
+            time.sleep(flags.seconds)
+        say("mended")
+        time.sleep(flags.rest)
+        windows.append((start, time.monotonic()))
+    return windows
+
+
+def report(history, clock_start, trials, windows):
+    seen = [json.loads(line) for line in history.open()]
+    answers = sorted(line["answeredNanos"] / 1e9 for line in seen)
+    for (fault, log), (start, end) in zip(trials, windows):
+        start, end = start - clock_start, end - clock_start
+        times = [start] + [moment for moment in answers if start < moment < end] + [end]
+        stall, since = max((later - earlier, earlier) for earlier, later in zip(times, times[1:]))
+        waits = [line["answeredNanos"] - line["sentNanos"] for line in seen if start < line["sentNanos"] / 1e9 < end]
+        print(f"{fault} log-{log}: a stall of {stall:.1f} s from {since - start:.1f} s on;"
+              f" the longest wait was {max(waits) / 1e9:.1f} s")
+
+
+def main(flags, cleanup):
+    folder = Path(flags.dir or tempfile.mkdtemp(prefix="baton-log-trouble")).resolve()
+    folder.mkdir(exist_ok=True)
+    if not flags.dir:
+        cleanup.callback(shutil.rmtree, folder)
+    run("ip", "link", "set", "lo", "up")
+    cluster = Cluster(folder, flags.iops, cleanup)
+    trials = [(fault, log) for fault in flags.faults.split(",") for log in range(3)]
+    seconds = 10 + sum(flags.seconds + flags.rest + lead_in_seconds(fault) for fault, _ in trials)
+    history = folder / "history.ndjson"
+    driver = subprocess.Popen(
+        [BATON, "faults", "run", "--running", folder, "--faults", "none", "--history", history,
+         "--profile", "checkout", "--rate", str(flags.rate), "--count", str(seconds * flags.rate)],
+        stdout=subprocess.PIPE, text=True)
+    cleanup.callback(driver.terminate)
+    clock_start = None
+    for line in driver.stdout:
+        print(line, end="", flush=True)
+        if line.startswith("Sending") and clock_start is None:
+            clock_start = time.monotonic()
+        if line.startswith("Sending: load"):
+            time.sleep(5)
+            windows = strike_all(cluster, trials, flags)
+    report(history, clock_start, trials, windows)
+    return driver.wait()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--faults", default="cut,cut-replies,cut-some,slow",
+                        help="also cut-and-freeze, slow-and-freeze, freeze and [ragged-]blackout-then-freeze;"
+                             " each strikes the three log nodes in turn")
+    parser.add_argument("--seconds", type=int, default=10, help="how long a fault lasts")
+    parser.add_argument("--rest", type=int, default=15, help="seconds between faults")
+    parser.add_argument("--rate", type=int, default=1000, help="requests a second")
+    parser.add_argument("--iops", type=int, default=40, help="writes a second of a slow disk")
+    parser.add_argument("--dir", help="keep the nodes' output and the history here")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    if not parser.parse_args().isolated:
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--isolated"])
+    with ExitStack() as stack:
+        status = main(parser.parse_args(), stack)
+    sys.exit(status)
