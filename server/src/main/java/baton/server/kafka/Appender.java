@@ -55,7 +55,7 @@ final class Appender implements AutoCloseable {
   private RecordMetadata await(Future<RecordMetadata> sent)
       throws ExecutionException, InterruptedException {
     try {
-      return sent.get(cargo.requestMillis / 2, TimeUnit.MILLISECONDS);
+      return sent.get(cargo.requestMillis() / 2, TimeUnit.MILLISECONDS);
     } catch (TimeoutException notYet) {
       late.run();
       return sent.get();
