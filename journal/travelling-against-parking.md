@@ -46,6 +46,17 @@ must come back anyway. They stay if:
 - **Travelling frames stay bytes until they are resumed.** The hot entity's worker mostly passes its caller's frames on, and now
   copies them without decoding. The run's CPU went from 19 to 22 µs to about 17, but the machine's noise is as large as that.
 
+## Fewer look-ups, later
+
+`explain` showed that TPC-C's new-order paid two hops a line for a look-up that was not fused, because its arguments called a record's
+accessors and `String.equals`, and negated the answer. Fusion now follows branches that join again, any method with one implementation
+that only computes, new records, and arguments that may throw inside a `try`. A line costs four hops instead of six.
+
+A workflow's entity arguments were each checked with a hop before it began, so a transfer took four hops for two calls. But a missing
+argument aborts the request, which undoes everything. So up to four arguments are now carried along unchecked, each is checked when the
+transaction first enters it, and any others at the end (`Unchecked`, `Closing`). A transfer takes two hops. The same could be done for
+every `Entity.get` in a program that never catches `NotFound`, but after the wider fusion none of the examples has a look-up left to save.
+
 ## Not done
 
 A loop's iterator is mutable, so a for-each loop always parks, and pays two hops a call. A workflow's frames own their objects, and

@@ -36,6 +36,7 @@ class RoutingTest {
               @Workflow public static void open() { new Node("a"); new Node("b"); }
               @Workflow public static int tail(Node a, Node b) { return a.relay(b); }
               @Workflow public static int travel(Node a, Node b) { return a.relayAndAdd(b, 2); }
+              @Workflow public static int ignore(Node a, Node b) { return b.tick(); }
               @Workflow public static int park(Node a, Node b) { return a.relayAndKeep(b); }
               @Workflow public static int self(Node a, Node b) { return a.measureLater(b, a); }
               @Workflow public static int deep(Node a, Node b, int levels) { return a.dive(b, levels); }
@@ -74,13 +75,19 @@ class RoutingTest {
   @Test
   void aTailCallLeavesNothingBehind() {
     network.run("Node.tail [\"a\", \"b\"]");
-    assertThat(network.route()).containsExactly("Node/a", "Node/b", "Node/a", "Node/b");
+    assertThat(network.route()).containsExactly("Node/a", "Node/b");
   }
 
   @Test
   void aFrameThatNeedsNoStateTravels() {
     network.run("Node.travel [\"a\", \"b\"]");
-    assertThat(network.route()).containsExactly("Node/a", "Node/b", "Node/a", "Node/b");
+    assertThat(network.route()).containsExactly("Node/a", "Node/b");
+  }
+
+  @Test
+  void anArgumentThatIsNeverCalledIsCheckedAtTheEnd() {
+    network.run("Node.ignore [\"a\", \"b\"]");
+    assertThat(network.route()).containsExactly("Node/b", "Node/a");
   }
 
   @Test

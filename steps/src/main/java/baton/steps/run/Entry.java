@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * The start of a workflow: builds its arguments, checks in order that the entities among them
- * exist, and calls it. A constructor's exception waits for the checks of the entities before it.
+ * exist, and calls it. A few are left {@link Unchecked} instead. A constructor's exception waits
+ * for the checks of the entities before it.
  */
 final class Entry extends Frame implements OpenCall.Resolver {
   /** Larger arguments wait here during the checks, and are not carried along to each. */
@@ -68,6 +69,9 @@ final class Entry extends Frame implements OpenCall.Resolver {
     }
     if (failure == null && !open.endpoint().isStatic() && named.size() == 1) {
       checked = 1; // Only the target is named, and going there checks it.
+    } else if (failure == null && named.size() <= Unchecked.MOST) {
+      execution.unchecked.addAll(named, execution);
+      checked = named.size();
     }
   }
 

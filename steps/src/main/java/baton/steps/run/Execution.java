@@ -32,6 +32,7 @@ public final class Execution extends Context {
   final CompiledProgram program;
   final Host host;
   final Transaction transaction = new Transaction();
+  final Unchecked unchecked = new Unchecked();
 
   /** The cell of the entity whose code is running. Null for a static workflow or after a hop. */
   Cell cell;
@@ -170,20 +171,27 @@ public final class Execution extends Context {
   /** Makes that cell current if it is on this worker, and otherwise notes it as the target. */
   boolean moveTo(EntityType type, String key) {
     values.leave(sender());
-    Cell entered;
     try {
-      entered = host.enter(type, key);
+      if (arriveAt(type, key)) {
+        return true;
+      }
     } catch (RuntimeException | Error failure) {
       throw failed(failure);
     }
-    if (entered == null) {
-      targetType = type;
-      targetKey = key;
-      return false;
+    targetType = type;
+    targetKey = key;
+    return false;
+  }
+
+  /** Makes that cell current if it is on this worker. */
+  boolean arriveAt(EntityType type, String key) {
+    Cell entered = host.enter(type, key);
+    if (entered != null) {
+      cell = entered;
+      unchecked.entered(entered);
+      values.showings.entered(entered);
     }
-    cell = entered;
-    values.showings.entered(entered);
-    return true;
+    return entered != null;
   }
 
   /** Ends a call into another entity. */

@@ -12,7 +12,7 @@ import baton.steps.bytes.ByteWriter;
  * <pre>
  * call:   transaction, meter, CALL, target, callee's frame, travelling frames, return address
  * answer: transaction, meter, RESULT or EXCEPTION, value, return address
- * commit: transaction, meter, COMMIT, the workflow's result
+ * ending: transaction, meter, COMMITTED or ABORTED, the reply's JSON
  * </pre>
  *
  * The last byte is the length of the return address, so that the frames before it can be skipped.
@@ -22,7 +22,8 @@ final class Messages {
   private static final int RESULT = 1;
   private static final int EXCEPTION = 2;
   private static final int TRACED_EXCEPTION = 3;
-  private static final int COMMIT = 4;
+  private static final int COMMITTED = 4;
+  private static final int ABORTED = 5;
 
   private final Execution execution;
   private final FrameWriter writer;
@@ -99,15 +100,19 @@ final class Messages {
     return new Outcome.Return(address.worker(), write(out, address).toByteArray());
   }
 
-  /** Asks a worker to do its part of the commit. */
-  Outcome commit(int worker, Outcome.Committed committed) {
-    ByteWriter out = begin(COMMIT).writeBytes(committed.resultJson());
-    return new Outcome.Return(worker, write(out, null).toByteArray());
+  /** Takes the workflow's outcome to a worker that has a part in {@link Closing}. */
+  byte[] ending(Outcome outcome) {
+    ByteWriter out =
+        outcome instanceof Outcome.Committed committed
+            ? begin(COMMITTED).writeBytes(committed.resultJson())
+            : begin(ABORTED).writeBytes(((Outcome.Aborted) outcome).errorJson());
+    return write(out, null).toByteArray();
   }
 
   private ByteWriter begin(int kind) {
     ByteWriter out = writer.begin();
     execution.transaction.write(out);
+    execution.unchecked.write(out);
     execution.meter.save(out);
     execution.values.save(out);
     return out.writeByte(kind);
@@ -123,6 +128,7 @@ final class Messages {
             : readAddress(new ByteReader(message, addressOffset, addressLength));
     ByteReader in = reader.begin(message, 0, addressOffset);
     execution.transaction.read(facts, in);
+    execution.unchecked.read(in, execution);
     execution.meter.restore(facts.limits(), in);
     execution.values.restore(in);
     int kind = in.readByte();
@@ -131,8 +137,10 @@ final class Messages {
       execution.targetKey = reader.readString();
       execution.targetType = type;
       into.top = readUpToBoundary(in);
-    } else if (kind == COMMIT) {
+    } else if (kind == COMMITTED) {
       execution.answer = new Outcome.Committed(in.readBytes());
+    } else if (kind == ABORTED) {
+      execution.answer = new Outcome.Aborted(in.readBytes());
     } else if (kind == RESULT) {
       execution.answer = reader.readObject();
     } else {

@@ -20,6 +20,7 @@ final class StepRunner implements Runner {
   private final Execution execution;
   private final Messages messages;
   private final Showings showings;
+  private final Closing closing;
   private final Continuation rest = new Continuation();
   private final boolean usesFibers;
 
@@ -28,6 +29,7 @@ final class StepRunner implements Runner {
     execution.values.open(program.catalog());
     messages = new Messages(execution);
     showings = execution.values.showings;
+    closing = new Closing(execution, messages);
     usesFibers = program.index().usesFibers();
   }
 
@@ -41,6 +43,7 @@ final class StepRunner implements Runner {
     Context outer = beginVisit(facts, null);
     try {
       execution.transaction.begin(facts, requestId);
+      execution.unchecked.clear();
       execution.meter.begin(facts.limits());
       execution.meter.limitDepth(execution.program.depthLimit());
       rest.top = new Entry(call);
@@ -71,11 +74,9 @@ final class StepRunner implements Runner {
   }
 
   private void enterTarget() {
-    execution.cell = execution.host.enter(execution.targetType, execution.targetKey);
-    if (execution.cell == null) {
+    if (!execution.arriveAt(execution.targetType, execution.targetKey)) {
       throw new IllegalStateException("a call came to a worker that does not have its target");
     }
-    showings.entered(execution.cell);
     execution.callCount += rest.top instanceof Lookup ? 0 : 1;
   }
 
@@ -101,7 +102,7 @@ final class StepRunner implements Runner {
         runStep(rest.pop());
       } else if (rest.next == null) {
         if (execution.answer instanceof Outcome finished) {
-          return finished instanceof Outcome.Committed committed ? commit(committed) : finished;
+          return closing.close(finished);
         }
         runStep(new Finish());
       } else if (rest.next.worker() != execution.host.worker()) {
@@ -115,20 +116,11 @@ final class StepRunner implements Runner {
       }
       Abort abort = verdict();
       if (abort != null) {
-        return Finish.aborted(execution, abort);
+        return closing.close(Finish.aborted(execution, abort));
       } else if (leaves) {
         return depart(parking);
       }
     }
-  }
-
-  /** What was shown and then stored elsewhere must first be frozen for good, where it lives. */
-  private Outcome commit(Outcome.Committed committed) {
-    if (showings.nextToPin() == execution.host.worker() && !showings.pin(execution::reenter)) {
-      return new Outcome.Stranded();
-    }
-    int worker = showings.nextToPin();
-    return worker == Showings.NOBODY ? committed : messages.commit(worker, committed);
   }
 
   /** A workflow's arguments are the only values that reach a message without having crossed. */
@@ -139,7 +131,7 @@ final class StepRunner implements Runner {
       return call;
     } catch (Unencodable problem) {
       String reason = "an argument cannot be sent to another worker: " + problem.getMessage();
-      return Finish.aborted(execution, execution.meter.unsupported(reason));
+      return closing.close(Finish.aborted(execution, execution.meter.unsupported(reason)));
     }
   }
 

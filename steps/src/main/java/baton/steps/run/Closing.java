@@ -1,0 +1,37 @@
+package baton.steps.run;
+
+import baton.NotFound;
+import baton.steps.Outcome;
+import baton.steps.values.Showings;
+
+/**
+ * What is left once the workflow has ended, and runs none of its code: checking the arguments that
+ * it never entered, and freezing for good what was shown and then stored elsewhere.
+ */
+record Closing(Execution execution, Messages messages) {
+  /** Returns the transaction's outcome, or the message that takes this one to the next worker. */
+  Outcome close(Outcome ending) {
+    Unchecked unchecked = execution.unchecked;
+    while (!unchecked.isEmpty()) {
+      if (!execution.arriveAt(unchecked.firstType(), unchecked.firstKey())) {
+        return new Outcome.Call(
+            unchecked.firstType(), unchecked.firstKey(), messages.ending(ending));
+      }
+    }
+    if (unchecked.failure() instanceof NotFound missing) {
+      return Finish.aborted(execution, missing);
+    }
+    return ending instanceof Outcome.Committed ? pin(ending) : ending;
+  }
+
+  private Outcome pin(Outcome committed) {
+    Showings showings = execution.values.showings;
+    if (showings.nextToPin() == execution.host.worker() && !showings.pin(execution::reenter)) {
+      return new Outcome.Stranded();
+    }
+    int worker = showings.nextToPin();
+    return worker == Showings.NOBODY
+        ? committed
+        : new Outcome.Return(worker, messages.ending(committed));
+  }
+}
