@@ -33,6 +33,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Fencing old leaders with nothing but an ordered log](fencing.md)
 - [Snapshots: deltas in the log, copies to the standbys](snapshots.md)
 - [Failover: quick, without throwing out the healthy](failover.md)
+- [Workers that are slow, or half cut off](slow-and-half-cut-workers.md)
 - [What the fault simulator found](simulator-findings.md)
 - [An independent check of the promises under faults](independent-check-faults.md)
 - [A second independent check, on the finished code](independent-check-final.md)

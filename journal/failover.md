@@ -84,5 +84,5 @@ in 7 freezes among blackouts: 6.2 s, from a freeze 0.5 s after the workers began
 reported a failed append, and we have not found the cause. Without blackouts, the worst of 28 kills and
 freezes at 1,000 a second was 2.85 s.
 
-Two workers that cannot reach each other, while both reach the leader, are parted again each time the
-evicted one returns. Its wait doubles up to 16 s, so a lasting cut of that kind costs a stall about that often.
+Cuts between two workers, and workers that are slow only in their own thread, were solved
+[later](slow-and-half-cut-workers.md).

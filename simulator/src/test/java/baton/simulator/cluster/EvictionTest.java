@@ -155,7 +155,7 @@ class EvictionTest extends ClusterFixture {
     assertThat(timeline.runUntil(() -> memberNames().size() == 4, 6 * SECOND)).isTrue();
     assertThat(memberNames()).doesNotContain(victim.name());
     serveFor(24 * SECOND);
-    assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(3);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
     assertThat(timeline.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
   }
 

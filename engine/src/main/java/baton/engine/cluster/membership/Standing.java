@@ -15,6 +15,10 @@ public final class Standing {
   private static final long FIRST_SLOW_PENALTY_MILLIS = 4_000;
 
   private static final long FIRST_PROBATION_MILLIS = 10_000;
+
+  /** A dismissal rests on seconds of evidence, so it counts as this many exits more. */
+  private static final int SURE_EXIT_WEIGHT = 2;
+
   private static final int MOST_QUADRUPLINGS = 4;
 
   /** A knock that was seen in the log at that time, with nothing counted after that offset. */
@@ -113,7 +117,8 @@ public final class Standing {
 
   /** For this long it must show that it is prompt. That ends, since some networks never are. */
   long probationMillis() {
-    return recentExits == 0 ? 0 : quadrupled(FIRST_PROBATION_MILLIS, recentExits - 1);
+    int earlierExits = recentExits - 1 + (wasDismissed() ? SURE_EXIT_WEIGHT : 0);
+    return recentExits == 0 ? 0 : quadrupled(FIRST_PROBATION_MILLIS, earlierExits);
   }
 
   private static long quadrupled(long millis, int times) {
