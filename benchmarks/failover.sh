@@ -13,5 +13,5 @@ read -ra faults <<<"${FAULTS:-kill:hot kill:leader freeze:hot kill:log}"
 rates=$(printf "$rate,%.0s" $(seq $((repeats * ${#faults[@]}))))
 timed=$(printf '%s@4,' "${faults[@]}")
 # 4 s of usual waits, then 10 s to recover, then the 5 s that p99 must stay normal.
-exec bin/baton bench --workers "${WORKERS:-12}" --scale "${SCALE:-0.1}" --warmup 25 --seconds 20 \
+exec bin/baton bench --workers "${WORKERS:-12}" --scale "${SCALE:-0.1}" --warmup 20 --seconds 20 \
   --rate "${rates%,}" --fault "${timed%,}" "${@:3}"
