@@ -31,6 +31,9 @@ public interface Runner {
   /** Names some of the entities that the last visit's transaction had in hand, as a hint. */
   default void forEachReference(Parking parking, BiConsumer<EntityType, String> action) {}
 
+  /** Likewise for those that the last visit's message refers to. It may name one twice. */
+  default void forEachSentReference(BiConsumer<EntityType, String> action) {}
+
   Undo undo();
 
   /** The entity's stored form, which later versions of the program can read too. */

@@ -22,6 +22,8 @@ class PlantedBugsTest {
       strings = {
         "Outbox.retraction",
         "Outbox.duplicate",
+        "Outbox.recall",
+        "Lending.takeBack",
         "Rewinder.undoAborted",
         "Rewinder.rewindReaders",
         "Timeline.rollBack",

@@ -21,6 +21,8 @@ class ScheduleCampaignTest {
           Counter.SPRINT_VISITS,
           Counter.SCOUTS,
           Counter.SHORT_GUESSES,
+          Counter.SHORTCUTS,
+          Counter.RECALLS,
           Counter.COPIES,
           Counter.SPOILED_PREFIXES,
           Counter.OVERFULL_PREFIXES,

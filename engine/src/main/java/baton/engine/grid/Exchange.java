@@ -40,7 +40,7 @@ public final class Exchange {
   private final int[] ownColumn;
   private final ByteWriter[] outgoing;
   private ByteWriter broadcasts = new ByteWriter();
-  private ByteWriter scratch = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter();
   private Arrivals present;
   private Arrivals next;
   private int earlyCount;
@@ -94,7 +94,6 @@ public final class Exchange {
       }
     }
     broadcasts = emptied(broadcasts);
-    scratch = emptied(scratch);
   }
 
   public void receive(byte[] bytes) {

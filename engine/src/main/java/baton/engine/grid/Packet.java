@@ -36,14 +36,20 @@ record Packet(long round, Leg leg, int earlyCount, Tally tally, List<Parcel> par
 
   private static final Leg[] LEGS = Leg.values();
 
+  /** The parcels are copied once, into an array of just the right size. */
   byte[] encode(ByteWriter scratch) {
     scratch.clear().writeUnsigned(round).writeByte(leg.ordinal()).writeSigned(earlyCount);
     tally.writeTo(scratch);
+    scratch.writeUnsigned(parcels.size());
+    int parcelBytes = 0;
     for (Parcel parcel : parcels) {
       scratch.writeSigned(parcel.addressee).writeUnsigned(parcel.length);
-      scratch.writeRaw(parcel.array, parcel.offset, parcel.length);
+      parcelBytes = Math.addExact(parcelBytes, parcel.length);
     }
-    return scratch.toByteArray();
+    ByteWriter out = new ByteWriter(Math.addExact(scratch.size(), parcelBytes));
+    out.writeRaw(scratch.array(), 0, scratch.size());
+    parcels.forEach(parcel -> out.writeRaw(parcel.array, parcel.offset, parcel.length));
+    return out.array();
   }
 
   static Packet decode(byte[] bytes) {
@@ -52,11 +58,15 @@ record Packet(long round, Leg leg, int earlyCount, Tally tally, List<Parcel> par
     Leg leg = LEGS[in.readBelow(LEGS.length)];
     int earlyCount = (int) in.readSigned();
     Tally tally = Tally.readFrom(in);
-    List<Parcel> parcels = new ArrayList<>(2);
-    while (in.hasMore()) {
-      int addressee = (int) in.readSigned();
-      int length = in.readCount();
-      parcels.add(new Parcel(addressee, bytes, in.skip(length), length));
+    int[] addressees = new int[in.readCount()];
+    int[] lengths = new int[addressees.length];
+    for (int i = 0; i < addressees.length; i++) {
+      addressees[i] = (int) in.readSigned();
+      lengths[i] = in.readBelow(bytes.length);
+    }
+    List<Parcel> parcels = new ArrayList<>(addressees.length);
+    for (int i = 0; i < addressees.length; i++) {
+      parcels.add(new Parcel(addressees[i], bytes, in.skip(lengths[i]), lengths[i]));
     }
     return new Packet(round, leg, earlyCount, tally, parcels);
   }

@@ -4,8 +4,6 @@ import baton.engine.state.StateKey;
 import baton.steps.EntityType;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,14 +28,22 @@ final class Belongings {
 
   private final Worksite site;
   private final Outbox outbox;
-  private final Int2ObjectMap<Packed> byTransaction = new Int2ObjectOpenHashMap<>();
+  private final int transactionCount;
+
+  /** The transactions that have any here. */
+  private final BitSet present = new BitSet();
+
   private final BitSet returned = new BitSet();
   private final List<Timeline> inHand = new ArrayList<>();
+
+  /** Null until the first has come. */
+  private Packed[] byTransaction;
 
   /** Built only once somebody else asks for one. */
   private Map<StateKey, Integer> holders;
 
-  Belongings(Worksite site, Outbox outbox) {
+  Belongings(Worksite site, Outbox outbox, int transactionCount) {
+    this.transactionCount = transactionCount;
     this.site = site;
     this.outbox = outbox;
   }
@@ -48,13 +54,16 @@ final class Belongings {
     int lender = in.readBelow(Integer.MAX_VALUE);
     int ticket = in.readBelow(Integer.MAX_VALUE);
     int offset = in.skip(in.readUnsigned());
-    Packed earlier = byTransaction.get(transaction);
-    byTransaction.put(transaction, new Packed(in.array(), offset, lender, ticket, earlier));
+    if (byTransaction == null) {
+      byTransaction = new Packed[transactionCount];
+    }
+    byTransaction[transaction] = new Packed(in.array(), offset, lender, ticket, of(transaction));
+    present.set(transaction);
   }
 
   /** For the first run of a transaction's first visit, which {@link #putAway} must follow. */
   List<Timeline> takeOut(int transaction) {
-    for (Packed packed = byTransaction.get(transaction); packed != null; packed = packed.next) {
+    for (Packed packed = of(transaction); packed != null; packed = packed.next) {
       inHand.add(unpack(packed, transaction));
     }
     if (inHand.size() > MOST_IN_HAND) {
@@ -84,7 +93,7 @@ final class Belongings {
 
   /** Makes them ordinary loans in their settled state, so the transaction must start again. */
   void recall(int transaction) {
-    for (Packed packed = byTransaction.get(transaction); packed != null; packed = packed.next) {
+    for (Packed packed = of(transaction); packed != null; packed = packed.next) {
       inHand.add(unpack(packed, transaction));
       outbox.recall(packed.lender, packed.ticket);
       site.counters().increment(Counter.RECALLS);
@@ -94,7 +103,7 @@ final class Belongings {
   }
 
   void recallHuddled(HuddlePlan plan) {
-    for (int transaction : byTransaction.keySet().toIntArray()) {
+    for (int transaction : present.stream().toArray()) {
       if (plan.isHuddled(transaction)) {
         recall(transaction);
       }
@@ -103,22 +112,26 @@ final class Belongings {
 
   /** The transaction that the object was lent for, or {@link #NOBODY}. */
   int holderOf(StateKey name) {
-    if (holders == null && !byTransaction.isEmpty()) {
+    if (holders == null && !present.isEmpty()) {
       holders = new HashMap<>();
-      byTransaction.forEach(this::index);
+      present.stream().forEach(this::index);
     }
     int holder = holders == null ? NOBODY : holders.getOrDefault(name, NOBODY);
-    return byTransaction.containsKey(holder) ? holder : NOBODY;
+    return holder != NOBODY && present.get(holder) ? holder : NOBODY;
   }
 
-  private void index(int transaction, Packed first) {
-    for (Packed packed = first; packed != null; packed = packed.next) {
+  private Packed of(int transaction) {
+    return present.get(transaction) ? byTransaction[transaction] : null;
+  }
+
+  private void index(int transaction) {
+    for (Packed packed = of(transaction); packed != null; packed = packed.next) {
       holders.put(unpack(packed, transaction).name(), transaction);
     }
   }
 
   private void giveBack(Stay stay) {
-    Packed packed = byTransaction.get(stay.transaction);
+    Packed packed = of(stay.transaction);
     for (Timeline timeline : inHand) {
       if (timeline.lastWrite != null && timeline.entity != null) {
         outbox.giveBack(packed.lender, packed.ticket, site.timelines().encodeLive(timeline));
@@ -133,7 +146,7 @@ final class Belongings {
   private void keep(int transaction) {
     inHand.forEach(site.timelines()::adopt);
     inHand.clear();
-    byTransaction.remove(transaction);
+    present.clear(transaction);
   }
 
   private Timeline unpack(Packed packed, int transaction) {

@@ -33,6 +33,8 @@ public enum Counter {
   SCOUTS,
   /** Guesses that stopped at the round after which earlier ones found nothing new. */
   SHORT_GUESSES,
+  /** Those that stopped even sooner, and sent scouts to the objects in hand. */
+  SHORTCUTS,
   LOANS,
   /** Objects lent for one transaction alone that had to become ordinary loans. */
   RECALLS,

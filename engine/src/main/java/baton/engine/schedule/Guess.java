@@ -15,6 +15,9 @@ final class Guess {
   private final int transactionCount;
   private final int horizonRound;
   private final boolean hasLongTail;
+  private final Shortcut shortcut;
+  private Shortcut foundShortcut = Shortcut.NONE;
+  private boolean tookShortcut;
   private int roundsGuessing;
   private int fruitlessRounds;
   private long peakMessageCount;
@@ -27,7 +30,8 @@ final class Guess {
    * @param horizonRound after which earlier guesses found nothing new
    * @param hasLongTail whether they went on for longer after that than a huddle takes
    */
-  Guess(int transactionCount, int horizonRound, boolean hasLongTail) {
+  Guess(int transactionCount, int horizonRound, boolean hasLongTail, Shortcut shortcut) {
+    this.shortcut = shortcut;
     this.hasLongTail = hasLongTail;
     this.transactionCount = transactionCount;
     this.horizonRound = horizonRound;
@@ -37,7 +41,20 @@ final class Guess {
   void follow(Tally tally, int round) {
     if (!hasHuddled && Alarm.FOUND.isRaisedIn(tally)) {
       lastFindRound = hasSprinted ? UNKNOWN : round - 1;
+      if (tally.foundTypeBits() != foundShortcut.typeBits()) {
+        foundShortcut = new Shortcut(round - 2, tally.foundTypeBits());
+      }
     }
+  }
+
+  /** The shortcut that this round's visits are to take, or {@link Shortcut#NONE}. */
+  Shortcut shortcutIn(Tally tally, int round, Policy policy) {
+    boolean isDue = round == shortcut.round() && !hasHuddled && policy == Policy.HUDDLE_EARLY;
+    if (!isDue || !Alarm.HOT.isRaisedIn(tally)) {
+      return Shortcut.NONE;
+    }
+    tookShortcut = true;
+    return shortcut;
   }
 
   /** Whether this round's visits are the guess's last. */
@@ -46,6 +63,10 @@ final class Guess {
     peakMessageCount = Math.min(transactionCount, Math.max(peakMessageCount, messageCount));
     if (!Alarm.HOT.isRaisedIn(tally)) {
       return false;
+    }
+    if (tookShortcut && !hasHuddled) {
+      wasCutShort = true;
+      return true;
     }
     fruitlessRounds = Alarm.FOUND.isRaisedIn(tally) ? 0 : fruitlessRounds + 1;
     if (policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing)
@@ -83,9 +104,18 @@ final class Guess {
     return wasCutShort && !hasHuddled;
   }
 
-  /** Whether even a transaction without conflicts will finish sooner with its objects at hand. */
+  /** Whether even a transaction without conflicts is to start again with its objects at hand. */
   boolean huddlesEveryone() {
-    return isBeingCutShort() && hasLongTail;
+    return isBeingCutShort() && (hasLongTail || tookShortcut);
+  }
+
+  boolean tookShortcut() {
+    return tookShortcut;
+  }
+
+  /** One that skips the last rounds of finds, which all found the same classes. */
+  Shortcut foundShortcut() {
+    return foundShortcut.round() + 1 < lastFindRound ? foundShortcut : Shortcut.NONE;
   }
 
   /** The last round before the first huddle in which a transaction came to a new object. */

@@ -11,6 +11,7 @@ final class Horizon {
   private static final int SHORT_GUESSES_IN_A_ROW = 128;
   private static final int FEW_SUCCESSES = 16;
   private static final int LONGEST_PAUSE = 1024;
+  private static final int LONGEST_SHORTCUT_PAUSE = 8192;
 
   /** Rounds saved long ago do not excuse losses now. */
   private static final int MOST_CREDIT_ROUNDS = 16;
@@ -26,6 +27,12 @@ final class Horizon {
   private int pauseCount;
   private int creditRounds;
 
+  private Shortcut shortcut = Shortcut.NONE;
+  private int roundsWithShortGuess;
+  private int shortcutCreditRounds;
+  private int shortcutPause;
+  private int lastShortcutPause;
+
   /** A prefix smaller than {@code smallestTellingCount} may lack the rarer transactions. */
   Horizon(int smallestTellingCount) {
     this.smallestTellingCount = smallestTellingCount;
@@ -35,12 +42,20 @@ final class Horizon {
     return new Guess(
         transactionCount,
         shortGuessesLeft > 0 ? lastFindRound : Guess.UNKNOWN,
-        roundsWithFullGuess - lastFindRound > 2 * HUDDLE_ROUNDS);
+        roundsWithFullGuess - lastFindRound > 2 * HUDDLE_ROUNDS,
+        shortGuessesLeft > 0 && roundsWithShortGuess > 0 && shortcutPause == 0
+            ? shortcut
+            : Shortcut.NONE);
   }
 
   /** {@code rounds} is what the whole prefix took. */
   void learn(Guess guess, int transactionCount, int rounds) {
-    if (guess.wasCutShort()) {
+    if (guess.tookShortcut()) {
+      shortGuessesLeft--;
+      judgeShortcut(roundsWithShortGuess - rounds);
+    } else if (guess.wasCutShort()) {
+      roundsWithShortGuess = rounds;
+      shortcutPause = Math.max(0, shortcutPause - 1);
       // A short guess huddles more transactions, so it must save a round to break even.
       creditRounds = Math.min(MOST_CREDIT_ROUNDS, creditRounds + roundsWithFullGuess - rounds - 1);
       shortGuessesLeft--;
@@ -52,7 +67,22 @@ final class Horizon {
     } else if (transactionCount >= smallestTellingCount && guess.lastFindRound() != Guess.UNKNOWN) {
       lastFindRound = guess.lastFindRound();
       roundsWithFullGuess = rounds;
+      shortcut = guess.foundShortcut();
+      roundsWithShortGuess = 0;
       shortGuessesLeft = SHORT_GUESSES_IN_A_ROW;
+    }
+  }
+
+  /** Only trying shows whether the objects were in hand. One that saves nothing loses a round. */
+  private void judgeShortcut(int savedRounds) {
+    shortcutCreditRounds += savedRounds > 0 ? savedRounds : savedRounds - 1;
+    shortcutCreditRounds = Math.min(MOST_CREDIT_ROUNDS, shortcutCreditRounds);
+    if (shortcutCreditRounds < 0) {
+      shortcutCreditRounds = 0;
+      lastShortcutPause = Math.min(LONGEST_SHORTCUT_PAUSE, 8 * lastShortcutPause + FEW_SUCCESSES);
+      shortcutPause = lastShortcutPause;
+    } else if (shortcutCreditRounds == MOST_CREDIT_ROUNDS) {
+      lastShortcutPause = 0;
     }
   }
 

@@ -46,9 +46,9 @@ final class HuddlePlan {
 
   /**
    * Each transaction that is {@code heldBack} is reported as if it had a hot object of its own. If
-   * the guess {@code isCutShort}, so is every shared object: its conflicts are yet to come.
+   * the guess is cut short, so is every shared object: its conflicts are yet to come.
    */
-  static byte[] report(Timelines timelines, BitSet heldBack, boolean isCutShort) {
+  static byte[] report(Timelines timelines, BitSet heldBack, Guess guess) {
     BitSet writtenTypes = timelines.writtenTypes();
     ByteWriter out = new ByteWriter();
     heldBack.stream()
@@ -58,9 +58,13 @@ final class HuddlePlan {
       int count = timeline.visitors.count();
       // The guess may have missed a write, and writing a copy spoils the whole prefix.
       timeline.wasWritten |=
-          count <= FEW_READERS && !timeline.isCopied && writtenTypes.get(timeline.type.number());
-      if (timeline.isHot || (timeline.wasWritten && count > 1)) {
-        out.writeBoolean(timeline.isHot || isCutShort);
+          (count <= FEW_READERS || timeline.isScouted)
+              && !timeline.isCopied
+              && writtenTypes.get(timeline.type.number());
+      // A large object draws even a lone transaction to itself.
+      int leastCount = guess.huddlesEveryone() && !timeline.isSmall() ? 1 : 2;
+      if (timeline.isHot || (timeline.wasWritten && count >= leastCount)) {
+        out.writeBoolean(timeline.isHot || guess.isBeingCutShort());
         out.writeUnsigned(count + timeline.encodedBytes / BYTES_PER_VISITOR).writeUnsigned(count);
         for (int i = 0; i < count; i++) {
           out.writeUnsigned(timeline.visitors.get(i) - (i == 0 ? 0 : timeline.visitors.get(i - 1)));

@@ -26,10 +26,11 @@ final class Outbox {
     this.counters = counters;
   }
 
-  void finishRound(int alarmBits, long work, long digest) {
+  void finishRound(int alarmBits, long foundTypeBits, long work, long digest) {
     counters.setContinuationsInFlight(continuationCount);
     exchange.finishRound(
-        new Tally(messageCount - asideCount, alarmBits, work + messageCount, digest));
+        new Tally(
+            messageCount - asideCount, alarmBits, foundTypeBits, work + messageCount, digest));
     messageCount = 0;
     asideCount = 0;
     continuationCount = 0;

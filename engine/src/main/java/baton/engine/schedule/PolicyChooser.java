@@ -12,6 +12,7 @@ final class PolicyChooser {
   private static final int SHORTEST_TRIAL_GAP = 16;
 
   private static final int LONGEST_TRIAL_GAP = 4096;
+  private static final int TRIAL_GAP_GROWTH = 16;
 
   /** A budget is checked only between rounds, and one round of a large bad trial takes seconds. */
   private static final int LARGEST_TRIAL_COUNT = 4096;
@@ -128,7 +129,8 @@ final class PolicyChooser {
       favourite = running;
       loser.trialGap = SHORTEST_TRIAL_GAP;
     } else {
-      loser.trialGap = (long) Math.min(LONGEST_TRIAL_GAP, loser.trialGap * 4 * ratio * ratio);
+      loser.trialGap =
+          (long) Math.min(LONGEST_TRIAL_GAP, loser.trialGap * TRIAL_GAP_GROWTH * ratio * ratio);
     }
     loser.nextTrial = prefixNumber + loser.trialGap;
     loser.rivalRounds = favourite.rounds;

@@ -77,7 +77,7 @@ final class Prefix {
     this.choice = choice;
     this.guess = guess;
     scouts = new Scouts(site, outbox, tuning.mostHuddles() > 0);
-    Belongings belongings = new Belongings(site, outbox);
+    Belongings belongings = new Belongings(site, outbox, window.count());
     speculation =
         new Speculation(
             site, window, outbox, scouts, belongings, tuning.prefixBytes(), this::turnsHot);
@@ -193,13 +193,14 @@ final class Prefix {
     // A report must be the last word of its round, and loans must arrive before any visit to them.
     boolean isOrdinary = phase == Phase.RUNNING && !isHuddling;
     boolean maySprint = isOrdinary && isSparse(delivery.tally().messageCount());
+    boolean isDense = isOrdinary && !maySprint;
+    scouts.take(isDense ? guess.shortcutIn(delivery.tally(), roundCount, policy()) : Shortcut.NONE);
     runVisits(maySprint);
-    if (isOrdinary && !maySprint && roundCount == expectedLastRound) {
+    if (isDense && roundCount == expectedLastRound) {
       return offer();
     }
     if (phase == Phase.REPORTING) {
-      outbox.report(
-          HuddlePlan.report(site.timelines(), scouts.heldBack(), guess.isBeingCutShort()));
+      outbox.report(HuddlePlan.report(site.timelines(), scouts.heldBack(), guess));
     }
     finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
@@ -227,7 +228,8 @@ final class Prefix {
 
   private void finishRoundUnlessHeld() {
     if (!sprints.isHoldingRound()) {
-      outbox.finishRound(speculation.alarmBits() | sprints.takeAlarmBits(), roundWork, 0);
+      int alarmBits = speculation.alarmBits() | sprints.takeAlarmBits();
+      outbox.finishRound(alarmBits, site.tracker().foundTypeBits(), roundWork, 0);
     }
   }
 
@@ -260,7 +262,7 @@ final class Prefix {
     long ownDigest = speculation.offerOutcomes();
     lending.sendHome();
     int alarmBits = speculation.alarmBits() | Alarm.WAITING.bitIf(ledger.hasWaiting());
-    outbox.finishRound(alarmBits, roundWork, ownDigest);
+    outbox.finishRound(alarmBits, site.tracker().foundTypeBits(), roundWork, ownDigest);
     phase = Phase.OFFERING;
     return Progress.CLOSING;
   }
@@ -277,7 +279,7 @@ final class Prefix {
     if (!Alarm.WAITING.isRaisedIn(delivery.tally())) {
       return Progress.SETTLED;
     }
-    outbox.finishRound(0, 0, 0);
+    outbox.finishRound(0, 0, 0, 0);
     phase = Phase.ANSWERING;
     return Progress.CLOSING;
   }

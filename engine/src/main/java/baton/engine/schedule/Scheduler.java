@@ -195,6 +195,7 @@ public final class Scheduler {
     sizer.learn(window.count(), prefix.wasTiedByChance());
     horizon.learn(prefix.guess(), window.count(), rounds);
     counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
+    counters.add(Counter.SHORTCUTS, prefix.guess().tookShortcut() ? 1 : 0);
     site.wanderers().prefixSettled();
     digest += prefix.digest();
     if (!window.endsBatch()) {

@@ -33,6 +33,11 @@ final class Scouts {
   private boolean mayHoldBack;
   private boolean followsAborts;
   private boolean isLastRound;
+  private Shortcut shortcut = Shortcut.NONE;
+  private boolean tookShortcut;
+
+  /** The keys that the present transaction's scouts have gone to. */
+  private final List<String> sentKeys = new ArrayList<>();
 
   Scouts(Worksite site, Outbox outbox, boolean mayHuddle) {
     this.site = site;
@@ -51,6 +56,12 @@ final class Scouts {
   /** Some object is hot, so an abort may be nothing but a wrong guess. */
   void guessing() {
     followsAborts = mayHoldBack;
+  }
+
+  /** Applies to this round's visits. */
+  void take(Shortcut next) {
+    shortcut = next;
+    tookShortcut |= next != Shortcut.NONE;
   }
 
   /** Earlier guesses found nothing beyond the objects that this round's calls are for. */
@@ -74,6 +85,7 @@ final class Scouts {
 
   void huddled() {
     isLastRound = false;
+    tookShortcut = false;
     mayHoldBack = false;
     followsAborts = false;
     heldBack.clear();
@@ -84,6 +96,9 @@ final class Scouts {
     int transaction = stay.transaction;
     if (followsAborts && outcome instanceof Outcome.Aborted) {
       site.runner().forEachReference(stay.parking, (type, key) -> send(transaction, type, key));
+    } else if (shortcut != Shortcut.NONE && outcome instanceof Outcome.Call call) {
+      sendToReferences(transaction, call);
+      return new Outcome.Stranded();
     } else if (mayHoldBack
         && visit.input instanceof Visit.Start start
         && outcome instanceof Outcome.Call first
@@ -106,9 +121,23 @@ final class Scouts {
     for (Arrival arrival : arrivals) {
       if (arrival.timeline.encodedBytes <= MOST_OBJECT_BYTES) {
         arrival.timeline.visitors.add(arrival.transaction);
+        arrival.timeline.isScouted |= tookShortcut;
       }
     }
     arrivals.clear();
+  }
+
+  private void sendToReferences(int transaction, Outcome.Call call) {
+    sentKeys.clear();
+    sendOnce(transaction, call.type(), call.key());
+    site.runner().forEachSentReference((type, key) -> sendOnce(transaction, type, key));
+  }
+
+  private void sendOnce(int transaction, EntityType type, String key) {
+    if (shortcut.covers(type) && !sentKeys.contains(key)) {
+      sentKeys.add(key);
+      send(transaction, type, key);
+    }
   }
 
   /** If the first call went to one of many strings among the arguments, so will the next ones. */

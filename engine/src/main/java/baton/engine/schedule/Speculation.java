@@ -81,7 +81,7 @@ final class Speculation {
   int alarmBits() {
     return rewinder.alarmBits()
         | scouts.alarmBits()
-        | Alarm.FOUND.bitIf(site.tracker().hasFound())
+        | Alarm.FOUND.bitIf(site.tracker().foundTypeBits() != 0)
         | Alarm.OVERFULL.bitIf(isOverfull())
         | Alarm.UNFINISHED.bitIf(!due.isEmpty());
   }

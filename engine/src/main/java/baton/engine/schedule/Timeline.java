@@ -46,6 +46,9 @@ final class Timeline extends Cell {
   /** Whether any visitor wrote it, even if that was undone since, or is likely to yet. */
   boolean wasWritten;
 
+  /** Some of its visitors took a shortcut, so nobody knows whether they write it. */
+  boolean isScouted;
+
   final Visitors visitors = new Visitors();
   Touch lastWrite;
   Touch lastRead;
@@ -155,6 +158,7 @@ final class Timeline extends Cell {
     visitors.clear();
     isHot = false;
     wasWritten = false;
+    isScouted = false;
     rerunCount = 0;
     rerunAllowance = FREE_RERUNS;
   }

@@ -17,8 +17,8 @@ final class Tracker implements Host {
   private List<Timeline> inHand;
   private Timeline current;
   private int fromMark;
-  private boolean hasFound;
-  private boolean hasFoundAbsent;
+  private long foundTypeBits;
+  private long absentTypeBits;
 
   Tracker(int self) {
     this.self = self;
@@ -43,17 +43,17 @@ final class Tracker implements Host {
   void endVisit(Outcome outcome) {
     leave();
     stay = null;
-    hasFound |= hasFoundAbsent && !(outcome instanceof Outcome.Committed);
-    hasFoundAbsent = false;
+    foundTypeBits |= outcome instanceof Outcome.Committed ? 0 : absentTypeBits;
+    absentTypeBits = 0;
   }
 
-  /** Whether a transaction has come to a new object in this round. */
-  boolean hasFound() {
-    return hasFound;
+  /** The classes, by number modulo 64, of the new objects that were come to in this round. */
+  long foundTypeBits() {
+    return foundTypeBits;
   }
 
   void beginRound() {
-    hasFound = false;
+    foundTypeBits = 0;
   }
 
   @Override
@@ -100,8 +100,9 @@ final class Tracker implements Host {
     timelines.decode(timeline);
     timeline.visitors.add(stay.transaction);
     if (stay.meets(timeline)) {
-      hasFound |= timeline.entity != null || timeline.visitors.isShared();
-      hasFoundAbsent |= timeline.entity == null;
+      long typeBit = 1L << timeline.type.number();
+      foundTypeBits |= timeline.entity != null || timeline.visitors.isShared() ? typeBit : 0;
+      absentTypeBits |= timeline.entity == null ? typeBit : 0;
     }
     current = timeline;
     fromMark = undo.mark();

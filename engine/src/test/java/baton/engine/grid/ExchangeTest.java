@@ -59,7 +59,7 @@ class ExchangeTest {
       }
     }
     exchange.toEveryone().writeInt(worker).writeInt(roundsDone[worker]);
-    exchange.finishRound(new Tally(1, 1 << (worker % 2), worker, -1));
+    exchange.finishRound(new Tally(1, 1 << (worker % 2), 4 << (worker % 2), worker, -1));
     listen(worker);
   }
 
@@ -69,7 +69,8 @@ class ExchangeTest {
       return;
     }
     int count = exchanges.size();
-    assertThat(delivery.tally()).isEqualTo(new Tally(count, count > 1 ? 3 : 1, count - 1, -count));
+    assertThat(delivery.tally())
+        .isEqualTo(new Tally(count, count > 1 ? 3 : 1, count > 1 ? 12 : 4, count - 1, -count));
     assertOneFromEach(delivery.messages(), worker + roundsDone[worker]);
     assertOneFromEach(delivery.broadcasts(), roundsDone[worker]);
     if (++roundsDone[worker] < ROUNDS) {

@@ -72,9 +72,7 @@ public final class Catalog {
     stateKinds[type.number()] = Layout.ofEntity(javaClass);
     byName.put(new Description(Sort.STATE, type.name()), stateKinds[type.number()]);
     Kind reference =
-        new Simple<Entity>(
-            (out, entity) -> out.writeString(entity.key()),
-            in -> in.context.shell(type, in.read()));
+        new Simple<Entity>(ValueWriter::writeReference, in -> in.context.shell(type, in.read()));
     referenceKinds[type.number()] = reference;
     add(reference, Sort.REFERENCE, List.of(type.name()));
   }

@@ -7,6 +7,7 @@ import baton.steps.journal.Marks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Writes values, keeping the sharing among them, and measures them by {@link Sizes} as it goes.
@@ -29,6 +30,7 @@ public final class ValueWriter {
   private final List<Kind> described = new ArrayList<>();
   private boolean stored;
   private Walk walk;
+  private Consumer<Entity> referenceListener;
   private String lastString;
   private int depth;
   private long sizeBytes;
@@ -52,6 +54,18 @@ public final class ValueWriter {
       waiting.clear();
     }
     return this;
+  }
+
+  /** From now on, tells the listener of each entity that a written value refers to. */
+  public void listen(Consumer<Entity> listener) {
+    referenceListener = listener;
+  }
+
+  void writeReference(Entity entity) {
+    if (referenceListener != null) {
+      referenceListener.accept(entity);
+    }
+    writeString(entity.key());
   }
 
   /** Writes an entity's stored form, straight after {@link #begin}. */

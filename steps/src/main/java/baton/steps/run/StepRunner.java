@@ -207,6 +207,13 @@ final class StepRunner implements Runner {
   }
 
   @Override
+  public void forEachSentReference(BiConsumer<EntityType, String> action) {
+    for (Entity entity : messages.named()) {
+      action.accept(execution.typeOf(entity), entity.key());
+    }
+  }
+
+  @Override
   public Undo undo() {
     return execution.journal;
   }
