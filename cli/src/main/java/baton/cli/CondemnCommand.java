@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,18 +32,13 @@ final class CondemnCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   Place place;
 
-  @Option(names = "--topic", description = "The cluster's Kafka topic. Default: baton.")
-  String topic = "baton";
-
-  @Option(names = "--kafka-config", paramLabel = "FILE", description = "As for `baton worker`.")
-  Path kafkaConfig;
+  @Mixin TopicOptions topic = new TopicOptions();
 
   static final class Place {
     @Option(
         names = {"--log", "--kafka"},
         split = ",",
         paramLabel = "HOST:PORT",
-        converter = Flags.AddressConverter.class,
         description = "The cluster's log nodes.")
     List<Address> logNodes;
 
@@ -53,10 +49,7 @@ final class CondemnCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (place.folder == null) {
-      List<String> servers = place.logNodes.stream().map(Address::toString).toList();
-      var settings =
-          new KafkaSettings(String.join(",", servers), topic, Flags.properties(kafkaConfig));
-      try (KafkaLog log = new KafkaLog(settings)) {
+      try (KafkaLog log = new KafkaLog(topic.at(place.logNodes))) {
         condemnIn(log);
       }
     } else if (Files.isDirectory(place.folder.resolve("log"))) {

@@ -36,21 +36,14 @@ final class DevCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", description = "The data. Default: baton-data.")
   Path folder = Path.of("baton-data");
 
-  @Option(
-      names = "--port",
-      paramLabel = "P",
-      converter = Flags.PortConverter.class,
-      description = "The port for HTTP. Default: 8080.")
-  int port = 8080;
-
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
 
   @Override
   public Integer call() throws Exception {
-    HttpSettings httpSettings = http.settings(port);
+    HttpSettings httpSettings = http.settings();
     Settings settings = tuning.applyTo(Sizes.settings());
-    Address address = new Address(httpSettings.address().getHostString(), port);
+    Address address = HttpOptions.addressOf(httpSettings);
     Flags.requireFreePorts(address, 1);
     String fingerprint = CompiledApplication.fingerprint(application);
     try (Closeable _ = FolderLock.take(folder)) {

@@ -7,7 +7,9 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
+import java.util.stream.Collectors;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -16,15 +18,17 @@ public final class Flags {
   private Flags() {}
 
   /** Reads {@code HOST:PORT}. */
-  public static final class AddressConverter implements ITypeConverter<Address> {
-    @Override
-    public Address convert(String text) {
-      try {
-        return Address.parse(text);
-      } catch (IllegalArgumentException wrong) {
-        throw new TypeConversionException(wrong.getMessage());
-      }
+  static Address address(String text) {
+    try {
+      return Address.parse(text);
+    } catch (IllegalArgumentException wrong) {
+      throw new TypeConversionException(wrong.getMessage());
     }
+  }
+
+  /** As {@code --log} and Kafka take them. */
+  public static String joined(List<Address> addresses) {
+    return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
   }
 
   /** Reads a port number. */

@@ -3,6 +3,7 @@ package baton.cli;
 import baton.server.http.HttpLimits;
 import baton.server.http.HttpSettings;
 import baton.server.http.Tokens;
+import baton.server.net.Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,7 +12,14 @@ import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The flags that say how a worker serves its clients. */
-public final class HttpOptions {
+final class HttpOptions {
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      converter = Flags.PortConverter.class,
+      description = "The port for HTTP. Default: 8080.")
+  int port = 8080;
+
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
@@ -44,10 +52,7 @@ public final class HttpOptions {
   @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PEM key, in PKCS #8.")
   Path key;
 
-  public HttpSettings settings(int port) {
-    if (port < 0 || port > 65_535) {
-      throw new Mistake("A port is a number from 1 to 65535, not " + port + ".");
-    }
+  HttpSettings settings() {
     if ((certificates == null) != (key == null)) {
       throw new Mistake("Give both --tls-cert and --tls-key, or neither.");
     }
@@ -56,32 +61,17 @@ public final class HttpOptions {
             TokenFiles.read(callTokenFile, TokenFiles.CALL_VARIABLE),
             TokenFiles.read(adminTokenFile, TokenFiles.ADMIN_VARIABLE));
     return new HttpSettings(
-        address(port, isOpen || tokens.guardsCalls()),
+        address(isOpen || tokens.guardsCalls()),
         tokens,
         Optional.ofNullable(key).map(_ -> new HttpSettings.Tls(certificates, key)),
         HttpLimits.forThisMachine());
   }
 
-  /** The same flags again, for a worker in another process. They name files, and no secrets. */
-  public List<String> flags() {
-    List<String> flags = new ArrayList<>(isOpen ? List.of("--open") : List.of());
-    if (listen != null) {
-      flags.add("--listen=" + listen);
-    }
-    addFile(flags, "--call-token-file", callTokenFile);
-    addFile(flags, "--admin-token-file", adminTokenFile);
-    addFile(flags, "--tls-cert", certificates);
-    addFile(flags, "--tls-key", key);
-    return flags;
+  static Address addressOf(HttpSettings settings) {
+    return new Address(settings.address().getHostString(), settings.address().getPort());
   }
 
-  private static void addFile(List<String> flags, String name, Path file) {
-    if (file != null) {
-      flags.add(name + "=" + file.toAbsolutePath());
-    }
-  }
-
-  private InetSocketAddress address(int port, boolean mayServeOthers) {
+  private InetSocketAddress address(boolean mayServeOthers) {
     String host = listen != null ? listen : mayServeOthers ? "0.0.0.0" : "127.0.0.1";
     InetSocketAddress address = new InetSocketAddress(host, port);
     if (address.isUnresolved()) {

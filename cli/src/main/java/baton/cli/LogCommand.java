@@ -18,7 +18,6 @@ final class LogCommand implements Callable<Integer> {
       names = "--address",
       required = true,
       paramLabel = "HOST:PORT",
-      converter = Flags.AddressConverter.class,
       description = "This node's address. It also uses the next two ports.")
   Address address;
 
@@ -27,7 +26,6 @@ final class LogCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      converter = Flags.AddressConverter.class,
       description = "All the log nodes, three or more, in the same order on each.")
   List<Address> nodes;
 

@@ -8,6 +8,7 @@ import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Halt;
+import baton.server.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -69,6 +70,7 @@ public final class Main {
     CommandLine command = new CommandLine(new Main());
     command.getCommandSpec().usageMessage().footer(OTHER_COMMANDS);
     return command
+        .registerConverter(Address.class, Flags::address)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::misused)

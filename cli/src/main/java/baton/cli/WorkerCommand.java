@@ -44,16 +44,8 @@ final class WorkerCommand implements Callable<Integer> {
       names = "--address",
       required = true,
       paramLabel = "HOST:PORT",
-      converter = Flags.AddressConverter.class,
       description = "Where other workers reach this one. It also uses the next port.")
   Address address;
-
-  @Option(
-      names = "--port",
-      paramLabel = "P",
-      converter = Flags.PortConverter.class,
-      description = "The port for HTTP. Default: 8080.")
-  int port = 8080;
 
   @Option(
       names = "--dir",
@@ -67,18 +59,10 @@ final class WorkerCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      converter = Flags.AddressConverter.class,
       description = "The log nodes, or the bootstrap servers of a Kafka of your own.")
   List<Address> logNodes;
 
-  @Option(names = "--topic", description = "The cluster's Kafka topic. Default: baton.")
-  String topic = "baton";
-
-  @Option(
-      names = "--kafka-config",
-      paramLabel = "FILE",
-      description = "Kafka client properties, such as those for TLS and SASL.")
-  Path kafkaConfig;
+  @Mixin TopicOptions topic = new TopicOptions();
 
   @Option(
       names = "--app",
@@ -123,13 +107,13 @@ final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    HttpSettings httpSettings = http.settings(port);
+    HttpSettings httpSettings = http.settings();
     Optional<PeerTls> tls = loadPeerTls();
     Settings settings = tuning.applyTo(Sizes.settings());
     settings.expectedWorkers = expectedWorkers;
-    KafkaSettings kafka = kafkaSettings();
+    KafkaSettings kafka = topic.at(logNodes);
     Flags.requireFreePorts(address, Identity.PORT_COUNT);
-    Flags.requireFreePorts(new Address(httpSettings.address().getHostString(), port), 1);
+    Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
     try (Closeable _ = FolderLock.take(folder)) {
       byte[] code = application == null ? null : CompiledApplication.compile(application);
       Disk disk = tuning.store.open(folder, Sizes.diskBytes());
@@ -157,11 +141,6 @@ final class WorkerCommand implements Callable<Integer> {
           address + " can be reached from other hosts; give --peer-cert, or --open to go without.");
     }
     return Optional.empty();
-  }
-
-  private KafkaSettings kafkaSettings() throws IOException {
-    String servers = logNodes.stream().map(Address::toString).collect(Collectors.joining(","));
-    return new KafkaSettings(servers, topic, Flags.properties(kafkaConfig));
   }
 
   private static void leave(RunningWorker worker) {

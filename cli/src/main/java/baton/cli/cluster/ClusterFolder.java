@@ -1,5 +1,6 @@
 package baton.cli.cluster;
 
+import baton.cli.DurableFiles;
 import baton.cli.Mistake;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -57,13 +58,8 @@ record ClusterFolder(Path path) {
     }
   }
 
-  /** Readers see the old listing or the new one, also after a loss of power. */
   void list(List<Node> nodes) throws IOException {
-    Path draft = path.resolve("cluster.json.draft");
-    Files.write(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(new Listing(nodes)));
-    try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-      channel.force(true);
-    }
-    Files.move(draft, path.resolve("cluster.json"), StandardCopyOption.ATOMIC_MOVE);
+    String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(new Listing(nodes));
+    DurableFiles.replace(path.resolve("cluster.json"), text);
   }
 }

@@ -62,7 +62,6 @@ final class UpCommand implements Callable<Integer> {
       names = "--log",
       split = ",",
       paramLabel = "HOST:PORT",
-      converter = Flags.AddressConverter.class,
       description = "Use these log nodes, or this Kafka, and start only workers.")
   List<Address> remoteLog;
 
@@ -216,7 +215,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private List<String> commonArguments(String command, String address, String data) {
-    String log = logAddresses().stream().map(Address::toString).collect(Collectors.joining(","));
+    String log = Flags.joined(logAddresses());
     List<String> arguments =
         new ArrayList<>(List.of(command, "--address", address, "--log", log, "--dir", data));
     if (open) {

@@ -2,6 +2,7 @@ package baton.cli.log;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import baton.cli.DurableFiles;
 import baton.cli.log.Testimony.Election;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -27,7 +28,6 @@ import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 /** What we read and write in Kafka's data folder, behind Kafka's back. */
 final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
-  private static final String KEPT = "damaged-";
   private static final int RECOVERED_SEGMENTS = 2;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -41,6 +41,10 @@ final class KafkaFolder {
     joining = folder.resolve("baton-joining");
     brokerEpoch = folder.resolve("baton-broker-epoch");
     suspicion = folder.resolve("baton-suspect");
+  }
+
+  Salvage salvage() {
+    return new Salvage(folder);
   }
 
   Path resolve(String name) {
@@ -119,7 +123,7 @@ final class KafkaFolder {
   }
 
   void rememberBrokerEpoch(long epoch) throws IOException {
-    replace(brokerEpoch, Long.toString(epoch));
+    DurableFiles.replace(brokerEpoch, Long.toString(epoch));
   }
 
   /**
@@ -136,8 +140,8 @@ final class KafkaFolder {
     for (Path replica : replicas()) {
       for (Segment segment :
           segmentsOf(replica).reversed().stream().limit(RECOVERED_SEGMENTS).toList()) {
-        Files.deleteIfExists(indexOf(segment));
-        sync(replica);
+        Files.deleteIfExists(segment.index());
+        DurableFiles.sync(replica);
       }
     }
     new CleanShutdownFileHandler(folder.toString()).write(Long.parseLong(epoch));
@@ -152,7 +156,7 @@ final class KafkaFolder {
   void distrustBroker() throws Exception {
     Files.deleteIfExists(brokerEpoch);
     new CleanShutdownFileHandler(folder.toString()).delete();
-    sync(folder);
+    DurableFiles.sync(folder);
   }
 
   /** The folders of the topics' partitions, without those that Kafka is deleting. */
@@ -188,7 +192,7 @@ final class KafkaFolder {
    */
   boolean needsCheck(Segment segment, int newerSegments) {
     return newerSegments < RECOVERED_SEGMENTS
-        || !Files.exists(indexOf(segment))
+        || !Files.exists(segment.index())
         || Files.exists(suspicion);
   }
 
@@ -198,76 +202,6 @@ final class KafkaFolder {
 
   void clearSuspicion() throws IOException {
     Files.deleteIfExists(suspicion);
-  }
-
-  /**
-   * Ends a replica within the first of its last segments. What comes before stays, since a power
-   * loss can spoil the unacknowledged end of every copy. What is cut off is kept for the operator.
-   */
-  void cutOff(List<Segment> lastSegments, long goodBytes) throws IOException {
-    Segment first = lastSegments.getFirst();
-    Path replica = first.file().getParent();
-    for (Segment later : lastSegments.subList(1, lastSegments.size()).reversed()) {
-      Files.move(later.file(), keepingPlace(later.file()));
-    }
-    Files.copy(first.file(), keepingPlace(first.file()));
-    Files.deleteIfExists(indexOf(first));
-    sync(replica);
-    try (FileChannel channel = FileChannel.open(first.file(), StandardOpenOption.WRITE)) {
-      channel.truncate(goodBytes).force(true);
-    }
-  }
-
-  /** Kafka rebuilds it from the records, once it is made to read them all. */
-  void discardCheckpoint(Path damaged) throws IOException {
-    Files.move(damaged, keepingPlace(damaged));
-    Files.deleteIfExists(folder.resolve("recovery-point-offset-checkpoint"));
-  }
-
-  /**
-   * Leaves the folder as good as empty, but keeps the records for the operator. The damaged file
-   * goes last, so that a crash in between leads here again.
-   */
-  void giveUp(Path damaged) throws IOException {
-    try (Stream<Path> tree = Files.walk(folder)) {
-      for (Path file : tree.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-        if (file.toString().endsWith(".log") && !file.getParent().equals(folder)) {
-          Files.move(file, keepingPlace(file));
-        } else if (isKafkas(file) && !damaged.startsWith(file)) {
-          Files.delete(file);
-        }
-      }
-    }
-    sync(folder);
-    Files.move(damaged, keepingPlace(damaged));
-    if (!damaged.getParent().equals(folder)) {
-      Files.delete(damaged.getParent());
-    }
-  }
-
-  private boolean isKafkas(Path file) {
-    String top = folder.relativize(file).getName(0).toString();
-    return top.matches(".+-\\d+(\\..+)?|.+-checkpoint|meta\\.properties|baton-[a-z-]+")
-        && !top.startsWith(KEPT);
-  }
-
-  /** A plain file, since Kafka refuses a folder that it does not know. */
-  private Path keepingPlace(Path file) {
-    String name = folder.relativize(file).toString().replace('/', '-');
-    return folder.resolve(KEPT + name + "-" + System.currentTimeMillis());
-  }
-
-  /** Readers see the old text or the new one, also after a loss of power. */
-  static void replace(Path file, String text) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    Files.writeString(draft, text);
-    sync(draft);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(file.getParent());
-  }
-
-  private static Path indexOf(Segment segment) {
-    return segment.file().resolveSibling("%020d.index".formatted(segment.baseOffset()));
   }
 
   private static Progress endOf(Path segment) throws IOException {
@@ -293,12 +227,6 @@ final class KafkaFolder {
           .filter(child -> child.toString().endsWith(suffix))
           .sorted(Comparator.reverseOrder())
           .toList();
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

@@ -112,7 +112,7 @@ public final class LogNode {
                 .formatted(damaged.get(), settings.nodes().get(node)));
       }
     }
-    folder.giveUp(damaged.get());
+    folder.salvage().giveUp(damaged.get());
   }
 
   /** Runs it on a thread of its own, and stops the node when it ends. */

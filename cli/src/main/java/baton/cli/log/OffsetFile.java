@@ -1,5 +1,6 @@
 package baton.cli.log;
 
+import baton.cli.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,7 +28,7 @@ record OffsetFile(Path file) {
   }
 
   void write(Map<String, Long> offsets) throws IOException {
-    KafkaFolder.replace(file, format(offsets));
+    DurableFiles.replace(file, format(offsets));
   }
 
   /** Empty unless the file is just as {@link #writeSealed} left it. */
@@ -37,7 +38,7 @@ record OffsetFile(Path file) {
   }
 
   void writeSealed(Map<String, Long> offsets) throws IOException {
-    KafkaFolder.replace(file, sealed(offsets));
+    DurableFiles.replace(file, sealed(offsets));
   }
 
   private String text() throws IOException {

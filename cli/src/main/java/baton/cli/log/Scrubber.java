@@ -34,7 +34,7 @@ final class Scrubber {
   void repairSmallParts() throws Exception {
     for (Path checkpoint : new SmallFiles(folder).damagedCheckpoints()) {
       distrust(checkpoint + " is damaged");
-      folder.discardCheckpoint(checkpoint);
+      folder.salvage().discardCheckpoint(checkpoint);
     }
     List<Segment> segments = KafkaFolder.segmentsOf(folder.controllerLog());
     for (int index = 0; index < segments.size(); index++) {
@@ -44,7 +44,7 @@ final class Scrubber {
             "{} is damaged at offset {}; this node will catch up before it votes",
             segments.get(index).file(),
             verdict.endOffset());
-        folder.cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
+        folder.salvage().cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
         break;
       }
     }
@@ -64,7 +64,7 @@ final class Scrubber {
         endOffset = verdict.endOffset();
         if (isBad(segments, index, verdict)) {
           distrust(segment.file() + " is damaged at offset " + endOffset);
-          folder.cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
+          folder.salvage().cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
           endOffset = Long.MAX_VALUE;
           break;
         }

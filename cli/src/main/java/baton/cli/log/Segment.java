@@ -33,6 +33,10 @@ record Segment(Path file) {
     return Long.parseLong(file.getFileName().toString().split("\\.")[0]);
   }
 
+  Path index() {
+    return file.resolveSibling("%020d.index".formatted(baseOffset()));
+  }
+
   Verdict check() throws IOException {
     long next = baseOffset();
     Epochs epochs = new Epochs(file.getParent());

@@ -33,8 +33,7 @@ class LogNodeTest {
   @BeforeEach
   void start() throws Exception {
     nodes = new LogNodes(folder);
-    nodes.start(0, 1, 2);
-    nodes.awaitServing(0, 1, 2);
+    nodes.startAll();
     writers = new Writers(nodes.settings());
     writers.awaitProgress();
   }
@@ -69,8 +68,7 @@ class LogNodeTest {
   void aDiskDamagedInABlackoutDoesNotCutTheOthersShort() throws Exception {
     nodes.kill(0, 1, 2);
     nodes.damageDisk(0);
-    nodes.start(0, 1, 2);
-    nodes.awaitServing(0, 1, 2);
+    nodes.startAll();
     writers.assertNothingLost();
   }
 
@@ -96,8 +94,7 @@ class LogNodeTest {
       if (turn >= 2) {
         nodes.damageDisk(turn - 2);
       }
-      nodes.start(0, 1, 2);
-      nodes.awaitServing(0, 1, 2);
+      nodes.startAll();
       Thread.sleep(3_000); // The nodes are all in sync again, and every epoch has records.
       nodes.spreadLeaders();
       Thread.sleep(1_000);
@@ -133,8 +130,7 @@ class LogNodeTest {
       } else {
         nodes.wipeDisk(node);
       }
-      nodes.start(0, 1, 2);
-      nodes.awaitServing(0, 1, 2);
+      nodes.startAll();
       writers.assertNothingLost();
     }
   }

@@ -3,6 +3,7 @@ package baton.cli.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.cli.Commands;
+import baton.cli.Flags;
 import baton.cli.FreePorts;
 import baton.server.kafka.KafkaSettings;
 import baton.server.net.Address;
@@ -37,8 +38,7 @@ final class LogNodes implements AutoCloseable {
   }
 
   KafkaSettings settings(String topic, Properties overrides) {
-    String all = addresses.stream().map(Address::toString).collect(Collectors.joining(","));
-    return new KafkaSettings(all, topic, overrides);
+    return new KafkaSettings(Flags.joined(addresses), topic, overrides);
   }
 
   KafkaSettings settings() {
@@ -53,6 +53,12 @@ final class LogNodes implements AutoCloseable {
       command.addAll(flags);
       processes[node] = Commands.start(folder.resolve(node + ".out"), command);
     }
+  }
+
+  /** Returns once they all serve. */
+  void startAll() throws IOException, InterruptedException {
+    start(0, 1, 2);
+    awaitServing(0, 1, 2);
   }
 
   void awaitServing(int... nodes) throws InterruptedException {

@@ -33,8 +33,7 @@ class SecureLogTest {
     Path brokerSettings = Files.writeString(folder.resolve("broker.properties"), brokerSettings());
     try (LogNodes nodes = new LogNodes(folder)) {
       nodes.flags.addAll(List.of("--kafka-config", brokerSettings.toString()));
-      nodes.start(0, 1, 2);
-      nodes.awaitServing(0, 1, 2);
+      nodes.startAll();
       try (Writers writers = new Writers(nodes.settings("baton", client("password=" + SECRET)))) {
         writers.assertNothingLost();
       }

@@ -68,14 +68,14 @@ class SmallFilesTest {
 
   @Test
   void aNodeThatCannotReadWhoItIsStartsAfreshAndKeepsItsRecords() throws IOException {
-    Files.writeString(root.resolve("notes-of-the-operator"), "");
+    Files.writeString(root.resolve("notes-2026"), "");
     Path damaged = spoil("__cluster_metadata-0/quorum-state", "10", "1p");
     assertThat(files.damagedEssential()).contains(damaged);
-    folder.giveUp(damaged);
+    folder.salvage().giveUp(damaged);
     assertThat(List.of(root.toFile().list()))
-        .map(name -> name.replaceFirst("-\\d+$", ""))
+        .map(name -> name.replaceFirst("-\\d{13}$", ""))
         .containsExactlyInAnyOrder(
-            "notes-of-the-operator",
+            "notes-2026",
             "damaged-baton-1-00000000000000000000.log",
             "damaged-__cluster_metadata-0-quorum-state");
   }
