@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Cuts workers off from one log node, or slows its disk, while `baton faults run` records and checks.
+"""Cuts a log node off, or slows its disk, while `baton faults run` records and checks.
 
 It needs Linux, root, nftables and the blkio controller of cgroup v1. Everything runs in a network
 namespace of its own, and the slow disk is a loop device, so nothing else on the host is touched.
 Each fault's stall is the longest time with no answer, from its start until the next fault.
 """
 import argparse
+import itertools
 import json
 import os
 import shutil
@@ -22,11 +23,11 @@ from pathlib import Path
 HOME = Path(__file__).resolve().parents[2]
 BATON = str(HOME / "bin/baton")
 WORKERS = 4
-FIRST_GROUP = 54_320  # Worker i runs in this group plus i, which is how the firewall knows its packets.
 BLKIO = Path("/sys/fs/cgroup/blkio")
 RESTART_SECONDS = 16
 SECOND_FAULT_SECONDS = 6
 PATIENCE_SECONDS = 180
+MARKS = itertools.count(1)
 
 
 def run(*command, **options):
@@ -45,6 +46,27 @@ def is_ready(worker):
         return False
 
 
+def group_of(name):
+    """Each node runs in a group of its own, by which the firewall knows its packets."""
+    role, number = name.split("-")
+    return (54_300 if role == "worker" else 54_400) + int(number)
+
+
+@contextmanager
+def firewall(connections, only=""):
+    """Drops the packets of those connections as they arrive, so that the sender hears nothing."""
+    mark = next(MARKS)  # A connection keeps its mark after the cut.
+    marks = "".join(f"{connection} ct mark set {mark}; " for connection in connections)
+    run("nft", "-f", "-", input=f"""table inet cut {{
+        chain leaving {{ type filter hook output priority 0; {marks} }}
+        chain arriving {{ type filter hook input priority 0; ct mark {mark} {only} drop; }}
+    }}""")
+    try:
+        yield
+    finally:
+        run("nft", "delete", "table", "inet", "cut")
+
+
 class Cluster:
     def __init__(self, folder, iops, cleanup):
         self.folder, self.iops, self.disks = folder, iops, []
@@ -56,7 +78,7 @@ class Cluster:
         cleanup.callback(run, BATON, "cluster", "down", "--dir", folder)
         app = HOME / "examples/kestrel/src/main/java"
         run(BATON, "cluster", "up", app, "--workers", WORKERS, "--dir", folder, "--worker-memory", 2000)
-        self.restart([f"worker-{worker}" for worker in range(WORKERS)])
+        self.restart()
 
     def mount_disk(self, data, cleanup):
         image = data.with_suffix(".image")
@@ -77,16 +99,14 @@ class Cluster:
     def signal(self, name, number):
         os.kill(self.nodes()[name]["pid"], number)
 
-    def restart(self, names):
+    def restart(self):
         """Returns as soon as the workers serve, for which they need only two log nodes."""
-        for name in names:
+        for name in self.nodes():
             self.signal(name, signal.SIGKILL)
         time.sleep(0.5)
-        for name in names:
-            role, number = name.split("-")
-            group = FIRST_GROUP + int(number) if role == "worker" else None
+        for name in self.nodes():
             subprocess.Popen([BATON, "cluster", "start", name, "--dir", self.folder],
-                             stdout=subprocess.DEVNULL, group=group)
+                             stdout=subprocess.DEVNULL, group=group_of(name))
         deadline = time.monotonic() + PATIENCE_SECONDS
         while not all(is_ready(node["http"]) for node in self.nodes().values() if "http" in node):
             if time.monotonic() > deadline:
@@ -100,22 +120,22 @@ class Cluster:
             for log in {0, 1, 2} - {state["leaderId"]}:
                 self.signal(f"log-{log}", signal.SIGSTOP)
             time.sleep(0.5)
-        self.restart(list(self.nodes()))
+        self.restart()
 
-    @contextmanager
-    def cut(self, log, workers=WORKERS, direction="{ original, reply }"):
-        port = self.nodes()[f"log-{log}"]["address"].split(":")[1]
-        groups = ", ".join(str(FIRST_GROUP + worker) for worker in range(workers))
-        run("nft", "-f", "-", input=f"""table inet cut {{
-            chain leaving {{ type filter hook output priority 0
-                meta skgid {{ {groups} }} tcp dport {port} ct mark set 1; }}
-            chain arriving {{ type filter hook input priority 0
-                ct mark 1 ct direction {direction} drop; }}
-        }}""")
-        try:
-            yield
-        finally:
-            run("nft", "delete", "table", "inet", "cut")
+    def ports(self, log):
+        first = int(self.nodes()[f"log-{log}"]["address"].split(":")[1])
+        return f"{first}-{first + 2}"
+
+    def cut(self, log, workers=WORKERS, only=""):
+        return firewall([f"meta skgid {group_of(f'worker-{worker}')} tcp dport {self.ports(log)}"
+                         for worker in range(workers)], only)
+
+    def cut_between(self, log, other):
+        return firewall([f"meta skgid {group_of(f'log-{one}')} tcp dport {self.ports(two)}"
+                         for one, two in ((log, other), (other, log))])
+
+    def isolate(self, log):
+        return firewall([f"meta skgid {group_of(f'log-{log}')}", f"tcp dport {self.ports(log)}"])
 
     @contextmanager
     def slow(self, log):
@@ -144,18 +164,18 @@ class Cluster:
             with self.freeze((log + 1) % 3):
                 yield
 
-    def faults(self):
+    def strike(self, fault, log):
         return {
             "cut": self.cut,
-            "cut-replies": lambda log: self.cut(log, direction="reply"),
+            "cut-replies": lambda log: self.cut(log, only=f"tcp sport {self.ports(log)}"),
             "cut-some": lambda log: self.cut(log, workers=WORKERS // 2),
+            "cut-between": lambda log: self.cut_between(log, (log + 1) % 3),
             "cut-and-freeze": lambda log: self.freeze_beside(self.cut, log),
+            "isolate": self.isolate,
             "slow": self.slow,
             "slow-and-freeze": lambda log: self.freeze_beside(self.slow, log),
             "freeze": self.freeze,
-            "blackout-then-freeze": self.freeze,
-            "ragged-blackout-then-freeze": self.freeze,
-        }
+        }[fault.split("-then-")[-1]](log)
 
 
 def lead_in_seconds(fault):
@@ -171,7 +191,7 @@ def strike_all(cluster, trials, flags):
             time.sleep(0.5)
         say(f"{fault} log-{log}")
         start = time.monotonic()
-        with cluster.faults()[fault](log):
+        with cluster.strike(fault, log):
             time.sleep(flags.seconds)
         say("mended")
         time.sleep(flags.rest)
@@ -221,8 +241,9 @@ def main(flags, cleanup):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", default="cut,cut-replies,cut-some,slow",
-                        help="also cut-and-freeze, slow-and-freeze, freeze and [ragged-]blackout-then-freeze;"
-                             " each strikes the three log nodes in turn")
+                        help="also cut-between (two log nodes), isolate, freeze, cut-and-freeze and"
+                             " slow-and-freeze, and any after blackout-then- or ragged-blackout-then-."
+                             " Each strikes the three log nodes in turn")
     parser.add_argument("--seconds", type=int, default=10, help="how long a fault lasts")
     parser.add_argument("--rest", type=int, default=15, help="seconds between faults")
     parser.add_argument("--rate", type=int, default=1000, help="requests a second")

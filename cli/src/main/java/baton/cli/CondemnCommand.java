@@ -5,7 +5,6 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.server.filelog.FileLog;
 import baton.server.kafka.KafkaLog;
-import baton.server.kafka.KafkaSettings;
 import baton.server.net.Address;
 import baton.server.worker.FolderLock;
 import java.io.Closeable;

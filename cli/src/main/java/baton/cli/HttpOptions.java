@@ -6,8 +6,6 @@ import baton.server.http.Tokens;
 import baton.server.net.Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 

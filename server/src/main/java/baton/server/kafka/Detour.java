@@ -43,8 +43,7 @@ final class Detour {
   /** Returns a move with no orders if nothing is to be done. */
   Move after(Set<Integer> answered, List<Replicas> streams) {
     credit = Math.min(credit + 1, MOVES_IN_A_ROW * CALM_CALLS);
-    Set<Integer> brokers = new TreeSet<>();
-    streams.forEach(stream -> brokers.addAll(stream.order()));
+    Set<Integer> brokers = brokersIn(streams, Replicas::order);
     brokers.forEach(broker -> missedCalls.merge(broker, 1, Integer::sum));
     missedCalls.keySet().removeIf(broker -> answered.contains(broker) || !brokers.contains(broker));
     leadersAnswer = streams.stream().noneMatch(stream -> missedCalls.containsKey(stream.leader()));
@@ -57,11 +56,8 @@ final class Detour {
     }
     Set<Integer> silent = new TreeSet<>(missedCalls.keySet());
     silent.removeIf(broker -> missedCalls.get(broker) < SILENT_CALLS);
-    // A worker that misses most of the log is the one at fault, and steps aside itself.
-    boolean helps =
-        2 * missedCalls.size() < brokers.size()
-            && streams.stream().anyMatch(stream -> silent.contains(stream.leader()));
-    return helps && credit >= CALM_CALLS
+    boolean silentLeads = streams.stream().anyMatch(stream -> silent.contains(stream.leader()));
+    return silentLeads && reachesHalf(answered, streams) && credit >= CALM_CALLS
         ? new Move(ordersOf(streams, stream -> avoiding(silent, stream)), silent)
         : new Move(Map.of(), Set.of());
   }
@@ -81,6 +77,17 @@ final class Detour {
   /** False once more roll calls would change nothing, until an append is late again. */
   boolean isWatching() {
     return diverted || !leadersAnswer;
+  }
+
+  /** A worker that misses most of the working brokers is the one at fault, and steps aside. */
+  private static boolean reachesHalf(Set<Integer> answered, List<Replicas> streams) {
+    Set<Integer> working = brokersIn(streams, Replicas::inSync);
+    return 2 * working.stream().filter(answered::contains).count() >= working.size();
+  }
+
+  private static Set<Integer> brokersIn(
+      List<Replicas> streams, Function<Replicas, List<Integer>> part) {
+    return streams.stream().map(part).flatMap(List::stream).collect(Collectors.toSet());
   }
 
   private static Map<Integer, List<Integer>> ordersOf(

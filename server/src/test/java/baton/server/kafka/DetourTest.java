@@ -49,6 +49,13 @@ class DetourTest {
   }
 
   @Test
+  void oneBrokerIsEnoughWhileAnotherIsDown() {
+    streams.replaceAll(stream -> new Replicas(stream.stream(), 0, stream.order(), List.of(0, 2)));
+    calls(worker, Detour.SILENT_CALLS, 2);
+    assertThat(leaders()).containsOnly(2);
+  }
+
+  @Test
   void aBrokerThatKafkaHasReplacedIsLeftAlone() {
     streams.set(0, new Replicas(0, 1, ALL, List.of(1, 2)));
     calls(worker, 100, 1, 2);
