@@ -90,6 +90,8 @@ class ClusterTest {
             "--set",
             "trimMillis=200",
             "--set",
+            "maxEnclosedBytes=0",
+            "--set",
             "snapshotMillis=200");
     assertThat(outcome.errors()).isEmpty();
   }

@@ -47,7 +47,7 @@ final class Leadership {
     firstPosition = charter.snapshot().position();
     Marks marks = new Marks(charter.snapshot());
     sequencer =
-        new Sequencer(environment, channel, chain, marks, charter.snapshot(), charter.history());
+        new Sequencer(environment, jobs, channel, chain, marks, charter.snapshot(), charter.history());
     archivist =
         new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
     steward = new Steward(environment, post, charter.roster());
@@ -100,7 +100,6 @@ final class Leadership {
     long durable = sequencer.durablePosition();
     doctor.tick(monitor, !going || durable < sequencer.openedPosition(), durable);
     if (going) {
-      sequencer.tick();
       archivist.tick();
       steward.tick(archivist.latest(), sequencer.openedPosition() - firstPosition);
       drainForPlan();

@@ -120,7 +120,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("f343c9ee", "c3cd4a43", "1e1c4cbc");
+        .containsExactly("1e3ec3e3", "d4581b8c", "17ba7210");
   }
 
   private long link(long previous, Entry... entries) {

@@ -1,5 +1,6 @@
 package baton.server.worker;
 
+import java.util.concurrent.TimeUnit;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Effects;
@@ -55,6 +56,11 @@ final class ProcessEffects implements Effects {
           Runnable result = job.run();
           engine.post(_ -> result.run());
         });
+  }
+
+  @Override
+  public void after(long nanos, Runnable event) {
+    engine.sockets().schedule(() -> engine.post(_ -> event.run()), nanos, TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -143,6 +143,7 @@ public final class FaultSimulation {
     settings.maxBatchSize = 2 << random.nextInt(7);
     settings.maxQueueMillis = 50 << random.nextInt(7);
     settings.maxUndurableBatches = 1 + random.nextInt(4);
+    settings.maxEnclosedBytes = settings.maxBatchSize <= 8 ? 100 : 0; // Or all would be enclosed.
     settings.maxHeldSubmissions = 8 << random.nextInt(8);
     settings.maxUnsnapshotted = 32 << random.nextInt(8);
     settings.maxUncutBytes = 256L << random.nextInt(16);

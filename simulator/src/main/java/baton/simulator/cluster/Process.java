@@ -106,6 +106,11 @@ final class Process implements Effects {
   }
 
   @Override
+  public void after(long nanos, Runnable event) {
+    timeline.after(Math.ceilDiv(nanos, 1_000), () -> post(_ -> event.run()));
+  }
+
+  @Override
   public long monotonicNanos() {
     return clockOriginNanos + timeline.now() * 1_000;
   }

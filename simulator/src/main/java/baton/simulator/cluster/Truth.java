@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
@@ -149,7 +150,7 @@ final class Truth {
         new Batch(List.of(manifest.span()), manifest.endPosition(), manifest.limits(), Set.of());
     List<Piece> pieces =
         manifest.pieces().stream()
-            .flatMap(receipt -> Pieces.decode(bytesOf(receipt)).stream())
+            .flatMap(filing -> Pieces.decode(bytesOf(filing)).stream())
             .sorted(Comparator.comparingLong(Piece::firstPosition))
             .toList();
     for (Piece piece : pieces) {
@@ -177,6 +178,13 @@ final class Truth {
                 transaction.release(),
                 transaction.facts());
     verdicts.put(transaction.requestId(), new Verdict(transaction.facts(), isRight));
+  }
+
+  private byte[] bytesOf(Filing filing) {
+    return switch (filing) {
+      case Filing.Enclosure(byte[] bytes) -> bytes;
+      case Receipt receipt -> bytesOf(receipt);
+    };
   }
 
   private byte[] bytesOf(Receipt receipt) {

@@ -1,10 +1,10 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
 import baton.engine.cluster.format.Blobs;
-import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
@@ -31,7 +31,7 @@ public final class Agenda {
   private static final class Run implements Item {
     final Batch batch;
     final boolean isReplay;
-    List<Receipt> unread;
+    List<Filing> unread;
     List<Piece> pieces;
 
     Run(Batch batch, boolean isReplay) {
@@ -180,15 +180,15 @@ public final class Agenda {
   }
 
   private void read(Run run) {
-    List<Receipt> receipts = run.unread;
+    List<Filing> filings = run.unread;
     run.unread = null;
-    if (receipts.isEmpty()) {
+    if (filings.isEmpty()) {
       run.pieces = List.of();
       return;
     }
     jobs.insist(
         _ ->
-            Blobs.read(environment.log, receipts).stream()
+            Blobs.readFiled(environment.log, filings).stream()
                 .flatMap(bytes -> Pieces.decode(bytes).stream())
                 .toList(),
         pieces -> {

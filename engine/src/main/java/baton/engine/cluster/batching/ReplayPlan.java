@@ -1,5 +1,6 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Receipt;
@@ -14,6 +15,11 @@ import java.util.TreeMap;
  * Joins the logged batches after a snapshot into a few large ones, and checks how they come out.
  */
 final class ReplayPlan {
+  private static final Comparator<Receipt> IN_LOG_ORDER =
+      Comparator.nullsFirst(
+          Comparator.comparingInt(Receipt::stream)
+              .thenComparing(receipt -> receipt.offsets().getFirst()));
+
   private final History history;
   private final TreeMap<Long, Long> loggedDigests = new TreeMap<>();
 
@@ -57,12 +63,10 @@ final class ReplayPlan {
 
   /** Pieces are in the log's order, so that each worker's stretch is one sequential read. */
   private Replay join(List<Manifest> manifests) {
-    List<Receipt> pieces =
+    List<Filing> pieces =
         manifests.stream()
             .flatMap(manifest -> manifest.pieces().stream())
-            .sorted(
-                Comparator.comparingInt(Receipt::stream)
-                    .thenComparing(piece -> piece.offsets().getFirst()))
+            .sorted(Comparator.comparing(ReplayPlan::receiptOf, IN_LOG_ORDER))
             .toList();
     return new Replay(
         manifests.stream().map(Manifest::span).toList(),
@@ -70,5 +74,9 @@ final class ReplayPlan {
         manifests.getLast().limits(),
         List.copyOf(history.condemned()),
         pieces);
+  }
+
+  private static Receipt receiptOf(Filing filing) {
+    return filing instanceof Receipt receipt ? receipt : null;
   }
 }

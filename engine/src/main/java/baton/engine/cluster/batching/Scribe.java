@@ -1,5 +1,9 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.wire.Message.Open;
+import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Piece;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Receipt;
@@ -19,7 +23,7 @@ import java.util.Map;
 /**
  * Gets the pieces of a group of workers into the log with one append, and tells the leader. If that
  * is slow, it races a second one on another stream, which probably has another broker. No manifest
- * names the loser, so it is never read.
+ * names the loser, so it is never read. The pieces of a small batch go in its manifest instead.
  */
 public final class Scribe {
   /** So a log that is slow for everyone is not given twice the work. */
@@ -62,10 +66,12 @@ public final class Scribe {
   }
 
   /** A worker whose piece is its group's only one is its own scribe, which saves a hop. */
-  void contribute(long batchStart, Piece piece, int groupCount) {
+  void contribute(Open open, Piece piece, int groupCount) {
+    long batchStart = open.span().firstPosition();
+    int batchCount = (int) (open.endPosition() - batchStart);
     int count = piece.submissions().size();
     Contribution contribution =
-        new Contribution(batchStart, count, groupCount, Pieces.encode(piece));
+        new Contribution(batchStart, count, groupCount, batchCount, Pieces.encode(piece));
     int scribe = channel.tree().scribeOf(channel.self());
     if (scribe == channel.self() || (count == groupCount && channel.tree().isFlat())) {
       collect(contribution);
@@ -79,8 +85,14 @@ public final class Scribe {
     List<Contribution> group =
         contributionsByBatch.computeIfAbsent(batchStart, _ -> new ArrayList<>());
     group.add(contribution);
-    if (countOf(group) == contribution.groupCount()) {
-      contributionsByBatch.remove(batchStart);
+    if (countOf(group) < contribution.groupCount()) {
+      return;
+    }
+    contributionsByBatch.remove(batchStart);
+    if (fitsInManifest(group)) {
+      Filing enclosure = new Filing.Enclosure(join(group));
+      channel.send(Tree.LEADER, new Logged(batchStart, countOf(group), enclosure));
+    } else {
       Append append = new Append(batchStart, group, choice, environment.now());
       unfinished.add(append);
       // A retry moves on to another stream too.
@@ -98,6 +110,14 @@ public final class Scribe {
         jobs.attempt(() -> write(append, 1), written -> finish(append, written), () -> {});
       }
     }
+  }
+
+  /** Each group has its share of the room, and one link may carry every open batch's manifest. */
+  private boolean fitsInManifest(List<Contribution> group) {
+    Settings settings = environment.settings;
+    long roomBytes =
+        Math.min(settings.maxEnclosedBytes, Log.MAX_RECORD_BYTES / 4 / settings.maxUndurableBatches);
+    return bytesOf(group) <= roomBytes * countOf(group) / group.getFirst().batchCount();
   }
 
   /** Runs in a job. */
@@ -120,8 +140,12 @@ public final class Scribe {
     return group.stream().mapToInt(Contribution::count).sum();
   }
 
+  private static int bytesOf(List<Contribution> group) {
+    return group.stream().mapToInt(each -> each.piece().length).sum();
+  }
+
   private static byte[] join(List<Contribution> group) {
-    ByteWriter out = new ByteWriter(group.stream().mapToInt(each -> each.piece().length).sum());
+    ByteWriter out = new ByteWriter(bytesOf(group));
     group.forEach(each -> out.writeRaw(each.piece(), 0, each.piece().length));
     return out.array();
   }

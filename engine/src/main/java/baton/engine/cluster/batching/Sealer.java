@@ -87,7 +87,7 @@ public final class Sealer {
     Piece piece = new Piece(open.grantStart(), admission.take(grants[0]));
     if (grants[0] > 0) {
       int groupCount = grants.length == 1 ? open.groupCount() : groupCounts.get(channel.self());
-      scribe.contribute(open.span().firstPosition(), piece, groupCount);
+      scribe.contribute(open, piece, groupCount);
     }
     Batch batch = new Batch(List.of(open.span()), open.endPosition(), open.limits(), Set.of());
     agenda.run(batch, grants[0] > 0 ? List.of(piece) : List.of());

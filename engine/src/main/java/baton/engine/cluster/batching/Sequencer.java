@@ -1,12 +1,13 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Notice;
@@ -36,7 +37,7 @@ public final class Sequencer {
   private static final class Unlogged {
     final Open open;
     final long openedNanos;
-    final List<Receipt> pieces = new ArrayList<>();
+    final List<Filing> pieces = new ArrayList<>();
     int missingCount;
     long loggedNanos;
 
@@ -48,6 +49,7 @@ public final class Sequencer {
   }
 
   private final Environment environment;
+  private final Jobs jobs;
   private final Channel channel;
   private final Chain chain;
   private final Marks marks;
@@ -72,17 +74,20 @@ public final class Sequencer {
   private long wantedRound = -1;
   private long sealedNanos;
   private boolean sealing;
+  private boolean leavingGap;
   private boolean allowed;
   private boolean needsCut;
 
   public Sequencer(
       Environment environment,
+      Jobs jobs,
       Channel channel,
       Chain chain,
       Marks marks,
       Snapshot snapshot,
       History history) {
     this.environment = environment;
+    this.jobs = jobs;
     this.channel = channel;
     this.chain = chain;
     this.marks = marks;
@@ -189,9 +194,9 @@ public final class Sequencer {
   /** Manifests are recorded in the order of their batches. */
   public void logged(Logged logged, Runnable becameDurable) {
     Unlogged batch = unlogged.get(logged.batchStart());
-    batch.pieces.add(logged.receipt());
+    batch.pieces.add(logged.pieces());
     batch.missingCount -= logged.count();
-    marks.note(logged.receipt());
+    marks.note(logged.pieces());
     while (!unlogged.isEmpty() && unlogged.firstEntry().getValue().missingCount == 0) {
       Unlogged whole = unlogged.pollFirstEntry().getValue();
       whole.loggedNanos = environment.effects.monotonicNanos();
@@ -214,11 +219,6 @@ public final class Sequencer {
             becameDurable.run();
           });
     }
-    sealIfDue();
-  }
-
-  public void tick() {
-    sealIfDue();
   }
 
   private void sealIfDue() {
@@ -229,7 +229,7 @@ public final class Sequencer {
         && closing == opened
         && settled >= replay.checkedPosition()
         && undurableCount < environment.settings.maxUndurableBatches
-        && (undurableCount == 0 || hasLeftGap())
+        && !leavingGap
         && opened - snapshotted < environment.settings.maxUnsnapshotted) {
       sealing = true;
       sealedNanos = environment.effects.monotonicNanos();
@@ -237,9 +237,19 @@ public final class Sequencer {
     }
   }
 
-  private boolean hasLeftGap() {
-    long gapNanos = environment.effects.monotonicNanos() - sealedNanos;
-    return gapNanos >= 1_000_000L * environment.settings.batchGapMillis;
+  /** A lone request with nothing before it is likely from a client that waits for each reply. */
+  private void leaveGap(int count, long sinceSealNanos) {
+    long gapMillis = Math.min(environment.settings.batchGapMillis, channel.roster().size());
+    long restNanos = 1_000_000 * gapMillis - sinceSealNanos;
+    if (restNanos > 0 && (count > 1 || undurableCount > 1)) {
+      leavingGap = true;
+      jobs.after(
+          restNanos,
+          () -> {
+            leavingGap = false;
+            sealIfDue();
+          });
+    }
   }
 
   private void open(int count) {
@@ -259,6 +269,7 @@ public final class Sequencer {
     environment.count("positions_opened", count);
     environment.count("seal_nanos", nanos - sealedNanos);
     environment.took(Delay.SEAL, (nanos - sealedNanos) / 1_000_000, () -> count + " requests");
+    leaveGap(count, nanos - sealedNanos);
     channel.send(Tree.LEADER, open);
   }
 

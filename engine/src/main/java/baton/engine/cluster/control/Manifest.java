@@ -1,7 +1,7 @@
 package baton.engine.cluster.control;
 
+import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
-import baton.engine.cluster.format.Receipt;
 import baton.steps.Limits;
 import java.util.List;
 
@@ -15,7 +15,7 @@ public record Manifest(
     Batch.Span span,
     long endPosition,
     Limits limits,
-    List<Receipt> pieces,
+    List<Filing> pieces,
     long settledPosition,
     long settledDigest)
     implements Entry {}

@@ -1,5 +1,6 @@
 package baton.engine.cluster.control;
 
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
@@ -13,9 +14,11 @@ public final class Marks {
     offsets = new ArrayList<>(snapshot.marks());
   }
 
-  public void note(Receipt receipt) {
-    for (long offset : receipt.offsets()) {
-      offsets.set(receipt.stream(), Math.max(offsets.get(receipt.stream()), offset + 1));
+  public void note(Filing filing) {
+    if (filing instanceof Receipt receipt) {
+      for (long offset : receipt.offsets()) {
+        offsets.set(receipt.stream(), Math.max(offsets.get(receipt.stream()), offset + 1));
+      }
     }
   }
 

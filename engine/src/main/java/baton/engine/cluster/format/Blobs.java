@@ -53,6 +53,20 @@ public final class Blobs {
     return receipts.stream().map(receipt -> join(receipt, found.get(receipt.stream()))).toList();
   }
 
+  /** In no particular order. */
+  public static List<byte[]> readFiled(Log log, List<Filing> filings) {
+    List<byte[]> blobs = new ArrayList<>();
+    List<Receipt> receipts = new ArrayList<>();
+    for (Filing filing : filings) {
+      switch (filing) {
+        case Filing.Enclosure(byte[] bytes) -> blobs.add(bytes);
+        case Receipt receipt -> receipts.add(receipt);
+      }
+    }
+    blobs.addAll(read(log, receipts));
+    return blobs;
+  }
+
   /** The checksum of everything from that index on. */
   public static int checksum(byte[] bytes, int from) {
     CRC32C checksum = new CRC32C();

@@ -4,7 +4,7 @@ import baton.engine.cluster.port.Streams;
 import java.util.List;
 
 /** Where in the log some bytes are, one offset for each fragment, and what they must add up to. */
-public record Receipt(int stream, List<Long> offsets, int length, int checksum) {
+public record Receipt(int stream, List<Long> offsets, int length, int checksum) implements Filing {
   /** Stands for no bytes at all. */
   public static final Receipt NONE = new Receipt(0, List.of(), 0, 0);
 

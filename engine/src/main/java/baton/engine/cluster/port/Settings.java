@@ -29,10 +29,13 @@ public final class Settings {
   public int maxUndurableBatches = 3;
 
   /**
-   * While a batch is not yet durable, the next is sealed no sooner than this after it. However
-   * small, each costs syncs on three log nodes, and rounds on every worker.
+   * Batches are sealed a millisecond apart for each worker, up to this, unless requests come one at
+   * a time. However small, each costs syncs on three log nodes, and rounds on every worker.
    */
-  public int batchGapMillis = 10;
+  public int batchGapMillis = 12;
+
+  /** A batch of at most this size is logged in its manifest, with one append instead of two. */
+  public int maxEnclosedBytes = 8 << 10;
 
   /** Submissions that one worker holds unanswered. */
   public int maxHeldSubmissions = 100_000;

@@ -44,6 +44,10 @@ public final class Jobs {
     new Retry<>(work, done, environment.now()).start();
   }
 
+  public void after(long nanos, Runnable event) {
+    environment.effects.after(nanos, unlessClosed(event));
+  }
+
   public void tick() {
     for (int i = 0; i < failing.size(); i++) {
       if (failing.get(i).dueAt <= environment.now()) {

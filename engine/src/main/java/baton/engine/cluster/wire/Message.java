@@ -1,5 +1,6 @@
 package baton.engine.cluster.wire;
 
+import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Receipt;
@@ -43,11 +44,11 @@ public sealed interface Message {
       implements Message {}
 
   /** A worker's piece, for its scribe. */
-  record Contribution(long batchStart, int count, int groupCount, byte[] piece)
+  record Contribution(long batchStart, int count, int groupCount, int batchCount, byte[] piece)
       implements Message {}
 
   /** That many of a batch's submissions are in the log. */
-  record Logged(long batchStart, int count, Receipt receipt) implements Upward {}
+  record Logged(long batchStart, int count, Filing pieces) implements Upward {}
 
   /** The manifests up to that position have counted. */
   record Durable(long position) implements Broadcast {}
@@ -58,7 +59,7 @@ public sealed interface Message {
       long endPosition,
       Limits limits,
       List<Long> condemned,
-      List<Receipt> pieces)
+      List<Filing> pieces)
       implements Broadcast {}
 
   /** Every worker has its partitions and the code, so batches may run. */
