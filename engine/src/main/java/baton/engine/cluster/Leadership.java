@@ -47,7 +47,8 @@ final class Leadership {
     firstPosition = charter.snapshot().position();
     Marks marks = new Marks(charter.snapshot());
     sequencer =
-        new Sequencer(environment, jobs, channel, chain, marks, charter.snapshot(), charter.history());
+        new Sequencer(
+            environment, jobs, channel, chain, marks, charter.snapshot(), charter.history());
     archivist =
         new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
     steward = new Steward(environment, post, charter.roster());

@@ -1,6 +1,5 @@
 package baton.server.worker;
 
-import java.util.concurrent.TimeUnit;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Effects;
@@ -12,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

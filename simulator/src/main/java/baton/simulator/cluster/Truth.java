@@ -1,6 +1,5 @@
 package baton.simulator.cluster;
 
-import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
@@ -11,6 +10,7 @@ import baton.engine.cluster.control.Entry;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Log;
 import baton.steps.Facts;

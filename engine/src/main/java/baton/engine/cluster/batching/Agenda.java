@@ -1,10 +1,10 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;

@@ -1,8 +1,8 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.wire.Message.Replay;

@@ -1,19 +1,19 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.cluster.wire.Message.Open;
-import baton.engine.cluster.port.Settings;
-import baton.engine.cluster.port.Log;
-import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Piece;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.layout.Tree;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Message.Contribution;
 import baton.engine.cluster.wire.Message.Logged;
+import baton.engine.cluster.wire.Message.Open;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -116,7 +116,8 @@ public final class Scribe {
   private boolean fitsInManifest(List<Contribution> group) {
     Settings settings = environment.settings;
     long roomBytes =
-        Math.min(settings.maxEnclosedBytes, Log.MAX_RECORD_BYTES / 4 / settings.maxUndurableBatches);
+        Math.min(
+            settings.maxEnclosedBytes, Log.MAX_RECORD_BYTES / 4 / settings.maxUndurableBatches);
     return bytesOf(group) <= roomBytes * countOf(group) / group.getFirst().batchCount();
   }
 

@@ -1,17 +1,17 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.cluster.support.Jobs;
-import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Message.Durable;
 import baton.engine.cluster.wire.Message.Logged;

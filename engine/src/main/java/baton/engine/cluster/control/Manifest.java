@@ -1,7 +1,7 @@
 package baton.engine.cluster.control;
 
-import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
+import baton.engine.cluster.format.Filing;
 import baton.steps.Limits;
 import java.util.List;
 

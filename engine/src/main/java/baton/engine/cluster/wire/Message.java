@@ -1,9 +1,8 @@
 package baton.engine.cluster.wire;
 
-import baton.engine.cluster.format.Filing;
 import baton.engine.batch.Batch;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Part;
 import baton.steps.Limits;
