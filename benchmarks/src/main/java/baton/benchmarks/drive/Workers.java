@@ -41,6 +41,7 @@ final class Workers {
   private int calls;
   private long watchedNanos = System.nanoTime();
   private long newestAnsweredSentNanos = System.nanoTime();
+  private long newestAnsweredWaitNanos;
 
   Workers(EventLoop loop, List<URI> urls, int mostCalls, Listener listener) {
     this.loop = loop;
@@ -100,6 +101,9 @@ final class Workers {
      */
     boolean isStuck(Exchange oldest, long now) {
       long silentNanos = now - Math.max(answeredNanos, oldest.sentNanos);
+      if (silentNanos < 2 * newestAnsweredWaitNanos) {
+        return false; // Where a batch takes seconds, every worker is silent for as long.
+      }
       if (oldest.parcel == null || newestAnsweredSentNanos - oldest.sentNanos > OVERTAKEN_NANOS) {
         return silentNanos > SILENCE_NANOS;
       }
@@ -165,7 +169,10 @@ final class Workers {
       try {
         if (listener.replied(parcel, Wire.replies(parcel, status, body))) {
           worker.answeredNanos = System.nanoTime();
-          newestAnsweredSentNanos = Math.max(newestAnsweredSentNanos, sentNanos);
+          if (sentNanos - newestAnsweredSentNanos > 0) {
+            newestAnsweredSentNanos = sentNanos;
+            newestAnsweredWaitNanos = worker.answeredNanos - sentNanos;
+          }
           worker.shun(false);
         } else {
           worker.shun(true);

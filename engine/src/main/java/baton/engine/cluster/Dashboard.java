@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.port.Member;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.support.Environment;
@@ -17,6 +18,11 @@ import java.util.function.ObjLongConsumer;
 final class Dashboard {
   private final Household household;
   private final Environment environment;
+
+  // A status is made at every tick, and these take time in proportion to the cluster.
+  private long listedGeneration = -1;
+  private List<Member> members;
+  private List<Integer> partitionCounts;
 
   Dashboard(Household household) {
     this.household = household;
@@ -41,12 +47,17 @@ final class Dashboard {
     Roster roster = generation.roster();
     addSchedulerCounters(generation, (name, amount) -> counters.merge(name, amount, Long::sum));
     addGauges(generation, gauges);
+    if (roster.generation() != listedGeneration) {
+      listedGeneration = roster.generation();
+      members = roster.members();
+      partitionCounts = roster.shares().stream().map(share -> share.owned().cardinality()).toList();
+    }
     return new Status(
         phase,
         room,
         roster.generation(),
-        roster.members(),
-        roster.shares().stream().map(share -> share.owned().cardinality()).toList(),
+        members,
+        partitionCounts,
         roster.code().hash(),
         counters,
         gauges,

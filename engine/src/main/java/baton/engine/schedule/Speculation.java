@@ -28,7 +28,7 @@ final class Speculation {
   private static final int BYTES_PER_VISIT = 200;
 
   /** Charged when a huddle is planned, so that one too large is given up before it is unpacked. */
-  private static final int BYTES_PER_HUDDLED = 3000;
+  private static final int BYTES_PER_HUDDLED = 1500;
 
   private static final int BYTES_PER_JOURNAL_ENTRY = 32;
 
