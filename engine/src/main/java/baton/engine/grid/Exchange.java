@@ -1,6 +1,5 @@
 package baton.engine.grid;
 
-import baton.engine.grid.Packet.Leg;
 import baton.engine.grid.Packet.Parcel;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -21,12 +20,23 @@ public final class Exchange {
   }
 
   /** The packets of one round. A neighbour can be one round ahead, but never two. */
-  private final class Arrivals {
-    final LegArrivals alongRow = new LegArrivals(relayedCount);
-    final LegArrivals downColumn = new LegArrivals(ownColumn.length - 1);
-    final int[] earlyCountsByRow = new int[ownColumn.length];
+  private final class Round {
+    final long number;
+    final LegArrivals[] arrivals = new LegArrivals[senderCounts.length];
+
+    /** How many packets have gone ahead from here, by leg and place. */
+    final int[][] earlyCounts = new int[senderCounts.length][];
+
     final Queue<Parcel> atOnce = new ArrayDeque<>();
-    boolean isRelayed;
+    int awaitedLeg;
+
+    Round(long number) {
+      this.number = number;
+      for (int leg = 0; leg < senderCounts.length; leg++) {
+        arrivals[leg] = new LegArrivals(senderCounts[leg]);
+        earlyCounts[leg] = new int[grid.placeCount(leg)];
+      }
+    }
   }
 
   /** One huge round must not pin its buffers for good. */
@@ -35,27 +45,24 @@ public final class Exchange {
   private final Grid grid;
   private final int self;
   private final Sender sender;
-  private final int relayedCount;
-  private final int[][] columns;
-  private final int[] ownColumn;
+  private final int[] senderCounts;
+  private final int lastLeg;
   private final ByteWriter[] outgoing;
-  private ByteWriter broadcasts = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
-  private Arrivals present;
-  private Arrivals next;
-  private int earlyCount;
-  private long round;
+  private ByteWriter broadcasts = new ByteWriter();
+  private Round present;
+  private Round next;
 
   public Exchange(Grid grid, int self, Sender sender) {
     this.grid = grid;
     this.self = self;
     this.sender = sender;
-    relayedCount = grid.relayedBy(self).length;
-    columns = IntStream.range(0, grid.columnCount()).mapToObj(grid::column).toArray(int[][]::new);
-    ownColumn = columns[grid.columnOf(self)];
+    senderCounts =
+        IntStream.range(0, grid.legCount()).map(leg -> grid.senderCount(self, leg)).toArray();
+    lastLeg = grid.legCount() - 1;
     outgoing = new ByteWriter[grid.workerCount()];
-    present = new Arrivals();
-    next = new Arrivals();
+    present = new Round(0);
+    next = new Round(1);
   }
 
   /** Where to write a message to that worker, which may be this one. */
@@ -73,59 +80,36 @@ public final class Exchange {
 
   /** Sends what has been written so far, so that the network works while this worker does. */
   public void sendEarly() {
-    earlyCount++;
-    sendAlongRow(Packet.EARLY, Tally.ZERO);
+    sendAhead(present, 0, takeWritten());
   }
 
   public void finishRound(Tally tally) {
-    sendAlongRow(earlyCount, tally);
-    earlyCount = 0;
-  }
-
-  private void sendAlongRow(int earlyMark, Tally tally) {
-    for (int turn = 1; turn <= columns.length; turn++) {
-      int column = (grid.columnOf(self) + turn) % columns.length; // Staggered, with our own last.
-      Packet packet = new Packet(round, Leg.ROW, earlyMark, tally, parcelsFor(column));
-      post(grid.relay(self, column), packet);
-    }
-    for (int worker = 0; worker < outgoing.length; worker++) {
-      if (outgoing[worker] != null) {
-        outgoing[worker] = emptied(outgoing[worker]);
-      }
-    }
-    broadcasts = emptied(broadcasts);
+    finishLeg(0, takeWritten(), tally);
   }
 
   public void receive(byte[] bytes) {
     Packet packet = Packet.decode(bytes);
-    if (packet.round() != round && packet.round() != round + 1) {
-      throw new IllegalStateException("a packet of round " + packet.round() + " in round " + round);
+    if (packet.round() != present.number && packet.round() != next.number) {
+      throw new IllegalStateException(
+          "a packet of round " + packet.round() + " in round " + present.number);
     }
-    Arrivals arrivals = packet.round() == round ? present : next;
-    switch (packet.leg()) {
-      case ROW -> {
-        arrivals.alongRow.add(packet);
-        if (packet.earlyCount() == Packet.EARLY) {
-          relayEarly(packet, arrivals);
-        }
-      }
-      case COLUMN -> arrivals.downColumn.add(packet);
-      case AT_ONCE -> {
-        Parcel parcel = packet.parcels().getFirst();
-        if (parcel.addressee() == self) {
-          arrivals.atOnce.add(parcel);
-        } else {
-          sender.send(parcel.addressee(), bytes);
-        }
-      }
+    Round round = packet.round() == present.number ? present : next;
+    if (packet.leg() != Packet.AT_ONCE) {
+      arrive(round, packet);
+      return;
+    }
+    Parcel parcel = packet.parcels().getFirst();
+    if (parcel.addressee() == self) {
+      round.atOnce.add(parcel);
+    } else {
+      sender.send(grid.towards(self, parcel.addressee()), bytes);
     }
   }
 
   /** Sends a message now. Some worker must hold the round open until it has been handled. */
   public void sendAtOnce(int worker, ByteWriter message) {
-    Packet packet =
-        new Packet(round, Leg.AT_ONCE, 0, Tally.ZERO, List.of(Parcel.of(worker, message)));
-    post(grid.relay(self, grid.columnOf(worker)), packet);
+    List<Parcel> parcels = List.of(Parcel.of(worker, message));
+    post(grid.towards(self, worker), new Packet(present.number, Packet.AT_ONCE, 0, Tally.ZERO, parcels));
   }
 
   /** Returns a message that was sent at once in this round, or null. */
@@ -135,81 +119,92 @@ public final class Exchange {
 
   /** Returns the round's delivery and begins the next round, or null if packets are missing. */
   public Delivery poll() {
-    if (!present.isRelayed && present.alongRow.isComplete()) {
-      present.isRelayed = true;
-      relayDown();
+    while (present.arrivals[present.awaitedLeg].isComplete()) {
+      List<Packet> packets = present.arrivals[present.awaitedLeg].packets;
+      if (present.awaitedLeg == lastLeg) {
+        present = next;
+        next = new Round(present.number + 1);
+        return deliver(packets);
+      }
+      List<Parcel> unsent = new ArrayList<>();
+      for (Packet packet : packets) {
+        unsent.addAll(packet.earlyCount() == Packet.EARLY ? List.of() : packet.parcels());
+      }
+      finishLeg(++present.awaitedLeg, unsent, total(packets));
     }
-    if (!present.isRelayed || !present.downColumn.isComplete()) {
-      return null;
-    }
-    List<Packet> packets = present.alongRow.packets;
-    packets.addAll(present.downColumn.packets);
-    present = next;
-    next = new Arrivals();
-    round++;
-    return deliver(packets);
+    return null;
   }
 
-  private List<Parcel> parcelsFor(int column) {
+  /** The parcels lie in the buffers, so they must be sent before anything more is written. */
+  private List<Parcel> takeWritten() {
     List<Parcel> parcels = new ArrayList<>();
     if (broadcasts.size() > 0) {
       parcels.add(Parcel.of(Packet.EVERYONE, broadcasts));
+      broadcasts = emptied(broadcasts);
     }
-    for (int worker : columns[column]) {
+    for (int worker = 0; worker < outgoing.length; worker++) {
       if (outgoing[worker] != null && outgoing[worker].size() > 0) {
         parcels.add(Parcel.of(worker, outgoing[worker]));
+        outgoing[worker] = emptied(outgoing[worker]);
       }
     }
     return parcels;
   }
 
-  private void relayEarly(Packet packet, Arrivals arrivals) {
-    for (int worker : ownColumn) {
-      List<Parcel> parcels = parcelsFor(worker, List.of(packet));
-      if (worker != self && !parcels.isEmpty()) {
-        arrivals.earlyCountsByRow[grid.rowOf(worker)]++;
-        post(worker, new Packet(packet.round(), Leg.COLUMN, Packet.EARLY, Tally.ZERO, parcels));
+  private void arrive(Round round, Packet packet) {
+    round.arrivals[packet.leg()].add(packet);
+    if (packet.earlyCount() == Packet.EARLY && packet.leg() < lastLeg) {
+      sendAhead(round, packet.leg() + 1, packet.parcels());
+    }
+  }
+
+  private void sendAhead(Round round, int leg, List<Parcel> parcels) {
+    List<List<Parcel>> byPlace = sort(leg, parcels);
+    for (int turn = 1; turn <= byPlace.size(); turn++) {
+      int place = placeInTurn(leg, turn);
+      if (!byPlace.get(place).isEmpty()) {
+        round.earlyCounts[leg][place]++;
+        pass(round, place, new Packet(round.number, leg, Packet.EARLY, Tally.ZERO, byPlace.get(place)));
       }
     }
   }
 
-  private void relayDown() {
-    List<Packet> unrelayed =
-        present.alongRow.packets.stream().filter(it -> it.earlyCount() != Packet.EARLY).toList();
-    Tally tally = total(unrelayed);
-    for (int turn = 1; turn < ownColumn.length; turn++) {
-      int row = (grid.rowOf(self) + turn) % ownColumn.length;
-      List<Parcel> parcels = parcelsFor(ownColumn[row], unrelayed);
-      post(
-          ownColumn[row],
-          new Packet(round, Leg.COLUMN, present.earlyCountsByRow[row], tally, parcels));
+  private void finishLeg(int leg, List<Parcel> parcels, Tally tally) {
+    List<List<Parcel>> byPlace = sort(leg, parcels);
+    for (int turn = 1; turn <= byPlace.size(); turn++) {
+      int place = placeInTurn(leg, turn);
+      int earlyCount = present.earlyCounts[leg][place];
+      pass(present, place, new Packet(present.number, leg, earlyCount, tally, byPlace.get(place)));
     }
   }
 
-  private static List<Parcel> parcelsFor(int worker, List<Packet> packets) {
-    List<Parcel> parcels = new ArrayList<>();
-    for (Packet packet : packets) {
-      for (Parcel parcel : packet.parcels()) {
-        if (parcel.addressee() == worker || parcel.addressee() == Packet.EVERYONE) {
-          parcels.add(parcel);
-        }
-      }
-    }
-    return parcels;
+  /** Staggered, with our own last. */
+  private int placeInTurn(int leg, int turn) {
+    return (grid.placeOf(self, leg) + turn) % grid.placeCount(leg);
   }
 
-  private Delivery deliver(List<Packet> packets) {
-    Delivery delivery = new Delivery(total(packets), new ArrayList<>(), new ArrayList<>());
-    for (Packet packet : packets) {
-      for (Parcel parcel : packet.parcels()) {
-        if (parcel.addressee() == self) {
-          delivery.messages().add(parcel.open());
-        } else if (parcel.addressee() == Packet.EVERYONE) {
-          delivery.broadcasts().add(parcel.open());
-        }
+  private List<List<Parcel>> sort(int leg, List<Parcel> parcels) {
+    List<List<Parcel>> byPlace = new ArrayList<>();
+    for (int place = 0; place < grid.placeCount(leg); place++) {
+      byPlace.add(new ArrayList<>());
+    }
+    for (Parcel parcel : parcels) {
+      if (parcel.addressee() == Packet.EVERYONE) {
+        byPlace.forEach(each -> each.add(parcel));
+      } else {
+        byPlace.get(grid.placeOf(parcel.addressee(), leg)).add(parcel);
       }
     }
-    return delivery;
+    return byPlace;
+  }
+
+  private void pass(Round round, int place, Packet packet) {
+    int worker = grid.next(self, packet.leg(), place);
+    if (worker == self && packet.leg() > 0) {
+      arrive(round, packet); // Its parcels have left the buffers, so they need no copy.
+    } else if (worker != Grid.NOBODY) {
+      post(worker, packet);
+    }
   }
 
   private void post(int worker, Packet packet) {
@@ -219,6 +214,17 @@ public final class Exchange {
     } else {
       sender.send(worker, bytes);
     }
+  }
+
+  private static Delivery deliver(List<Packet> packets) {
+    Delivery delivery = new Delivery(total(packets), new ArrayList<>(), new ArrayList<>());
+    for (Packet packet : packets) {
+      for (Parcel parcel : packet.parcels()) {
+        boolean isBroadcast = parcel.addressee() == Packet.EVERYONE;
+        (isBroadcast ? delivery.broadcasts() : delivery.messages()).add(parcel.open());
+      }
+    }
+    return delivery;
   }
 
   private static Tally total(List<Packet> packets) {

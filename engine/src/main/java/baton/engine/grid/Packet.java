@@ -10,14 +10,7 @@ import java.util.List;
  *
  * @param earlyCount how many packets went ahead of this one on the same leg, or {@link #EARLY}
  */
-record Packet(long round, Leg leg, int earlyCount, Tally tally, List<Parcel> parcels) {
-  enum Leg {
-    ROW,
-    COLUMN,
-    /** One parcel that does not wait for the round. */
-    AT_ONCE
-  }
-
+record Packet(long round, int leg, int earlyCount, Tally tally, List<Parcel> parcels) {
   /** Whole messages for one worker or for {@link #EVERYONE}, left where they lie in an array. */
   record Parcel(int addressee, byte[] array, int offset, int length) {
     static Parcel of(int addressee, ByteWriter messages) {
@@ -34,11 +27,12 @@ record Packet(long round, Leg leg, int earlyCount, Tally tally, List<Parcel> par
   /** Marks a packet that goes ahead of the one that ends the round. */
   static final int EARLY = -1;
 
-  private static final Leg[] LEGS = Leg.values();
+  /** In place of a leg: one parcel that does not wait for the round. */
+  static final int AT_ONCE = 3;
 
   /** The parcels are copied once, into an array of just the right size. */
   byte[] encode(ByteWriter scratch) {
-    scratch.clear().writeUnsigned(round).writeByte(leg.ordinal()).writeSigned(earlyCount);
+    scratch.clear().writeUnsigned(round).writeByte(leg).writeSigned(earlyCount);
     tally.writeTo(scratch);
     scratch.writeUnsigned(parcels.size());
     int parcelBytes = 0;
@@ -55,7 +49,7 @@ record Packet(long round, Leg leg, int earlyCount, Tally tally, List<Parcel> par
   static Packet decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     long round = in.readUnsigned();
-    Leg leg = LEGS[in.readBelow(LEGS.length)];
+    int leg = in.readBelow(AT_ONCE + 1);
     int earlyCount = (int) in.readSigned();
     Tally tally = Tally.readFrom(in);
     int[] addressees = new int[in.readCount()];

@@ -62,7 +62,7 @@ final class PolicyChooser {
     candidates = policies.stream().map(Candidate::new).toList();
     favourite = candidates.getFirst();
     // A round's packets grow with the grid's side, and a grid of several rows spans machines.
-    boolean hasOneRow = Grid.of(workerCount).columnCount() == workerCount;
+    boolean hasOneRow = Grid.of(workerCount).legCount() == 1;
     workPerRound = (hasOneRow ? 100 : 1000) * Math.sqrt(workerCount);
   }
 

@@ -21,7 +21,7 @@ class ExchangeTest {
   private int[] roundsDone;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 24, 25, 26, 31, 128, 1000})
+  @ValueSource(ints = {1, 2, 24, 25, 26, 31, 128, 257, 303, 1000})
   void everyoneHearsFromEveryoneThroughFewNeighbours(int workerCount) {
     roundsDone = new int[workerCount];
     List<Set<Integer>> neighbours = new ArrayList<>();
@@ -42,7 +42,22 @@ class ExchangeTest {
     }
     assertThat(roundsDone).containsOnly(ROUNDS);
     assertThat(neighbours)
-        .allMatch(peers -> peers.size() <= Math.max(23, 2 * Math.sqrt(workerCount)));
+        .allMatch(peers -> peers.size() <= Math.clamp(2 * Math.sqrt(workerCount), 23, 27));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 24, 31, 257, 303})
+  void aMessageSentAtOnceTakesOneHopForEachLegAtMost(int workerCount) {
+    Grid grid = Grid.of(workerCount);
+    for (int from = 0; from < workerCount; from++) {
+      for (int to = 0; to < workerCount; to++) {
+        int at = from;
+        for (int leg = 0; leg < grid.legCount(); leg++) {
+          at = grid.towards(at, to);
+        }
+        assertThat(at).isEqualTo(to);
+      }
+    }
   }
 
   private void receive(int worker, byte[] packet) {

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The paths of broadcasts and reports. They use only the grid's connections: the leader speaks to
- * its own row and to the first worker of every other row, and those to the rest of theirs.
+ * The paths of broadcasts and reports. The leader speaks to its own row and to the first worker of
+ * every other row, and those to the rest of theirs. The rows are the grid's, unless it has layers.
  */
 public final class Tree {
   public static final int LEADER = 0;
@@ -17,8 +17,8 @@ public final class Tree {
 
   public Tree(int workerCount) {
     this.workerCount = workerCount;
-    width = Grid.of(workerCount).columnCount();
-    groupSize = width == workerCount ? (int) Math.ceil(Math.sqrt(workerCount)) : width;
+    groupSize = (int) Math.ceil(Math.sqrt(workerCount));
+    width = Grid.of(workerCount).legCount() == 1 ? workerCount : groupSize;
   }
 
   /** Not for the leader, which has none. */
