@@ -1,5 +1,8 @@
 package baton.server.kafka;
 
+import java.util.Collection;
+import java.util.Collections;
+import org.apache.kafka.common.Node;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Streams;
 import java.time.Duration;
@@ -91,11 +94,32 @@ public final class Topic {
         settings.put("max.message.bytes", Integer.toString(4 << 20));
         settings.put("segment.bytes", Integer.toString(64 << 20)); // Trimming frees whole ones.
         settings.put("segment.index.bytes", Integer.toString(256 << 10));
-        NewTopic topic = new NewTopic(name, Streams.COUNT, REPLICAS).configs(settings);
+        NewTopic topic = placed(name, admin.describeCluster().nodes().get()).configs(settings);
         admin.createTopics(List.of(topic)).all().get();
       }
       throw failure;
     }
+  }
+
+  /**
+   * Kafka gives neighbouring partitions nearly the same brokers, and the three streams of snapshots
+   * are neighbours with nearly all of the bytes. It is left to decide only where racks matter.
+   */
+  static NewTopic placed(String name, Collection<Node> brokers) {
+    if (brokers.size() <= REPLICAS || brokers.stream().anyMatch(Node::hasRack)) {
+      return new NewTopic(name, Streams.COUNT, REPLICAS);
+    }
+    List<Integer> ids = brokers.stream().map(Node::id).sorted().toList();
+    Map<Integer, List<Integer>> replicasByStream = new HashMap<>();
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      List<Integer> replicas = new ArrayList<>();
+      for (int replica = 0; replica < REPLICAS; replica++) {
+        replicas.add(ids.get((REPLICAS * stream + replica) % ids.size()));
+      }
+      Collections.rotate(replicas, REPLICAS * stream / ids.size()); // The first one leads.
+      replicasByStream.put(stream, replicas);
+    }
+    return new NewTopic(name, replicasByStream);
   }
 
   private static String checked(Admin admin, KafkaSettings settings, TopicDescription topic)
