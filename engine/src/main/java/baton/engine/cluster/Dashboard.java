@@ -1,8 +1,8 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.port.Member;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.Member;
 import baton.engine.cluster.support.Environment;
 import baton.engine.schedule.Counter;
 import baton.engine.schedule.Scheduler;

@@ -109,7 +109,9 @@ public final class Exchange {
   /** Sends a message now. Some worker must hold the round open until it has been handled. */
   public void sendAtOnce(int worker, ByteWriter message) {
     List<Parcel> parcels = List.of(Parcel.of(worker, message));
-    post(grid.towards(self, worker), new Packet(present.number, Packet.AT_ONCE, 0, Tally.ZERO, parcels));
+    post(
+        grid.towards(self, worker),
+        new Packet(present.number, Packet.AT_ONCE, 0, Tally.ZERO, parcels));
   }
 
   /** Returns a message that was sent at once in this round, or null. */
@@ -164,7 +166,10 @@ public final class Exchange {
       int place = placeInTurn(leg, turn);
       if (!byPlace.get(place).isEmpty()) {
         round.earlyCounts[leg][place]++;
-        pass(round, place, new Packet(round.number, leg, Packet.EARLY, Tally.ZERO, byPlace.get(place)));
+        pass(
+            round,
+            place,
+            new Packet(round.number, leg, Packet.EARLY, Tally.ZERO, byPlace.get(place)));
       }
     }
   }
