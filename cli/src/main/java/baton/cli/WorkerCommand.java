@@ -7,6 +7,7 @@ import baton.server.http.HttpSettings;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.Topic;
+import baton.server.memory.HeapWarmer;
 import baton.server.net.Address;
 import baton.server.net.Identity;
 import baton.server.net.PeerTls;
@@ -119,6 +120,7 @@ final class WorkerCommand implements Callable<Integer> {
       Identity identity = new Identity(address, Topic.prepare(kafka), tls);
       KafkaLog log = new KafkaLog(kafka);
       log.warmUp();
+      HeapWarmer.start();
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       RunningWorker worker =
           RunningWorker.inCluster(

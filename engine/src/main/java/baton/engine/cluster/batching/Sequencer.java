@@ -26,6 +26,7 @@ import java.util.TreeMap;
 /** The leader's part in batches: when to seal, the facts of each batch, and its manifest. */
 public final class Sequencer {
   private static final int BATCHES_JOINED_AT_REPLAY = 4;
+  private static final int REQUESTS_FOR_A_GAP_MILLI = 100;
 
   /**
    * A generation starts with small batches. After a stall, clients that hear nothing for the whole
@@ -239,7 +240,8 @@ public final class Sequencer {
 
   /** A lone request with nothing before it is likely from a client that waits for each reply. */
   private void leaveGap(int count, long sinceSealNanos) {
-    long gapMillis = Math.min(environment.settings.batchGapMillis, channel.roster().size());
+    int wantedMillis = channel.roster().size() + count / REQUESTS_FOR_A_GAP_MILLI;
+    long gapMillis = Math.min(environment.settings.batchGapMillis, wantedMillis);
     long restNanos = 1_000_000 * gapMillis - sinceSealNanos;
     if (restNanos > 0 && (count > 1 || undurableCount > 1)) {
       leavingGap = true;

@@ -29,8 +29,9 @@ public final class Settings {
   public int maxUndurableBatches = 3;
 
   /**
-   * Batches are sealed a millisecond apart for each worker, up to this, unless requests come one at
-   * a time. However small, each costs syncs on three log nodes, and rounds on every worker.
+   * Batches are sealed a millisecond apart for each worker and each 100 requests, up to this,
+   * unless requests come one at a time. However small, each costs syncs on three log nodes, and
+   * rounds on every worker.
    */
   public int batchGapMillis = 12;
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import baton.server.memory.HugePages;
 import baton.steps.bytes.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
