@@ -1,5 +1,6 @@
 package baton.simulator.cluster;
 
+import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +30,16 @@ class BehaviourTest extends ClusterFixture {
 
     assertThat(count(Notice.CLAIM_WON)).isLessThanOrEqualTo(20);
     assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aStreamThatStandsStillDoesNotHoldUpItsPieces() {
+    settings.maxEnclosedBytes = 0;
+    form(5);
+    cluster.log.takeDown(Streams.input(0), LONG_FAULT);
+    serveFor(10 * SECOND);
+
+    assertThat(clients.longestWaitMicros()).isLessThan(300 * MILLI);
   }
 
   @Test
