@@ -1,5 +1,7 @@
 package baton.steps.run;
 
+import baton.steps.codec.Tags;
+import baton.steps.util.Cursor;
 import baton.Entity;
 import baton.steps.bytes.ByteReader;
 import baton.steps.codec.ValueReader;
@@ -73,7 +75,7 @@ public final class FrameReader {
     if (values == null) {
       values = execution.values.reader(in);
     }
-    return values.readValue();
+    return in.skipIf(Tags.CURSOR) ? Cursor.read(values) : values.readValue();
   }
 
   Object[] readObjects() {

@@ -1,5 +1,7 @@
 package baton.steps.run;
 
+import baton.steps.codec.Tags;
+import baton.steps.util.Cursor;
 import baton.Entity;
 import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
@@ -99,7 +101,12 @@ public final class FrameWriter {
       values = execution.values.writer(out);
       values.listen(noting);
     }
-    values.writeValue(value);
+    if (value instanceof Cursor<?> cursor) {
+      out.writeByte(Tags.CURSOR);
+      cursor.write(values);
+    } else {
+      values.writeValue(value);
+    }
   }
 
   void writeObjects(Object[] objects) {

@@ -1,5 +1,9 @@
 package baton.steps.run;
 
+import java.util.List;
+import baton.steps.journal.Marks;
+import baton.steps.util.ArrayList;
+import baton.steps.util.Cursor;
 import baton.steps.Cell;
 import java.util.Collection;
 
@@ -11,13 +15,24 @@ public final class Luggage {
    */
   static final int MAX_BYTES = Integer.getInteger("baton.travellingBytes", 512);
 
+  /** The longest list that a frame takes along. Below zero none is, for comparing the two. */
+  private static final int MOST_ELEMENTS = Integer.getInteger("baton.travellingElements", 32);
+
   private final Execution execution;
 
   /** The cell of the entity that the frames being judged belong to, or null. */
-  Cell owner;
+  private Cell owner;
+
+  private final List<Cursor<?>> cursors = new java.util.ArrayList<>();
 
   Luggage(Execution execution) {
     this.execution = execution;
+  }
+
+  /** Begins to judge the frames of that entity, or of none. */
+  void begin(Cell owner) {
+    this.owner = owner;
+    cursors.clear();
   }
 
   /** The mask has the bit of each entity type that the frame may still call, modulo 64. */
@@ -35,8 +50,31 @@ public final class Luggage {
       return owner == null
           && !execution.program.isTracing()
           && execution.values.canTravelAlone(exception);
+    } else if (value instanceof Cursor<?> cursor) {
+      return cursor.listIfInStep() instanceof Object list && admits(list) && isFirst(cursor);
+    } else if (value.getClass() == ArrayList.class) {
+      return isOwnAndSmall((ArrayList<?>) value);
     }
     return !isLongList(value) && execution.values.canTravel(value);
+  }
+
+  /** A list that no state has held and nobody shares can be reached only from these frames. */
+  private boolean isOwnAndSmall(ArrayList<?> list) {
+    long mark = list.batonMark();
+    if (Marks.isFrozen(mark) || Marks.isKept(mark) || list.size() > MOST_ELEMENTS) {
+      return false;
+    }
+    for (int i = 0; i < list.size(); i++) {
+      if (!execution.values.canTravel(list.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A cursor that two variables hold would arrive as two. */
+  private boolean isFirst(Cursor<?> cursor) {
+    return !cursors.contains(cursor) && cursors.add(cursor);
   }
 
   /** Spares a loop from examining a long constant list at every hop. */
