@@ -37,6 +37,11 @@ scheduler already rewinds. Nothing is journalled, so a getter is a plain read, a
   nothing of what the first showed. We saw that on paper. The message has a bit for each entity that showed something, and entering a
   copied entity with its bit set and no list counts as a write, which makes the scheduler give up its copies. With that switched off,
   seeds 11 and 12 of the new `Gallery` scenario gave wrong answers; with it on, 1,000 seeds agreed. The build runs 40.
+- What landed first (f090186) showed objects only inside an entity, and froze the others as before. But a frame that has travelled is
+  outside its entity on one placement and inside on another, so a request committed locally and aborted remotely. Neither the suite
+  nor the random programs noticed; we saw it 25 minutes later while thinking about travelling lists. Now every frame shows alike
+  (`sharing/shown-by-a-frame-that-travels`). For the same reason, a copy that is put in an array, as by `String.format`, is no longer taken
+  for stored: it only makes the rest of the request search each state that grows.
 - Reading the code showed an older bug. A failed attempt to store a map's live entry marked the entry as kept, so a second attempt would
   have passed the check, and left a state that cannot be encoded. Entries are no longer marked (`sharing/shown-then-changed`).
 

@@ -153,5 +153,4 @@ more at b1f9208, with counters showing that both ran.
 - **`tpcc` takes about 100 rounds** under any policy. Its frame parks, so each call is two hops, and the look-up of each
   stock is not fused with its call, so a line takes about six. Fusing it, and keeping copies of entities that never
   change, would leave two. Neither was built.
-- An entity among a workflow's arguments costs a hop to check that it exists, which doubles the hops of a transfer.
 - Prefixes of under 256 transactions teach the chooser nothing, so light traffic keeps whichever policy it has.

@@ -29,7 +29,7 @@ The frames of one entity may share objects, so they go or stay together. When so
 must come back anyway. They stay if:
 
 - `this` is live;
-- a live value is mutable. An exception is the one case let through, if no entity's state can refer to it, because a catch block
+- a live value is mutable. A small list is let through (see below), and so is an exception, if no entity's state can refer to it, because a catch block
   that makes calls keeps it live;
 - the message's frames would pass 512 bytes;
 - the rest of the code may call an entity of its own class. We found this one on paper: an entity that calls itself shares its
@@ -57,7 +57,26 @@ argument aborts the request, which undoes everything. So up to four arguments ar
 transaction first enters it, and any others at the end (`Unchecked`, `Closing`). A transfer takes two hops. The same could be done for
 every `Entity.get` in a program that never catches `NotFound`, but after the wider fusion none of the examples has a look-up left to save.
 
-## Not done
+## Loops that take their lists along
 
-A loop's iterator is mutable, so a for-each loop always parks, and pays two hops a call. A workflow's frames own their objects, and
-could take small lists and their iterators along. That needs a codec for iterators that only frames may use. Not built or measured.
+A for-each loop always parked, since its iterator and the list that it fills are mutable. But an `ArrayList` that no state has held and
+nobody shares can be reached only from the frames that hold it, and those travel together. So one of up to 32 values now goes along, with
+its iterators, within the same 512 bytes. `-Dbaton.travellingElements=-1` switches that off.
+
+| | parked | travelling |
+| --- | --- | --- |
+| `tpcc`, huddle first: rounds / calls / critical path | 75 / 41.6 / 51.7 | 42 / 40.7 / 46.4 |
+| `tpcc`, repair first | 75 / 54.0 / 67.1 | 85 / 550.9 / 228.7 |
+| `pick`, huddle first | 39 / 27.9 / 18.4 | 29 / 27.9 / 16.7 |
+| `pick`, repair first | 42 / 33.4 / 28.4 | 33 / 41.2 / 35.2 |
+| `tpcc` on 4 workers at 3,000/s: rounds in a batch | 50.5, 51.4 | 28.2, 27.3 |
+| messages and bytes for a request | 19.8, 957 | 10.7, 3,137 |
+| CPU for a sale, µs | 1,487, 1,346 | 1,470, 1,206 |
+| p99, ms | 112, 226 | 202, 279 |
+
+The first four rows are `bin/baton study --workers 16 --batch 5000 --scale 0.1`. The rest are two alternate runs of `bin/baton bench` on
+14 cores that others were using (a load of 23 to 48 on 32), so trust the counts and not the times. Travelling halves the rounds, and
+is kept for that. Its price is in repair: a parked frame sends the same calls again after an early answer has changed, so the change stops
+there, while a travelling frame carries the changed value down the whole chain. The peak rate was not measured either way.
+
+Iterators over `List.of` and other collections still park.

@@ -94,6 +94,10 @@ class Keeper extends Entity {
     [[entity #Z @Z:given]]
   }
 
+  void grow() {
+    list.add(new Cell());
+  }
+
   Cell made(Supplier<Cell> maker) {
     return maker.get();
   }

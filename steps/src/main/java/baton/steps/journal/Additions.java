@@ -1,6 +1,7 @@
 package baton.steps.journal;
 
 import baton.Entity;
+import baton.steps.codec.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +15,8 @@ public final class Additions {
 
   /** More than a box, an empty slot or an object's overhead can count for. */
   public static final int SLOT_BYTES = 32;
+
+  public record InArray(Object value) {}
 
   private final List<Object> values = new ArrayList<>();
   private long bytes;
@@ -36,6 +39,11 @@ public final class Additions {
         whenFull.run();
       }
     }
+  }
+
+  /** For a value that was put in an array, which may or may not be part of the state. */
+  public void addInArray(Object value) {
+    add(Sizes.isLeaf(value) ? value : new InArray(value));
   }
 
   public void addBytes(long more) {

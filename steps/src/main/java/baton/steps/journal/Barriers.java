@@ -70,7 +70,7 @@ public final class Barriers {
     journal.arrays.beforeElement(array, array.length, index, old != value, 0, old);
     array[index] = value;
     journal.removals.add(old);
-    journal.additions.add(value);
+    journal.additions.addInArray(value);
   }
 
   public static void store(int[] array, int index, int value) {
@@ -140,7 +140,7 @@ public final class Barriers {
     if (array instanceof Object[] references) {
       Additions additions = Journal.current().additions;
       for (int i = Math.max(from, 0); i < Math.min(to, references.length); i++) {
-        additions.add(references[i]);
+        additions.addInArray(references[i]);
       }
     }
   }

@@ -101,17 +101,16 @@ public final class Journal implements Undo {
     }
   }
 
-  /** Makes every later write to the object abort, and gives it the name that its copies share. */
-  public void freeze(Object value, long name) {
-    long mark = Marks.of(value);
-    if ((mark & ~Marks.KEPT) != epoch && !arrays.isNewborn(value)) {
-      record(value, THAW, mark, null);
-    }
-    freezeForNow(value, name);
+  /** Makes a freeze last. If that is undone, the object gets the given mark. */
+  public void keepFrozen(Object value, long thawedMark) {
+    record(value, THAW, thawedMark, null);
   }
 
-  /** Journals nothing, so the caller must thaw it before the visit ends. */
-  public void freezeForNow(Object value, long name) {
+  /**
+   * Makes every write to the object abort, and gives it the name that its copies share. It journals
+   * nothing, so part of a state must be thawed or kept frozen before the visit ends.
+   */
+  public void freeze(Object value, long name) {
     arrays.forgetNewborn(value);
     arrays.forgetSaved(value);
     Marks.set(value, name);

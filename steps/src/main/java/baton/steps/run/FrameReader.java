@@ -1,10 +1,10 @@
 package baton.steps.run;
 
-import baton.steps.codec.Tags;
-import baton.steps.util.Cursor;
 import baton.Entity;
 import baton.steps.bytes.ByteReader;
+import baton.steps.codec.Tags;
 import baton.steps.codec.ValueReader;
+import baton.steps.util.Cursor;
 
 /** Reads what a {@link FrameWriter} wrote. */
 public final class FrameReader {

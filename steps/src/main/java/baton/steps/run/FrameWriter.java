@@ -1,11 +1,11 @@
 package baton.steps.run;
 
-import baton.steps.codec.Tags;
-import baton.steps.util.Cursor;
 import baton.Entity;
 import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.codec.Tags;
 import baton.steps.codec.ValueWriter;
+import baton.steps.util.Cursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

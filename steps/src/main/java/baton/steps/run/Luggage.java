@@ -1,11 +1,12 @@
 package baton.steps.run;
 
-import java.util.List;
+import baton.steps.Cell;
+import baton.steps.codec.Sizes;
 import baton.steps.journal.Marks;
 import baton.steps.util.ArrayList;
 import baton.steps.util.Cursor;
-import baton.steps.Cell;
 import java.util.Collection;
+import java.util.List;
 
 /** Judges what a frame holds, to decide whether it may travel. */
 public final class Luggage {
@@ -17,6 +18,9 @@ public final class Luggage {
 
   /** The longest list that a frame takes along. Below zero none is, for comparing the two. */
   private static final int MOST_ELEMENTS = Integer.getInteger("baton.travellingElements", 32);
+
+  /** A list whose quick size bound is over this is not worth encoding to see whether it fits. */
+  private static final int LOOSEST_BOUND_BYTES = 16 << 10;
 
   private final Execution execution;
 
@@ -64,12 +68,11 @@ public final class Luggage {
     if (Marks.isFrozen(mark) || Marks.isKept(mark) || list.size() > MOST_ELEMENTS) {
       return false;
     }
-    for (int i = 0; i < list.size(); i++) {
-      if (!execution.values.canTravel(list.get(i))) {
-        return false;
-      }
+    long sizeBound = 0;
+    for (int i = 0; i < list.size() && sizeBound < LOOSEST_BOUND_BYTES; i++) {
+      sizeBound += Sizes.ofFree(list.get(i), 0);
     }
-    return true;
+    return sizeBound < LOOSEST_BOUND_BYTES;
   }
 
   /** A cursor that two variables hold would arrive as two. */

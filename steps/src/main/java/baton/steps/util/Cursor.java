@@ -1,7 +1,7 @@
 package baton.steps.util;
 
-import baton.steps.codec.ValueWriter;
 import baton.steps.codec.ValueReader;
+import baton.steps.codec.ValueWriter;
 import java.util.ListIterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;

@@ -19,19 +19,12 @@ import java.util.Set;
 
 /**
  * Copies values for another entity. An object that the sender can no longer reach is moved: its
- * copy may be changed. Any other is frozen, and so is its copy. An entity's own object is frozen
- * only while {@link Showings} needs it to be.
+ * copy may be changed. Any other is frozen, and so is its copy. {@link Showings} says for how long.
  *
  * <p>The sender reaches an object through its state or its frames. The state is known at run time,
  * from the kept marks. A result's frames are gone, and the compiler speaks for an argument's.
  */
 final class Crossing implements Walk {
-  /**
-   * How many objects the transaction has frozen outside any entity. With its position, this names
-   * the next.
-   */
-  long namesGiven;
-
   private final Context context;
   private final Journal journal;
   private final Keeper keeper;
@@ -41,7 +34,6 @@ final class Crossing implements Walk {
   private final ValueReader reader;
   private final ByteWriter scratch = new ByteWriter();
   private Set<Object> movedMaps = Showings.newIdentitySet();
-  private long position;
   private CompiledEntity sender;
 
   private boolean framesLetGo;
@@ -54,11 +46,6 @@ final class Crossing implements Walk {
     heldArrays = new HeldArrays(context, catalog);
     writer = new ValueWriter(catalog);
     reader = new ValueReader(catalog, context);
-  }
-
-  void beginVisit(long position) {
-    this.position = position;
-    namesGiven = 0;
   }
 
   void replaceByCopies(Object[] values, CompiledEntity sender, boolean isResult) {
@@ -113,9 +100,9 @@ final class Crossing implements Walk {
     if (value instanceof Node<?, ?> node && node.owner() != null) {
       // The copy of a map's entry has no map, so neither of them may change.
       requireUnmoved(node);
-      freeze(node);
+      context.values.showings.show(node);
     } else if (!moved) {
-      freeze(value);
+      context.values.showings.show(value);
     } else if (value instanceof TrackedMap<?, ?> map) {
       movedMaps.add(TrackedMap.ownerOfEntries(map));
     }
@@ -136,14 +123,6 @@ final class Crossing implements Walk {
     if (movedMaps.contains(node.owner())) {
       throw context.meter.unsupported(
           "a map passed between entities along with one of its entries");
-    }
-  }
-
-  private void freeze(Object value) {
-    if (sender != null) {
-      context.values.showings.show(value);
-    } else {
-      journal.freeze(value, Marks.name(position, namesGiven++));
     }
   }
 }

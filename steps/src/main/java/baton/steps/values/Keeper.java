@@ -44,6 +44,8 @@ final class Keeper implements Walk {
   /** Whether the additions' bytes may not cover all that was added. */
   private boolean inDoubt;
 
+  private boolean isInArray;
+
   Keeper(Context context, Catalog catalog) {
     this.context = context;
     journal = context.journal;
@@ -54,6 +56,7 @@ final class Keeper implements Walk {
 
   void beginVisit(long position) {
     this.position = position;
+    isInArray = false;
     additions.clear();
     inDoubt = false;
   }
@@ -61,7 +64,7 @@ final class Keeper implements Walk {
   void leave(CompiledEntity entity) {
     keepAdditions();
     long addedBytes = additions.bytes();
-    boolean wasInDoubt = inDoubt;
+    boolean wasInDoubt = inDoubt || context.values.showings.hasStrayCopies();
     additions.clear();
     inDoubt = false;
     if (entity != null) {
@@ -80,9 +83,12 @@ final class Keeper implements Walk {
     // A loop may store one large array a million times.
     Map<Object, Long> known =
         additions.values().size() > FEW_VALUES ? new IdentityHashMap<>() : null;
-    for (Object value : additions.values()) {
+    for (Object added : additions.values()) {
+      isInArray = added instanceof Additions.InArray;
+      Object value = added instanceof Additions.InArray(Object element) ? element : added;
       additions.addBytes(known == null ? keep(value) : known.computeIfAbsent(value, this::keep));
     }
+    isInArray = false;
     additions.values().clear();
   }
 
@@ -118,7 +124,7 @@ final class Keeper implements Walk {
   private boolean markKept(Object value, Object holder) {
     long mark = Marks.of(value);
     if (Marks.isFrozen(mark)) {
-      context.values.showings.stored(value, mark);
+      context.values.showings.stored(value, mark, isInArray);
     } else if (value.getClass().isArray()) {
       journal.arrays().forgetNewborn(value);
     } else if (canKeep(value)) {

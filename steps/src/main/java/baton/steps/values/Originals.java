@@ -9,16 +9,17 @@ import java.util.Map;
  * The objects that entities on one worker have shown in one transaction. They wait with its frames.
  */
 public final class Originals {
-  /** The worker that began to show things before this one did. A pin follows these links. */
-  final int earlierWorker;
+  /**
+   * The worker whose entities began to show things before this one's did. Pinning follows these
+   * links. Null until an entity here has.
+   */
+  Integer earlierWorker;
 
   final Map<Cell, Map<Long, Object>> byCell = new LinkedHashMap<>();
 
-  Originals(int earlierWorker) {
-    this.earlierWorker = earlierWorker;
-  }
+  Originals() {}
 
-  /** What that entity has shown, by number. */
+  /** What that entity has shown, by number. Frames outside any entity go by null. */
   Map<Long, Object> of(Cell cell) {
     return byCell.computeIfAbsent(cell, _ -> new HashMap<>());
   }

@@ -34,7 +34,6 @@ public final class Showings {
   /** Bounds a message. More pins than this are rounded up, and more changes are refused. */
   private static final int MOST_RUNS = 256;
 
-  private static final long NAME_SPACE = -1;
   private static final Restorable NO_CHANGE = (_, _, _) -> {};
 
   private final Context context;
@@ -46,6 +45,7 @@ public final class Showings {
   private long showerBits;
 
   private int newestWorker = NOBODY;
+  private boolean hasStrayCopies;
 
   private Host host;
   private long position;
@@ -64,10 +64,8 @@ public final class Showings {
   /** The originals are what the transaction's last visit to this worker left, or null. */
   public void beginVisit(long position, Host host, Originals originals) {
     this.position = position;
-    if (this.host != host || originals != null) {
-      this.host = host;
-      this.originals = originals;
-    }
+    this.host = host;
+    this.originals = originals;
   }
 
   /** Thaws what this visit froze, and returns what the next one here needs. */
@@ -79,6 +77,7 @@ public final class Showings {
       count = 0;
       showerBits = 0;
       newestWorker = NOBODY;
+      hasStrayCopies = false;
       pinned.clear();
       outdated.clear();
     }
@@ -88,7 +87,7 @@ public final class Showings {
   void save(ByteWriter out) {
     out.writeUnsigned(count);
     if (count != 0) {
-      out.writeLong(showerBits).writeSigned(newestWorker);
+      out.writeLong(showerBits).writeSigned(newestWorker).writeBoolean(hasStrayCopies);
       pinned.write(out);
       outdated.write(out);
     }
@@ -99,6 +98,7 @@ public final class Showings {
     if (count != 0) {
       showerBits = in.readLong();
       newestWorker = (int) in.readSigned();
+      hasStrayCopies = in.readBoolean();
       pinned.read(in);
       outdated.read(in);
     }
@@ -125,31 +125,51 @@ public final class Showings {
   private void freeze(long number, Object value) {
     if (!Marks.isFrozen(Marks.of(value))) {
       frozenNow.add(value);
-      context.journal.freezeForNow(value, nameOf(number));
+      context.journal.freeze(value, nameOf(number));
     }
   }
 
-  /** Freezes an object of the current entity's, which is about to be copied. */
+  /**
+   * Freezes an object that is about to be copied. With no cell only frames hold it, so it need
+   * never thaw. All else must be alike, since whether a frame has left its cell depends on
+   * placement.
+   */
   void show(Object value) {
-    if (originals == null) {
-      originals = new Originals(newestWorker);
+    Cell cell = context.cell();
+    originals = originals == null ? new Originals() : originals;
+    originals.of(cell).put(count, value);
+    if (cell == null) {
+      context.journal.freeze(value, nameOf(count++));
+      return;
+    } else if (originals.earlierWorker == null) {
+      originals.earlierWorker = newestWorker;
       newestWorker = host.worker();
     }
-    Cell cell = context.cell();
     showerBits |= bitOf(cell);
     frozenCells.add(cell);
-    originals.of(cell).put(count, value);
     freeze(count++, value);
   }
 
-  /** Notes that a frozen object has been stored. A map's entry cannot be, once it thaws. */
-  void stored(Object value, long mark) {
-    if (isShown(mark) && context.cell() != null && (!isOriginal(value) || value instanceof Node)) {
+  /**
+   * Notes that a frozen object has been stored, or only put in an array, which may be a local one.
+   * A map's entry cannot be stored once it thaws, so even its original counts.
+   */
+  void stored(Object value, long mark, boolean isInArray) {
+    if (!isShown(mark) || (isOriginal(value) && !(value instanceof Node))) {
+      return;
+    } else if (isInArray) {
+      hasStrayCopies = true;
+    } else {
       pinned.add(numberOf(mark));
       if (pinned.runCount() > MOST_RUNS) {
         pinned.joinLowestRuns();
       }
     }
+  }
+
+  /** Whether a copy may get into a state unseen, so that a state that grows must be searched. */
+  boolean hasStrayCopies() {
+    return hasStrayCopies;
   }
 
   /**
@@ -163,7 +183,7 @@ public final class Showings {
         && original.getClass().getPackage() == Node.class.getPackage()
         && !pinned.contains(number)
         && outdated.runCount() < MOST_RUNS
-        && frozenNow.remove(original)) {
+        && (context.cell() == null || frozenNow.remove(original))) {
       originals.of(context.cell()).remove(number);
       outdated.add(number);
       thaw(original);
@@ -207,12 +227,12 @@ public final class Showings {
    * Takes this worker's turn. Returns false if it has shown nothing, and a repair is on its way.
    */
   public boolean pin(Consumer<Cell> enter) {
-    if (originals == null) {
+    if (originals == null || originals.earlierWorker == null) {
       return false;
     }
     originals.byCell.forEach(
         (cell, shown) -> {
-          if (shown.keySet().stream().anyMatch(pinned::contains)) {
+          if (cell != null && shown.keySet().stream().anyMatch(pinned::contains)) {
             enter.accept(cell);
             shown.forEach(this::pinIfStored);
           }
@@ -223,8 +243,7 @@ public final class Showings {
 
   private void pinIfStored(long number, Object value) {
     if (pinned.contains(number) && frozenNow.remove(value)) {
-      thaw(value);
-      context.journal.freeze(value, nameOf(number));
+      context.journal.keepFrozen(value, thawedMarkOf(value));
     }
   }
 
@@ -245,17 +264,21 @@ public final class Showings {
     }
   }
 
-  /** It may have been stored while it was frozen, so it counts as kept. */
   private static void thaw(Object value) {
-    Marks.thaw(value, Keeper.canKeep(value) ? Marks.KEPT : 0);
+    Marks.thaw(value, thawedMarkOf(value));
+  }
+
+  /** It may have been stored while it was frozen, so it counts as kept. */
+  private static long thawedMarkOf(Object value) {
+    return Keeper.canKeep(value) ? Marks.KEPT : 0;
   }
 
   private long nameOf(long number) {
-    return (Marks.name(position, NAME_SPACE) + number) | Long.MIN_VALUE;
+    return (Marks.name(position, 0) + number) | Long.MIN_VALUE;
   }
 
   private long numberOf(long mark) {
-    return (mark - Marks.name(position, NAME_SPACE)) & Long.MAX_VALUE;
+    return (mark - Marks.name(position, 0)) & Long.MAX_VALUE;
   }
 
   private static long bitOf(Cell cell) {

@@ -60,17 +60,14 @@ public final class Values {
     journal.removals().beginVisit(facts.position());
     moves.clear();
     keeper.beginVisit(facts.position());
-    crossing.beginVisit(facts.position());
   }
 
   /** Writes what the transaction's next visit needs to {@link #restore}. */
   public void save(ByteWriter out) {
-    out.writeUnsigned(crossing.namesGiven);
     showings.save(out);
   }
 
   public void restore(ByteReader in) {
-    crossing.namesGiven = in.readUnsigned();
     showings.restore(in);
   }
 
