@@ -47,9 +47,9 @@ final class Entry {
     end(out.writeRaw(value, 0, value.length), start);
   }
 
-  static void writeShortened(ByteWriter out, byte[] key, int valueLength, ByteWriter steps) {
-    int start = begin(out, Form.SHORTENED, key, sizeOfNumber(valueLength) + steps.size());
-    end(out.writeUnsigned(valueLength).writeRaw(steps.array(), 0, steps.size()), start);
+  static void writeShortened(ByteWriter out, byte[] key, int valueLength, byte[] steps, int size) {
+    int start = begin(out, Form.SHORTENED, key, sizeOfNumber(valueLength) + size);
+    end(out.writeUnsigned(valueLength).writeRaw(steps, 0, size), start);
   }
 
   /** Returns null if there is no sound entry at that position. The file must be little-endian. */

@@ -214,12 +214,13 @@ final class Segments implements Closeable {
   /** A value that the samples do not halve becomes one itself, while there is room. */
   private void add(byte[] key, byte[] value) {
     int before = unwritten.size();
-    ByteWriter steps = Shortener.accepts(key, value) ? shortener.shorten(key, value) : null;
-    if (steps != null && 2 * steps.size() > value.length && hasRoomForSample(value)) {
+    boolean isAccepted = Shortener.accepts(key, value);
+    int shortBytes = isAccepted ? shortener.shorten(key, value) : value.length;
+    if (isAccepted && 2 * shortBytes > value.length && hasRoomForSample(value)) {
       mappingAt(end).book().add(value);
       Entry.write(unwritten, Entry.Form.SAMPLE, key, value);
-    } else if (steps != null && steps.size() < value.length) {
-      Entry.writeShortened(unwritten, key, value.length, steps);
+    } else if (shortBytes < value.length) {
+      Entry.writeShortened(unwritten, key, value.length, shortener.steps(), shortBytes);
     } else {
       Entry.write(unwritten, Entry.Form.PLAIN, key, value);
     }

@@ -6,7 +6,6 @@ import static baton.server.disk.hash.Phrasebook.MOST_LITERALS;
 import static baton.server.disk.hash.Phrasebook.PLACES;
 import static baton.server.disk.hash.Phrasebook.VALUE_AT;
 
-import baton.steps.bytes.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -22,15 +21,16 @@ final class Shortener {
 
   private final Phrasebook book;
 
-  /** Everything that can be quoted, at its place, with room to read a word beyond the end. */
-  private final byte[] text = new byte[PLACES + Long.BYTES];
+  /** Everything that can be quoted, at its place, with room to read words beyond the end. */
+  private final byte[] text = new byte[PLACES + 2 * Long.BYTES];
 
   // By the hash of four bytes, a place where they may be. The second outlives its entry,
   // harmlessly.
   private final char[] inSamples = new char[1 << HASH_BITS];
   private final char[] inEntry = new char[1 << HASH_BITS];
 
-  private final ByteWriter steps = new ByteWriter();
+  private final byte[] steps = new byte[2 * (PLACES - VALUE_AT)];
+  private int stepsEnd;
   private int samplesEnd;
   private int keyEnd;
   private int valueEnd;
@@ -45,11 +45,16 @@ final class Shortener {
         && value.length >= 2 * SHORTEST_QUOTE;
   }
 
-  /** The result is good until the next call, and may be longer than the value. */
-  ByteWriter shorten(byte[] key, byte[] value) {
+  /** Those of the latest value. */
+  byte[] steps() {
+    return steps;
+  }
+
+  /** Returns how many bytes of {@link #steps} it takes, which may be more than it has. */
+  int shorten(byte[] key, byte[] value) {
     learnSamples();
     load(key, value);
-    steps.clear();
+    stepsEnd = 0;
     int written = VALUE_AT;
     for (int at = VALUE_AT; at <= valueEnd - SHORTEST_QUOTE; ) {
       int word = (int) INT.get(text, at);
@@ -71,7 +76,7 @@ final class Shortener {
     if (written < valueEnd) {
       writeSteps(written, valueEnd, 0, 0);
     }
-    return steps;
+    return stepsEnd;
   }
 
   /** Backwards, since the first of a sample's equal words tends to begin the longest quote. */
@@ -111,15 +116,19 @@ final class Shortener {
   private void writeSteps(int literalsStart, int literalsEnd, int place, int quoteLength) {
     int at = literalsStart;
     for (; literalsEnd - at > MOST_LITERALS; at += MOST_LITERALS) {
-      writeStep(Phrasebook.step(MOST_LITERALS, 0, 0)).writeRaw(text, at, MOST_LITERALS);
+      writeStep(Phrasebook.step(MOST_LITERALS, 0, 0), at, MOST_LITERALS);
     }
     int count = literalsEnd - at;
-    writeStep(Phrasebook.step(count, place, quoteLength)).writeRaw(text, at, count);
+    writeStep(Phrasebook.step(count, place, quoteLength), at, count);
   }
 
-  private ByteWriter writeStep(int step) {
-    steps.writeInt(step).truncate(steps.size() - Integer.BYTES + Phrasebook.STEP_BYTES);
-    return steps;
+  /** Copies two whole words, whatever the count, which is quicker than copying exactly. */
+  private void writeStep(int step, int literalsStart, int literalCount) {
+    int at = stepsEnd + Phrasebook.STEP_BYTES;
+    INT.set(steps, stepsEnd, step);
+    LONG.set(steps, at, (long) LONG.get(text, literalsStart));
+    LONG.set(steps, at + Long.BYTES, (long) LONG.get(text, literalsStart + Long.BYTES));
+    stepsEnd = at + literalCount;
   }
 
   private static int hashOf(int word) {
