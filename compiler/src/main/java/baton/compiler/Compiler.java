@@ -1,4 +1,5 @@
 package baton.compiler;
+import baton.compiler.entities.MarkConstants;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
@@ -73,7 +74,7 @@ public final class Compiler {
     Checks.run(application, diagnostics);
     diagnostics.throwIfAny();
 
-    run(new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
+    run(new MarkConstants(), new LowerLambdas(), new LowerFieldAccess(), new InheritDefaults());
     Orders orders = SortOrders.of(application);
     Meters.insert(application);
     ValuePasses values = new ValuePasses(application);

@@ -3,5 +3,11 @@ package baton.steps;
 /**
  * A concrete entity class. The number means something only within one program, so messages use it
  * and storage uses the simple class name.
+ *
+ * @param isConstant whether nothing can change such an entity once it is made
  */
-public record EntityType(int number, String name) {}
+public record EntityType(int number, String name, boolean isConstant) {
+  public EntityType(int number, String name) {
+    this(number, name, false);
+  }
+}

@@ -40,6 +40,8 @@ public enum Counter {
   RECALLS,
   /** Copies lent of objects that the guess only read. */
   COPIES,
+  /** Constant entities that were sent to every worker, to keep. */
+  REPLICAS,
   /** Prefixes that started again because a copied object was written after all. */
   SPOILED_PREFIXES,
   /** Rounds in which the outcomes were sent. Any beyond one for each prefix came too soon. */

@@ -27,6 +27,9 @@ final class HuddlePlan {
   /** A huddle of this size takes several rounds' time. */
   private static final int OVERLOADING_COUNT = 1024;
 
+  /** This many more in the largest huddle, for each worker, cost about what a prefix's rounds do. */
+  private static final int TIED_COUNT_PER_WORKER = 64;
+
   private static final class Group {
     boolean isHot;
     long anchorWeight = -1;
@@ -43,6 +46,7 @@ final class HuddlePlan {
 
   private final int[] hosts;
   private final Group largest;
+  private final int workerCount;
 
   /**
    * Each transaction that is {@code heldBack} is reported as if it had a hot object of its own. If
@@ -79,6 +83,7 @@ final class HuddlePlan {
       int transactionCount,
       int workerCount,
       boolean takesEveryone) {
+    this.workerCount = workerCount;
     parents = new int[transactionCount];
     Arrays.setAll(parents, transaction -> transaction);
     List<SharedObject> objects = new ArrayList<>();
@@ -94,7 +99,7 @@ final class HuddlePlan {
       if (group != null && group.isHot) {
         hosts[transaction] = group.host;
       } else {
-        hosts[transaction] = takesEveryone ? loneHost(transaction, workerCount) : NO_HOST;
+        hosts[transaction] = takesEveryone ? loneHost(transaction) : NO_HOST;
       }
     }
   }
@@ -114,11 +119,13 @@ final class HuddlePlan {
 
   /** Whether the largest huddle is much more than the visitors of its busiest object. */
   boolean isTiedByChance() {
-    return 2 * largest.transactionCount > Math.max(3 * largest.mostVisitors, hosts.length / 2);
+    int excess = largest.transactionCount - largest.mostVisitors;
+    return 4 * largest.transactionCount > hosts.length
+        && excess > Math.max(largest.mostVisitors / 8, TIED_COUNT_PER_WORKER * workerCount);
   }
 
   /** For a transaction that shares no written object. Any worker will do but the busiest. */
-  private int loneHost(int transaction, int workerCount) {
+  private int loneHost(int transaction) {
     return (largest.host + 1 + transaction % Math.max(1, workerCount - 1)) % workerCount;
   }
 

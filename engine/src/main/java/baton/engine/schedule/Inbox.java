@@ -52,6 +52,7 @@ final class Inbox {
             aborts.add(readNumber(in));
           }
           case WANDERER -> site.wanderers().add(readType(in));
+          case REPLICA -> site.replicas().add(readType(in), in.readString(), in.readBytes());
           case REPORT -> reports.put(readNumber(in), in.readBytes());
           case Kind kind -> throw new IllegalStateException(kind + " was broadcast");
         }

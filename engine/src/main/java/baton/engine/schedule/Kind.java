@@ -26,6 +26,7 @@ enum Kind {
   ABORT,
   DUPLICATE,
   WANDERER,
+  REPLICA,
   REPORT;
 
   private static final Kind[] ALL = values();

@@ -60,6 +60,12 @@ final class Outbox {
     toEveryone(Kind.WANDERER).writeUnsigned(type.number());
   }
 
+  void replica(Timeline timeline, byte[] state) {
+    counters.increment(Counter.REPLICAS);
+    asideCount++;
+    object(toEveryone(Kind.REPLICA), timeline, state);
+  }
+
   void report(byte[] report) {
     toEveryone(Kind.REPORT).writeUnsigned(self).writeBytes(report);
   }

@@ -261,6 +261,7 @@ final class Prefix {
     site.counters().increment(Counter.OFFERS);
     long ownDigest = speculation.offerOutcomes();
     lending.sendHome();
+    site.replicas().spread(site.timelines(), outbox);
     int alarmBits = speculation.alarmBits() | Alarm.WAITING.bitIf(ledger.hasWaiting());
     outbox.finishRound(alarmBits, site.tracker().foundTypeBits(), roundWork, ownDigest);
     phase = Phase.OFFERING;
@@ -272,6 +273,7 @@ final class Prefix {
     digest = delivery.tally().digest();
     countCalls();
     speculation.freeParkedFrames();
+    inbox.readBroadcasts(delivery);
     inbox.readMessages(delivery, true);
     noteHottestKeys();
     site.timelines().commit(tuning.cacheBytes());

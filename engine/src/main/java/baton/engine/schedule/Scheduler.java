@@ -64,7 +64,7 @@ public final class Scheduler {
     chooser = new PolicyChooser(tuning.policies(), tuning.tellingCount(), placement.workerCount());
     sizer = new PrefixSizer(tuning.prefixCount(), placement.workerCount());
     horizon = new Horizon(tuning.tellingCount() / 4);
-    site = Worksite.of(program, self, placement, new Overlay(store), counters);
+    site = Worksite.of(program, self, placement, new Overlay(store), tuning, counters);
   }
 
   /**
@@ -197,6 +197,7 @@ public final class Scheduler {
     counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
     counters.add(Counter.SHORTCUTS, prefix.guess().tookShortcut() ? 1 : 0);
     site.wanderers().prefixSettled();
+    site.replicas().prefixSettled();
     digest += prefix.digest();
     if (!window.endsBatch()) {
       int remainingCount = (int) (window.batch().endPosition() - window.endPosition());

@@ -11,6 +11,7 @@ import java.util.List;
 final class Tracker implements Host {
   private final int self;
   private Timelines timelines;
+  private Replicas replicas;
   private Undo undo;
   private Rewinder rewinder;
   private Stay stay;
@@ -25,7 +26,8 @@ final class Tracker implements Host {
   }
 
   /** These need the runner, which needs its host first. */
-  void attach(Timelines timelines, Undo undo) {
+  void attach(Timelines timelines, Replicas replicas, Undo undo) {
+    this.replicas = replicas;
     this.timelines = timelines;
     this.undo = undo;
   }
@@ -63,6 +65,10 @@ final class Tracker implements Host {
 
   @Override
   public Cell enter(EntityType type, String key) {
+    if (replicas.find(type, key) instanceof Cell replica) {
+      leave();
+      return replica;
+    }
     Timeline timeline = find(type, key);
     reenterIfPresent(timeline);
     return timeline;
@@ -80,15 +86,16 @@ final class Tracker implements Host {
 
   @Override
   public void reenter(Cell cell) {
-    if (cell == null) {
+    if (cell instanceof Timeline timeline) {
+      reenterIfPresent(timeline);
+    } else {
       leave();
     }
-    reenterIfPresent((Timeline) cell);
   }
 
   @Override
   public boolean hasCopies(Cell cell) {
-    return ((Timeline) cell).isCopied;
+    return cell instanceof Timeline timeline && timeline.isCopied;
   }
 
   private void reenterIfPresent(Timeline timeline) {

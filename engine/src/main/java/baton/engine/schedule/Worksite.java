@@ -17,14 +17,17 @@ record Worksite(
     Timelines timelines,
     Overlay overlay,
     Wanderers wanderers,
+    Replicas replicas,
     SchedulerCounters counters) {
 
   static Worksite of(
-      Program program, int self, Placement placement, Overlay overlay, SchedulerCounters counters) {
+      Program program, int self, Placement placement, Overlay overlay, Tuning tuning, SchedulerCounters counters) {
     Tracker tracker = new Tracker(self);
     Runner runner = program.newRunner(tracker);
     Timelines timelines = new Timelines(self, placement, overlay, runner);
-    tracker.attach(timelines, runner.undo());
+    Replicas replicas =
+        new Replicas(program.entityTypes(), runner, placement.workerCount(), tuning.cacheBytes());
+    tracker.attach(timelines, replicas, runner.undo());
     return new Worksite(
         self,
         placement,
@@ -34,6 +37,6 @@ record Worksite(
         timelines,
         overlay,
         new Wanderers(program.entityTypes().size()),
-        counters);
+ replicas,        counters);
   }
 }

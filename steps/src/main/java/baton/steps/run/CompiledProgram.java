@@ -1,4 +1,5 @@
 package baton.steps.run;
+import baton.steps.Constant;
 
 import baton.Abort;
 import baton.steps.Context;
@@ -66,7 +67,7 @@ final class CompiledProgram implements Program {
 
   private EntityType addEntityType(String className) {
     Class<?> type = load(className, false);
-    typesByClass.put(type, new EntityType(typesByClass.size(), type.getSimpleName()));
+    typesByClass.put(type, new EntityType(typesByClass.size(), type.getSimpleName(), type.isAnnotationPresent(Constant.class)));
     return typesByClass.get(type);
   }
 

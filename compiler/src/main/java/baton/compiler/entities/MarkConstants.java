@@ -1,0 +1,55 @@
+package baton.compiler.entities;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+
+import baton.compiler.Pass;
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.steps.Constant;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
+
+/**
+ * Marks the entity classes whose fields are all final and hold nothing that can change. It must
+ * come before the stages that take "final" off fields.
+ */
+public final class MarkConstants implements Pass {
+  private static final Set<String> PLAIN_CLASSES =
+      Set.of(
+          "java/lang/String",
+          "java/lang/Boolean",
+          "java/lang/Integer",
+          "java/lang/Long",
+          "java/time/Duration",
+          "java/time/Instant",
+          "java/time/LocalDate");
+
+  @Override
+  public void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    for (ClassNode entity : hierarchy.entityClasses()) {
+      boolean isConstant =
+          hierarchy.superclasses(entity.name).stream()
+              .filter(type -> application.contains(type.name))
+              .flatMap(type -> type.fields.stream())
+              .allMatch(field -> (field.access & ACC_STATIC) != 0 || isFixed(field, hierarchy));
+      if (isConstant) {
+        entity.visitAnnotation(Type.getDescriptor(Constant.class), true);
+      }
+    }
+  }
+
+  private static boolean isFixed(FieldNode field, Hierarchy hierarchy) {
+    Type type = Type.getType(field.desc);
+    if ((field.access & ACC_FINAL) == 0 || type.getSort() == Type.ARRAY) {
+      return false;
+    }
+    return type.getSort() != Type.OBJECT
+        || PLAIN_CLASSES.contains(type.getInternalName())
+        || hierarchy.isEntity(type.getInternalName())
+        || hierarchy.isSubtype(type.getInternalName(), "java/lang/Enum");
+  }
+}
