@@ -1,5 +1,4 @@
 package baton.compiler;
-import baton.compiler.entities.MarkConstants;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
@@ -18,6 +17,7 @@ import baton.compiler.emit.StepsClass;
 import baton.compiler.entities.BindApi;
 import baton.compiler.entities.FuseLookups;
 import baton.compiler.entities.Gates;
+import baton.compiler.entities.MarkConstants;
 import baton.compiler.explain.Explanation;
 import baton.compiler.lower.InheritDefaults;
 import baton.compiler.lower.LowerFieldAccess;

@@ -27,7 +27,9 @@ final class HuddlePlan {
   /** A huddle of this size takes several rounds' time. */
   private static final int OVERLOADING_COUNT = 1024;
 
-  /** This many more in the largest huddle, for each worker, cost about what a prefix's rounds do. */
+  /**
+   * This many more in the largest huddle, for each worker, cost about what a prefix's rounds do.
+   */
   private static final int TIED_COUNT_PER_WORKER = 64;
 
   private static final class Group {

@@ -7,16 +7,16 @@ import java.util.Deque;
 import java.util.function.Predicate;
 
 /**
- * Keeps each object's writes in log order, by undoing those that ran too early. A stay is rewound
- * whole, which can spread to its other objects, but only ever to later transactions.
+ * Keeps each object's writes in log order, by undoing those that ran too early. A visit takes the
+ * rest of its stay with it, which can spread to other objects, but only ever to later transactions.
  */
 final class Rewinder {
   private final Undo undo;
   private final BitSet dueTransactions;
   private final Predicate<Timeline> turnsHot;
 
-  /** Writes of rewound stays that are still to be undone, as the newest of each stay's chain. */
-  private final Deque<Touch> leftoverWrites = new ArrayDeque<>();
+  /** Rewound stays with writes that may still be to undo. */
+  private final Deque<Stay> leftovers = new ArrayDeque<>();
 
   private boolean hasHotObject;
   private boolean isSpoiled;
@@ -53,7 +53,7 @@ final class Rewinder {
   }
 
   void rewind(Stay stay) {
-    restart(stay);
+    restart(stay, stay.staleHop);
     undoLeftovers();
   }
 
@@ -61,7 +61,7 @@ final class Rewinder {
   void undoAborted(Stay stay) {
     for (Touch write = stay.lastWrite; write != null; write = write.earlierWriteOfStay) {
       undoWrite(write);
-      write.timeline.addRead(stay);
+      write.timeline.addRead(stay, write.visit);
     }
     stay.lastWrite = null;
     stay.isUndone = true;
@@ -69,8 +69,11 @@ final class Rewinder {
   }
 
   private void undoLeftovers() {
-    while (!leftoverWrites.isEmpty()) {
-      for (Touch write = leftoverWrites.pop(); write != null; write = write.earlierWriteOfStay) {
+    while (!leftovers.isEmpty()) {
+      Stay stay = leftovers.pop();
+      for (Touch write = stay.lastWrite;
+          write != null && write.visit.hop >= stay.rewoundHop;
+          write = write.earlierWriteOfStay) {
         undoWrite(write);
       }
     }
@@ -99,10 +102,10 @@ final class Rewinder {
   private void rewindWriters(Timeline timeline, int afterTransaction) {
     int earliestWriter = Integer.MAX_VALUE;
     while (timeline.isWrittenAfter(afterTransaction)) {
-      Stay writer = timeline.revertLastWrite(undo);
-      timeline.rerunCount += writer.transaction == earliestWriter ? 0 : 1;
-      earliestWriter = writer.transaction;
-      restart(writer);
+      Touch write = timeline.revertLastWrite(undo);
+      timeline.rerunCount += write.stay.transaction == earliestWriter ? 0 : 1;
+      earliestWriter = write.stay.transaction;
+      restart(write.stay, write.visit.restartHop);
     }
     rewindReaders(timeline, earliestWriter);
   }
@@ -115,18 +118,19 @@ final class Rewinder {
       earlier = read.earlierOnTimeline;
       if (read.isLive() && read.stay.transaction > afterTransaction) {
         timeline.rerunCount++;
-        restart(read.stay);
+        restart(read.stay, read.visit.restartHop);
       } else if (read.isLive()) {
         timeline.keepRead(read);
       }
     }
   }
 
-  private void restart(Stay stay) {
-    if (stay.lastWrite != null) {
-      leftoverWrites.push(stay.lastWrite);
+  private void restart(Stay stay, int hop) {
+    int earlierHop = stay.rewoundHop;
+    stay.restart(hop);
+    if (stay.rewoundHop < earlierHop && stay.lastWrite != null) {
+      leftovers.push(stay);
     }
-    stay.restart();
     dueTransactions.set(stay.transaction);
   }
 

@@ -119,7 +119,7 @@ final class Speculation {
     forgetAbort(transaction, hop);
     Stay stay = stays[transaction];
     if (stay != null) {
-      stay.isStale |= stay.truncate(hop);
+      stay.truncate(hop);
       due.set(transaction);
     }
   }
@@ -183,7 +183,7 @@ final class Speculation {
     Visit visit = stay.nextToRun;
     Outcome outcome = execute(stay, visit);
     if (outcome instanceof Outcome.Aborted) {
-      stay.isStale = true; // It will run again in the next round, which can broadcast the abort.
+      stay.markStale(visit); // It will run again in the next round, which can broadcast the abort.
       return false;
     }
     due.clear(stay.transaction);
@@ -236,24 +236,21 @@ final class Speculation {
 
   private void recallBelongings(int transaction) {
     if (belongings.areGivenBack(transaction)) {
-      stays[transaction].isStale = true;
+      stays[transaction].staleHop = 0;
       due.set(transaction);
     }
     belongings.recall(transaction);
   }
 
   private void run(Stay stay, Carrier newHops) {
-    if (belongings.areGivenBack(stay.transaction)
-        && (stay.isStale || !stay.hasRun || isAborted(stay))) {
+    if (belongings.areGivenBack(stay.transaction) && (stay.mustRunAgain() || isAborted(stay))) {
       recallBelongings(stay.transaction);
     }
     boolean isRevived = stay.isUndone && !isAborted(stay);
-    if (stay.isStale || isRevived || (stay.isUndone && stay.nextToRun != null)) {
+    if (stay.staleHop != Stay.NO_HOP || isRevived || (stay.isUndone && stay.nextToRun != null)) {
       rewinder.rewind(stay);
     }
-    if (!stay.hasRun && stay.runNumber > 0) {
-      stay.parking.clear();
-    }
+    stay.recover();
     while (stay.nextToRun != null) {
       Visit visit = stay.nextToRun;
       publish(stay, visit, scouts.after(stay, visit, execute(stay, visit)), newHops);
@@ -264,13 +261,13 @@ final class Speculation {
   }
 
   private Outcome execute(Stay stay, Visit visit) {
-    stay.nextToRun = visit.next;
-    stay.hasRun = true;
+    stay.begin(visit);
     count(visit);
     Facts facts = window.factsOf(stay.transaction);
     boolean isFirst = visit.hop == 0 && visit.outcome == null;
     site.tracker()
-        .beginVisit(stay, rewinder, isFirst ? belongings.takeOut(stay.transaction) : List.of());
+        .beginVisit(
+            stay, visit, rewinder, isFirst ? belongings.takeOut(stay.transaction) : List.of());
     Outcome outcome =
         switch (visit.input) {
           case Visit.Start _ when window.isCondemned(stay.transaction) -> Outcomes.CONDEMNED;
@@ -366,7 +363,7 @@ final class Speculation {
     Stay stay = stays[transaction];
     if (stay != null) {
       stays[transaction] = null;
-      stay.restart();
+      stay.restart(0);
       stay.parking.clear();
     }
   }

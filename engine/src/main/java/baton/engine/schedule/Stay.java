@@ -5,10 +5,12 @@ import baton.steps.Runner.Parking;
 import java.util.List;
 
 /**
- * All the visits of one transaction to this worker. They share parked frames, so they are rewound
- * together, and running them again from their remembered inputs rebuilds those frames.
+ * All the visits of one transaction to this worker. Rewinding one rewinds those after it. Visits
+ * that share parked frames go back together, and running them again rebuilds those frames.
  */
 final class Stay {
+  static final int NO_HOP = Integer.MAX_VALUE;
+
   /** Its number within the prefix, which orders it. */
   final int transaction;
 
@@ -21,16 +23,18 @@ final class Stay {
   Visit nextToRun;
 
   Touch lastWrite;
-  int runNumber;
 
-  /** Some visit has run since the last rewind. */
-  boolean hasRun;
+  /** It must be rewound to here, since a visit that has run was changed or withdrawn. */
+  int staleHop = NO_HOP;
 
-  /** A visit that has run was since changed or withdrawn. */
-  boolean isStale;
+  /** It has been rewound to here, and has not run since. */
+  int rewoundHop = NO_HOP;
 
   /** The transaction aborted, so its writes here were taken back, although its outcomes stand. */
   boolean isUndone;
+
+  /** Of the latest visit that found nothing parked. */
+  private int cleanHop;
 
   /** One bit, by hash, for each object that it has met here. */
   private long metBits;
@@ -44,8 +48,9 @@ final class Stay {
   /** Adds the chain's newest hop, or replaces the input of an earlier one. */
   void accept(int hop, Visit.Input input) {
     if (lastVisit != null && hop <= lastVisit.hop) {
-      visitAt(hop).input = input;
-      isStale = true;
+      Visit earlier = visitAt(hop);
+      earlier.input = input;
+      markStale(earlier);
       return;
     }
     Visit visit = new Visit(hop, input);
@@ -60,14 +65,19 @@ final class Stay {
     }
   }
 
-  /** Drops the visits from that hop on, and says whether there were any. */
-  boolean truncate(int hop) {
+  /** Drops the visits from that hop on. */
+  void truncate(int hop) {
     if (lastVisit == null || lastVisit.hop < hop) {
-      return false;
+      return;
     }
     lastVisit = null;
-    for (Visit visit = firstVisit; visit.hop < hop; visit = visit.next) {
-      lastVisit = visit;
+    for (Visit visit = firstVisit; visit != null; visit = visit.next) {
+      if (visit.hop < hop) {
+        lastVisit = visit;
+      } else {
+        markStale(visit);
+        visit.killTouches();
+      }
     }
     if (lastVisit == null) {
       firstVisit = null;
@@ -77,17 +87,52 @@ final class Stay {
     if (nextToRun != null && nextToRun.hop >= hop) {
       nextToRun = null;
     }
-    return true;
   }
 
-  /** Kills its touches, and makes every visit due again. */
-  void restart() {
-    runNumber++;
-    lastWrite = null;
-    nextToRun = firstVisit;
-    hasRun = false;
-    isStale = false;
+  void markStale(Visit visit) {
+    if (visit.hasRun) {
+      staleHop = Math.min(staleHop, visit.restartHop);
+    }
+  }
+
+  /**
+   * Kills the touches from that hop on, which must be a restart hop, and makes those visits due.
+   */
+  void restart(int hop) {
+    rewoundHop = isUndone ? 0 : Math.min(rewoundHop, Math.min(staleHop, hop));
+    staleHop = NO_HOP;
     isUndone = false;
+    Visit from = firstVisit;
+    while (from != null && from.hasRun && from.hop < rewoundHop) {
+      from = from.next;
+    }
+    nextToRun = from;
+    for (Visit visit = from; visit != null && visit.hasRun; visit = visit.next) {
+      visit.killTouches();
+    }
+  }
+
+  /** Forgets what the rewound visits left behind, now that their writes have been undone. */
+  void recover() {
+    if (rewoundHop == NO_HOP) {
+      return;
+    }
+    while (lastWrite != null && lastWrite.visit.hop >= rewoundHop) {
+      lastWrite = lastWrite.earlierWriteOfStay;
+    }
+    parking.clear();
+    rewoundHop = NO_HOP;
+  }
+
+  void begin(Visit visit) {
+    nextToRun = visit.next;
+    cleanHop = parking.isEmpty() ? visit.hop : cleanHop;
+    visit.restartHop = cleanHop;
+    visit.hasRun = true;
+  }
+
+  boolean mustRunAgain() {
+    return staleHop != NO_HOP || rewoundHop != NO_HOP;
   }
 
   /** Those objects are gone, so there is nothing to undo on them. */

@@ -74,8 +74,8 @@ final class Timeline extends Cell {
     return encodedBytes < SMALL_BYTES;
   }
 
-  void addWrite(Stay stay, int fromMark, int toMark) {
-    Touch write = new Touch(stay, this, fromMark, toMark);
+  void addWrite(Stay stay, Visit visit, int fromMark, int toMark) {
+    Touch write = new Touch(stay, visit, this, fromMark, toMark);
     write.earlierOnTimeline = lastWrite;
     write.earlierWriteOfStay = stay.lastWrite;
     lastWrite = write;
@@ -83,9 +83,9 @@ final class Timeline extends Cell {
     wasWritten = true;
   }
 
-  void addRead(Stay stay) {
+  void addRead(Stay stay, Visit visit) {
     if (!isHot && !isLiveTouchOf(stay, lastWrite) && !isLiveTouchOf(stay, lastRead)) {
-      keepRead(new Touch(stay, this, 0, 0));
+      keepRead(new Touch(stay, visit, this, 0, 0));
     }
   }
 
@@ -99,13 +99,13 @@ final class Timeline extends Cell {
     return lastWrite != null && lastWrite.stay.transaction > transaction;
   }
 
-  /** Undoes the newest write, and returns whose it was. */
-  Stay revertLastWrite(Undo undo) {
+  /** Undoes the newest write, and returns it. */
+  Touch revertLastWrite(Undo undo) {
     Touch write = lastWrite;
     undo.revert(write.fromMark, write.toMark);
     write.isReverted = true;
     lastWrite = write.earlierOnTimeline;
-    return write.stay;
+    return write;
   }
 
   /** Returns the reads, linked newest first, and forgets them. */

@@ -3,6 +3,7 @@ package baton.engine.schedule;
 /** One stretch of a visit spent in one object. If it wrote, it owns a stretch of the journal. */
 final class Touch {
   final Stay stay;
+  final Visit visit;
   final Timeline timeline;
   final int fromMark;
   final int toMark;
@@ -14,16 +15,17 @@ final class Touch {
   Touch earlierWriteOfStay;
   boolean isReverted;
 
-  Touch(Stay stay, Timeline timeline, int fromMark, int toMark) {
+  Touch(Stay stay, Visit visit, Timeline timeline, int fromMark, int toMark) {
     this.stay = stay;
+    this.visit = visit;
     this.timeline = timeline;
     this.fromMark = fromMark;
     this.toMark = toMark;
-    runNumber = stay.runNumber;
+    runNumber = visit.runNumber;
   }
 
-  /** False once its stay has been rewound or dropped. */
+  /** False once its visit has been rewound or dropped. */
   boolean isLive() {
-    return runNumber == stay.runNumber;
+    return runNumber == visit.runNumber;
   }
 }

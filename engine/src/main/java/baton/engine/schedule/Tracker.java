@@ -15,6 +15,7 @@ final class Tracker implements Host {
   private Undo undo;
   private Rewinder rewinder;
   private Stay stay;
+  private Visit visit;
   private List<Timeline> inHand;
   private Timeline current;
   private int fromMark;
@@ -33,9 +34,10 @@ final class Tracker implements Host {
   }
 
   /** {@code inHand} has objects that are here for this visit, although the table lacks them. */
-  void beginVisit(Stay stay, Rewinder rewinder, List<Timeline> inHand) {
+  void beginVisit(Stay stay, Visit visit, Rewinder rewinder, List<Timeline> inHand) {
     this.inHand = inHand;
     this.stay = stay;
+    this.visit = visit;
     this.rewinder = rewinder;
   }
 
@@ -45,6 +47,7 @@ final class Tracker implements Host {
   void endVisit(Outcome outcome) {
     leave();
     stay = null;
+    visit = null;
     foundTypeBits |= outcome instanceof Outcome.Committed ? 0 : absentTypeBits;
     absentTypeBits = 0;
   }
@@ -121,9 +124,9 @@ final class Tracker implements Host {
     }
     int toMark = undo.mark();
     if (toMark == fromMark) {
-      current.addRead(stay);
+      current.addRead(stay, visit);
     } else {
-      current.addWrite(stay, fromMark, toMark);
+      current.addWrite(stay, visit, fromMark, toMark);
       rewinder.afterWrite(current, stay.transaction);
     }
     current = null;

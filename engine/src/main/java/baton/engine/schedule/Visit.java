@@ -29,8 +29,21 @@ final class Visit {
   int sentTo = NOBODY;
   Visit next;
 
+  /** It has run, and has not been rewound since. */
+  boolean hasRun;
+
+  int runNumber;
+
+  /** The hop from which its stay must run again, to rebuild the frames that it found parked. */
+  int restartHop;
+
   Visit(int hop, Input input) {
     this.hop = hop;
     this.input = input;
+  }
+
+  void killTouches() {
+    hasRun = false;
+    runNumber++;
   }
 }

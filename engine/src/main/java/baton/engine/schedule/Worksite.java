@@ -21,7 +21,12 @@ record Worksite(
     SchedulerCounters counters) {
 
   static Worksite of(
-      Program program, int self, Placement placement, Overlay overlay, Tuning tuning, SchedulerCounters counters) {
+      Program program,
+      int self,
+      Placement placement,
+      Overlay overlay,
+      Tuning tuning,
+      SchedulerCounters counters) {
     Tracker tracker = new Tracker(self);
     Runner runner = program.newRunner(tracker);
     Timelines timelines = new Timelines(self, placement, overlay, runner);
@@ -37,6 +42,7 @@ record Worksite(
         timelines,
         overlay,
         new Wanderers(program.entityTypes().size()),
- replicas,        counters);
+        replicas,
+        counters);
   }
 }

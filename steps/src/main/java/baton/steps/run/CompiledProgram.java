@@ -1,7 +1,7 @@
 package baton.steps.run;
-import baton.steps.Constant;
 
 import baton.Abort;
+import baton.steps.Constant;
 import baton.steps.Context;
 import baton.steps.EntityType;
 import baton.steps.Host;
@@ -67,7 +67,10 @@ final class CompiledProgram implements Program {
 
   private EntityType addEntityType(String className) {
     Class<?> type = load(className, false);
-    typesByClass.put(type, new EntityType(typesByClass.size(), type.getSimpleName(), type.isAnnotationPresent(Constant.class)));
+    typesByClass.put(
+        type,
+        new EntityType(
+            typesByClass.size(), type.getSimpleName(), type.isAnnotationPresent(Constant.class)));
     return typesByClass.get(type);
   }
 
