@@ -21,6 +21,7 @@ pages were written along the way and are not kept up to date, and many of their 
 
 - [Scheduling a batch with a hot object](scheduling.md)
 - [How large a batch should be under overload](batch-size-under-overload.md)
+- [Small batches](small-batches.md)
 - [The main job on one host](one-host.md)
 - [The main job on 128 machines](fleet.md)
 - [The stalls on 128 machines, and going round them](stalled-paths.md)

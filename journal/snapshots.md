@@ -24,6 +24,21 @@ None of the alternatives below was built. They were ruled out by counting bytes.
   the log holds up to about two bases and six times that in deltas, before compression. That is the
   price of "one to spare", and the first thing to revisit if log space is short.
 
+## Compressed once
+
+Kafka's producer compressed deltas with LZ4, and the standby's copy went plain through both engine threads. On a sample
+of 1.8 MB of checkouts' changes, with the `lz4` and `zstd` commands:
+
+| | times smaller | MB a second |
+| --- | --- | --- |
+| LZ4, in Kafka's blocks of 64 kB | 3.7 | 920 |
+| **Zstandard, level 1** | 5.5 | 480 |
+| level 3 | 5.9 | 360 |
+
+Now a chunk is compressed when it is packed, and the same bytes go to the log and the standby. A log node's folder fell
+from 872 to 554 MB in the same run. Each chunk had also been a request of its own, with its own syncs, and now a worker's
+chunks share one or two. Bases are still paced and triggered by plain sizes, since those are what the work goes by.
+
 ## What we got wrong
 
 - We bounded unsnapshotted work by positions alone. A bulk load makes far more state for each request, so

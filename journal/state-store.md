@@ -48,9 +48,31 @@ folder, and the tables are never saved. It gives up three things:
   move to mapped files, so the heap stays flat, but once they outgrow the page cache each write will
   be a random disk access. RocksDB's filters take about a tenth of that. We did not measure either
   with more keys than memory.
-- Its files may be twice the size of the live data, and are not compressed.
+- Its files may be twice the size of the live data.
 
 `rocksdb` has bloom filters, leveled compaction, no compression and no write-ahead log.
+
+## Smaller entries, and cheaper reads
+
+Scale 1 and one run took 57 GB of disk at 125,000 requests a second, so 213,000 would not have fitted. A dump of a file
+showed why. A stored value spells out its class and its fields: a buyer took 107 bytes, and an order 199, of which about
+a quarter were its own.
+
+| option | |
+| --- | --- |
+| numbers for classes and fields in the stored form | Not built. A value could no longer be read without the code that wrote it, and results are JSON anyway. |
+| compressed blocks | Not built. Each read would expand a block on the engine thread. |
+| **quotes from sample values in the same file** (`Phrasebook`) | The workers' files fell from 4.4 to 2.2 GB, at scale 0.1 after about 1.8 million requests. |
+
+It needs no knowledge of the values, and no file but its own. It is not free: finding quotes takes about 4 µs a sale on
+background threads, owner and standby together, where we had guessed 1.6. That is about what huge pages and fewer bytes
+saved in `pwrite`.
+
+Reads were 10% of an engine thread, nearly all of it misses in the cache and the translation buffer. Now they take no
+lock, and `readAll` touches 64 keys' slots and then their entries before it reads any (`Lookups`). The files are also
+cached in 2 MB pages (`HugePages`). In a small C program, a dependent random read of a mapped 2 GB file took 410 to 450 ns
+with ordinary pages and 200 with those. Together, reads fell to about 5% of the thread. These are single profiles of four
+workers, on a machine that was busy with other work.
 
 ## Wrong guesses
 
