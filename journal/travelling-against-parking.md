@@ -61,7 +61,7 @@ every `Entity.get` in a program that never catches `NotFound`, but after the wid
 
 A for-each loop always parked, since its iterator and the list that it fills are mutable. But an `ArrayList` that no state has held and
 nobody shares can be reached only from the frames that hold it, and those travel together. So one of up to 32 values now goes along, with
-its iterators, within the same 512 bytes. `-Dbaton.travellingElements=-1` switches that off.
+its iterators, within the same 512 bytes. That is so only in a prefix that huddles (see below).
 
 | | parked | travelling |
 | --- | --- | --- |
@@ -77,6 +77,7 @@ its iterators, within the same 512 bytes. `-Dbaton.travellingElements=-1` switch
 The first four rows are `bin/baton study --workers 16 --batch 5000 --scale 0.1`. The rest are two alternate runs of `bin/baton bench` on
 14 cores that others were using (a load of 23 to 48 on 32), so trust the counts and not the times. Travelling halves the rounds, and
 is kept for that. Its price is in repair: a parked frame sends the same calls again after an early answer has changed, so the change stops
-there, while a travelling frame carries the changed value down the whole chain. The peak rate was not measured either way.
+there, while a travelling frame carries the changed value down the whole chain. The peak rate was not measured either way. Since repair is what
+suits `tpcc`, lists now travel only under the policies that huddle.
 
 Iterators over `List.of` and other collections still park.

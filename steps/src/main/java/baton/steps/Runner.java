@@ -34,6 +34,9 @@ public interface Runner {
   /** Likewise for those that the last visit's message refers to. It may name one twice. */
   default void forEachSentReference(BiConsumer<EntityType, String> action) {}
 
+  /** Likewise for those that an entity's state refers to. It costs as much as encoding it. */
+  default void forEachHeldReference(Entity entity, BiConsumer<EntityType, String> action) {}
+
   Undo undo();
 
   /** The entity's stored form, which later versions of the program can read too. */

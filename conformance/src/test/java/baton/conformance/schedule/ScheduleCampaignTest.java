@@ -21,6 +21,7 @@ class ScheduleCampaignTest {
           Counter.SPRINT_VISITS,
           Counter.SCOUTS,
           Counter.SHORT_GUESSES,
+          Counter.LATE_REPAIRS,
           Counter.SHORTCUTS,
           Counter.RECALLS,
           Counter.COPIES,

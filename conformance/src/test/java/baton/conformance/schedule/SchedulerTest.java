@@ -162,7 +162,7 @@ class SchedulerTest {
 
   @Test
   void aHuddleThatWouldOverfillItsHostIsGivenUpBeforeItRuns() {
-    start(16, Tuning.DEFAULT.withPolicies(List.of(Policy.HUDDLE_FIRST)).withPrefixBytes(4 << 20));
+    start(16, Tuning.DEFAULT.withPolicies(List.of(Policy.HUDDLE_FIRST)).withPrefixBytes(2 << 20));
     open(2_001);
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 

@@ -22,6 +22,8 @@ public enum Counter {
   RETRACTIONS,
   REVIVED_ABORTS,
   REWOUND_PARKED_FRAMES,
+  /** Hot objects that were put right where they were, without a huddle. */
+  LATE_REPAIRS,
   /** Times that the batch stopped guessing and formed huddles. */
   HUDDLES,
   SECOND_HUDDLES,

@@ -17,6 +17,7 @@ final class Guess {
   private final boolean hasLongTail;
   private final Shortcut shortcut;
   private Shortcut foundShortcut = Shortcut.NONE;
+  private long earlierTypeBits;
   private boolean tookShortcut;
   private int roundsGuessing;
   private int fruitlessRounds;
@@ -42,19 +43,20 @@ final class Guess {
     if (!hasHuddled && Alarm.FOUND.isRaisedIn(tally)) {
       lastFindRound = hasSprinted ? UNKNOWN : round - 1;
       if (tally.foundTypeBits() != foundShortcut.typeBits()) {
-        foundShortcut = new Shortcut(round - 2, tally.foundTypeBits());
+        earlierTypeBits = foundShortcut.typeBits();
+        foundShortcut = new Shortcut(round - 2, tally.foundTypeBits(), 0);
       }
     }
   }
 
-  /** The shortcut that this round's visits are to take, or {@link Shortcut#NONE}. */
-  Shortcut shortcutIn(Tally tally, int round, Policy policy) {
-    boolean isDue = round == shortcut.round() && !hasHuddled && policy == Policy.HUDDLE_EARLY;
-    if (!isDue || !Alarm.HOT.isRaisedIn(tally)) {
-      return Shortcut.NONE;
-    }
-    tookShortcut = true;
-    return shortcut;
+  /** Sets out on the shortcut, if it begins in this round. */
+  void considerShortcut(int round, Policy policy) {
+    tookShortcut |= round == shortcut.firstRound() && !hasHuddled && policy == Policy.HUDDLE_EARLY;
+  }
+
+  /** The one that is under way, or {@link Shortcut#NONE}. */
+  Shortcut presentShortcut() {
+    return tookShortcut && !hasHuddled ? shortcut : Shortcut.NONE;
   }
 
   /** Whether this round's visits are the guess's last. */
@@ -64,9 +66,9 @@ final class Guess {
     if (!Alarm.HOT.isRaisedIn(tally)) {
       return false;
     }
-    if (tookShortcut && !hasHuddled) {
-      wasCutShort = true;
-      return true;
+    if (presentShortcut() != Shortcut.NONE) {
+      wasCutShort = round == shortcut.lastRound();
+      return wasCutShort;
     }
     fruitlessRounds = Alarm.FOUND.isRaisedIn(tally) ? 0 : fruitlessRounds + 1;
     if (policy.endsGuess(messageCount, peakMessageCount, ++roundsGuessing)
@@ -116,6 +118,14 @@ final class Guess {
   /** One that skips the last rounds of finds, which all found the same classes. */
   Shortcut foundShortcut() {
     return foundShortcut.round() + 1 < lastFindRound ? foundShortcut : Shortcut.NONE;
+  }
+
+  Shortcut foundFollowingShortcut() {
+    return foundShortcut().round() > 2 ? foundShortcut.earlier(earlierTypeBits) : Shortcut.NONE;
+  }
+
+  Shortcut shortcut() {
+    return shortcut;
   }
 
   /** The last round before the first huddle in which a transaction came to a new object. */

@@ -11,7 +11,6 @@ final class Horizon {
   private static final int SHORT_GUESSES_IN_A_ROW = 128;
   private static final int FEW_SUCCESSES = 16;
   private static final int LONGEST_PAUSE = 1024;
-  private static final int LONGEST_SHORTCUT_PAUSE = 8192;
 
   /** Rounds saved long ago do not excuse losses now. */
   private static final int MOST_CREDIT_ROUNDS = 16;
@@ -20,6 +19,9 @@ final class Horizon {
   private static final int HUDDLE_ROUNDS = 6;
 
   private final int smallestTellingCount;
+  private final ShortcutTrials plainTrials = new ShortcutTrials();
+  private final ShortcutTrials followingTrials = new ShortcutTrials();
+
   private int lastFindRound;
   private int roundsWithFullGuess;
   private int shortGuessesLeft;
@@ -28,10 +30,8 @@ final class Horizon {
   private int creditRounds;
 
   private Shortcut shortcut = Shortcut.NONE;
+  private Shortcut followingShortcut = Shortcut.NONE;
   private int roundsWithShortGuess;
-  private int shortcutCreditRounds;
-  private int shortcutPause;
-  private int lastShortcutPause;
 
   /** A prefix smaller than {@code smallestTellingCount} may lack the rarer transactions. */
   Horizon(int smallestTellingCount) {
@@ -43,19 +43,27 @@ final class Horizon {
         transactionCount,
         shortGuessesLeft > 0 ? lastFindRound : Guess.UNKNOWN,
         roundsWithFullGuess - lastFindRound > 2 * HUDDLE_ROUNDS,
-        shortGuessesLeft > 0 && roundsWithShortGuess > 0 && shortcutPause == 0
-            ? shortcut
-            : Shortcut.NONE);
+        nextShortcut());
+  }
+
+  /** A shortcut is judged against a short guess without one, so that comes first. */
+  private Shortcut nextShortcut() {
+    if (shortGuessesLeft == 0 || roundsWithShortGuess == 0 || !plainTrials.isDue()) {
+      return Shortcut.NONE;
+    }
+    return followingTrials.isDue() && followingShortcut != Shortcut.NONE
+        ? followingShortcut
+        : shortcut;
   }
 
   /** {@code rounds} is what the whole prefix took. */
   void learn(Guess guess, int transactionCount, int rounds) {
     if (guess.tookShortcut()) {
       shortGuessesLeft--;
-      judgeShortcut(roundsWithShortGuess - rounds);
+      judge(guess.shortcut(), roundsWithShortGuess - rounds);
     } else if (guess.wasCutShort()) {
       roundsWithShortGuess = rounds;
-      shortcutPause = Math.max(0, shortcutPause - 1);
+      plainTrials.skipped();
       // A short guess huddles more transactions, so it must save a round to break even.
       creditRounds = Math.min(MOST_CREDIT_ROUNDS, creditRounds + roundsWithFullGuess - rounds - 1);
       shortGuessesLeft--;
@@ -68,21 +76,18 @@ final class Horizon {
       lastFindRound = guess.lastFindRound();
       roundsWithFullGuess = rounds;
       shortcut = guess.foundShortcut();
+      followingShortcut = guess.foundFollowingShortcut();
       roundsWithShortGuess = 0;
       shortGuessesLeft = SHORT_GUESSES_IN_A_ROW;
     }
   }
 
-  /** Only trying shows whether the objects were in hand. One that saves nothing loses a round. */
-  private void judgeShortcut(int savedRounds) {
-    shortcutCreditRounds += savedRounds > 0 ? savedRounds : savedRounds - 1;
-    shortcutCreditRounds = Math.min(MOST_CREDIT_ROUNDS, shortcutCreditRounds);
-    if (shortcutCreditRounds < 0) {
-      shortcutCreditRounds = 0;
-      lastShortcutPause = Math.min(LONGEST_SHORTCUT_PAUSE, 8 * lastShortcutPause + FEW_SUCCESSES);
-      shortcutPause = lastShortcutPause;
-    } else if (shortcutCreditRounds == MOST_CREDIT_ROUNDS) {
-      lastShortcutPause = 0;
+  private void judge(Shortcut taken, int savedRounds) {
+    if (taken.followedBits() == 0) {
+      plainTrials.learn(savedRounds);
+      followingTrials.skipped();
+    } else {
+      followingTrials.learn(savedRounds);
     }
   }
 

@@ -64,7 +64,7 @@ final class HuddlePlan {
       int count = timeline.visitors.count();
       // The guess may have missed a write, and writing a copy spoils the whole prefix.
       timeline.wasWritten |=
-          (count <= FEW_READERS || timeline.isScouted)
+          (count <= FEW_READERS || timeline.scoutCount > 0)
               && !timeline.isCopied
               && writtenTypes.get(timeline.type.number());
       // A large object draws even a lone transaction to itself.
@@ -93,8 +93,8 @@ final class HuddlePlan {
     Group[] groupsByRoot = anchor(objects);
     List<Group> huddles = countHuddles(groupsByRoot);
     huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
-    largest = huddles.getFirst();
-    spread(huddles, workerCount);
+    largest = huddles.isEmpty() ? new Group() : huddles.getFirst();
+    spread(huddles);
     hosts = new int[transactionCount];
     for (int transaction = 0; transaction < transactionCount; transaction++) {
       Group group = groupsByRoot[rootOf(transaction)];
@@ -179,10 +179,10 @@ final class HuddlePlan {
   }
 
   /** The round lasts as long as its busiest host, so smaller huddles make way for larger ones. */
-  private static void spread(List<Group> huddles, int workerCount) {
+  private void spread(List<Group> huddles) {
     long total = huddles.stream().mapToLong(huddle -> huddle.transactionCount).sum();
     long fairShare = Math.ceilDiv(total, workerCount);
-    long limit = Math.max(huddles.getFirst().transactionCount, fairShare * 5 / 4);
+    long limit = Math.max(largest.transactionCount, fairShare * 5 / 4);
     long[] loads = new long[workerCount];
     int spare = 0;
     for (Group huddle : huddles) {

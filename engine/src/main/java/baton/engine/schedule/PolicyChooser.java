@@ -85,18 +85,18 @@ final class PolicyChooser {
   /** What was last picked, for a prefix of that size. */
   Choice choice(int transactionCount) {
     double usualCost = cost(favourite, transactionCount);
-    return favourite.policy == Policy.REPAIR_ALONE
+    return favourite.policy.isRepair()
         ? new Choice(running.policy, safest().policy, REPAIR_ALLOWANCE * usualCost, workPerRound)
         : new Choice(running.policy, favourite.policy, usualCost, workPerRound);
   }
 
   /** {@code work} adds up, round by round, the work of the busiest worker. */
   void learn(int transactionCount, int rounds, long work, boolean hasHuddled) {
-    if (running == favourite && favourite.policy != Policy.REPAIR_ALONE && !hasHuddled) {
+    if (running == favourite && !favourite.policy.isRepair() && !hasHuddled) {
       return; // Without a conflict all policies do the same, so a trial would be won by luck.
     }
     if (running == favourite
-        && favourite.policy == Policy.REPAIR_ALONE
+        && favourite.policy.isRepair()
         && rounds * workPerRound + work > REPAIR_ALLOWANCE * cost(favourite, transactionCount)) {
       favourite.trialGap = SHORTEST_TRIAL_GAP;
       favourite.nextTrial = prefixNumber + SHORTEST_TRIAL_GAP;

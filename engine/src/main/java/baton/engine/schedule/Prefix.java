@@ -53,6 +53,10 @@ final class Prefix {
   private int roundCount;
   private int lastBusyRound;
   private int huddleCount;
+
+  /** The guesses that have ended, with a huddle or without. */
+  private int guessCount;
+
   private int roundsSinceHuddle;
   private long roundWork;
   private long criticalPathWork;
@@ -108,6 +112,7 @@ final class Prefix {
   }
 
   void start() {
+    site.tracker().beginPrefix(choice.first());
     site.tracker().beginRound();
     window.forEachOwnSubmission(
         (submission, transaction) -> {
@@ -186,6 +191,11 @@ final class Prefix {
     ledger.judge();
     scouts.register();
     boolean endsGuess = !isHuddling && guess.endsWith(delivery.tally(), roundCount, policy());
+    if (endsGuess && policy() == Policy.REPAIR_LATE && guessCount == 0) {
+      guessCount++;
+      speculation.putHotObjectsRight();
+      endsGuess = false;
+    }
     phase = endsGuess ? Phase.REPORTING : Phase.RUNNING;
     if (guess.isBeingCutShort()) {
       scouts.atHorizon();
@@ -194,7 +204,10 @@ final class Prefix {
     boolean isOrdinary = phase == Phase.RUNNING && !isHuddling;
     boolean maySprint = isOrdinary && isSparse(delivery.tally().messageCount());
     boolean isDense = isOrdinary && !maySprint;
-    scouts.take(isDense ? guess.shortcutIn(delivery.tally(), roundCount, policy()) : Shortcut.NONE);
+    if (isDense) {
+      guess.considerShortcut(roundCount, policy());
+    }
+    scouts.take(guess.presentShortcut(), roundCount);
     runVisits(maySprint);
     if (isDense && roundCount == expectedLastRound) {
       return offer();
@@ -248,6 +261,7 @@ final class Prefix {
         });
     wasTiedByChance |= plan.isTiedByChance();
     huddleCount++;
+    guessCount++;
     roundsSinceHuddle = 0;
     guess.huddled();
     scouts.huddled();
@@ -301,7 +315,7 @@ final class Prefix {
 
   private boolean turnsHot(Timeline timeline) {
     return huddleCount < tuning.mostHuddles()
-        && policy().turnsHot(timeline, huddleCount, roundsSinceHuddle);
+        && policy().turnsHot(timeline, guessCount, roundsSinceHuddle);
   }
 
   private Policy policy() {

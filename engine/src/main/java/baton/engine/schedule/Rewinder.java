@@ -37,6 +37,23 @@ final class Rewinder {
     hasHotObject = false;
   }
 
+  /** Undoes all that a hot object did, and has its visitors run again, in order. */
+  void putRight(Timeline timeline, Stay[] stays) {
+    int[] visitors = timeline.visitors.toArray();
+    timeline.rollBack(undo);
+    for (int visitor : visitors) {
+      if (stays[visitor] != null) {
+        restart(stays[visitor], 0);
+      }
+    }
+  }
+
+  /** Follows {@link #putRight} for every hot object. */
+  void finishPuttingRight() {
+    hasHotObject = false;
+    undoLeftovers();
+  }
+
   void beforeTouch(Timeline timeline, int transaction) {
     if (timeline.isWrittenAfter(transaction) && mayRewind(timeline)) {
       rewindWriters(timeline, transaction);

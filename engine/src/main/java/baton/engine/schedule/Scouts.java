@@ -21,6 +21,11 @@ final class Scouts {
   /** A larger object is not worth lending on a hunch. */
   private static final int MOST_OBJECT_BYTES = 4096;
 
+  /** An object that refers to more than this is a directory, and few of them will be wanted. */
+  private static final int MOST_FOLLOWED = 8;
+
+  record Reference(EntityType type, String key) {}
+
   private record Arrival(int transaction, Timeline timeline) {}
 
   private final Worksite site;
@@ -34,7 +39,7 @@ final class Scouts {
   private boolean followsAborts;
   private boolean isLastRound;
   private Shortcut shortcut = Shortcut.NONE;
-  private boolean tookShortcut;
+  private boolean stopsCalls;
 
   /** The keys that the present transaction's scouts have gone to. */
   private final List<String> sentKeys = new ArrayList<>();
@@ -46,7 +51,7 @@ final class Scouts {
   }
 
   int alarmBits() {
-    return Alarm.HOT.bitIf(!heldBack.isEmpty());
+    return Alarm.HOT.bitIf(!heldBack.isEmpty() || shortcut != Shortcut.NONE);
   }
 
   BitSet heldBack() {
@@ -58,10 +63,9 @@ final class Scouts {
     followsAborts = mayHoldBack;
   }
 
-  /** Applies to this round's visits. */
-  void take(Shortcut next) {
-    shortcut = next;
-    tookShortcut |= next != Shortcut.NONE;
+  void take(Shortcut present, int round) {
+    shortcut = present;
+    stopsCalls = round >= present.round();
   }
 
   /** Earlier guesses found nothing beyond the objects that this round's calls are for. */
@@ -85,7 +89,7 @@ final class Scouts {
 
   void huddled() {
     isLastRound = false;
-    tookShortcut = false;
+    shortcut = Shortcut.NONE;
     mayHoldBack = false;
     followsAborts = false;
     heldBack.clear();
@@ -98,7 +102,7 @@ final class Scouts {
       site.runner().forEachReference(stay.parking, (type, key) -> send(transaction, type, key));
     } else if (shortcut != Shortcut.NONE && outcome instanceof Outcome.Call call) {
       sendToReferences(transaction, call);
-      return new Outcome.Stranded();
+      return stopsCalls ? new Outcome.Stranded() : outcome;
     } else if (mayHoldBack
         && visit.input instanceof Visit.Start start
         && outcome instanceof Outcome.Call first
@@ -119,17 +123,51 @@ final class Scouts {
   void register() {
     site.timelines().readExpected();
     for (Arrival arrival : arrivals) {
-      if (arrival.timeline.encodedBytes <= MOST_OBJECT_BYTES) {
-        arrival.timeline.visitors.add(arrival.transaction);
-        arrival.timeline.isScouted |= tookShortcut;
+      Timeline timeline = arrival.timeline;
+      if (shortcut.covers(timeline.type)) {
+        timeline.visitors.add(arrival.transaction);
+        follow(arrival.transaction, timeline);
+      } else if (timeline.encodedBytes <= MOST_OBJECT_BYTES) {
+        timeline.visitors.add(arrival.transaction);
       }
     }
     arrivals.clear();
   }
 
+  /** An object's visitors end up in one huddle, so its first two can stand for them all. */
+  private void follow(int transaction, Timeline timeline) {
+    boolean leadsOn = shortcut.followedBits() != 0 && !shortcut.follows(timeline.type);
+    if (++timeline.scoutCount > 2 || !leadsOn) {
+      return;
+    }
+    for (Reference held : referencesOf(timeline)) {
+      if (shortcut.follows(held.type)) {
+        send(transaction, held.type, held.key);
+      }
+    }
+  }
+
+  /** They are only a hint, so they are kept for as long as the object stays decoded. */
+  private List<Reference> referencesOf(Timeline timeline) {
+    if (timeline.references == null) {
+      List<Reference> references = new ArrayList<>();
+      site.timelines().decode(timeline);
+      if (timeline.entity == null) {
+        return references;
+      }
+      site.runner()
+          .forEachHeldReference(
+              timeline.entity, (type, key) -> references.add(new Reference(type, key)));
+      timeline.references = references.size() > MOST_FOLLOWED ? List.of() : references;
+    }
+    return timeline.references;
+  }
+
   private void sendToReferences(int transaction, Outcome.Call call) {
     sentKeys.clear();
-    sendOnce(transaction, call.type(), call.key());
+    if (stopsCalls) {
+      sendOnce(transaction, call.type(), call.key());
+    }
     site.runner().forEachSentReference((type, key) -> sendOnce(transaction, type, key));
   }
 

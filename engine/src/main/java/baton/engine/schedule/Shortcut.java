@@ -5,13 +5,34 @@ import baton.steps.EntityType;
 /**
  * Ends a guess before its horizon. The last objects that a transaction comes to are often in its
  * hand already, so after one round's visits it sends scouts to those, and does not travel on.
+ * Classes are given as bits, by number modulo 64.
  *
- * @param typeBits the classes, by number modulo 64, that a full guess still found after that round
+ * @param typeBits the classes that a full guess still found after that round
+ * @param followedBits the classes that scouts go on to, if the objects they come to refer to them
  */
-record Shortcut(int round, long typeBits) {
-  static final Shortcut NONE = new Shortcut(-1, 0);
+record Shortcut(int round, long typeBits, long followedBits) {
+  static final Shortcut NONE = new Shortcut(-1, 0, 0);
 
   boolean covers(EntityType type) {
     return (typeBits >>> type.number() & 1) != 0;
+  }
+
+  boolean follows(EntityType type) {
+    return (followedBits >>> type.number() & 1) != 0;
+  }
+
+  /** A visit that only passes frames on cannot see into them, so the one before it scouts too. */
+  int firstRound() {
+    return followedBits == 0 ? round : round - 1;
+  }
+
+  /** The round in which the last scouts arrive. */
+  int lastRound() {
+    return round + (followedBits == 0 ? 1 : 2);
+  }
+
+  /** One that leaves out a further round of visits, in which those classes were found. */
+  Shortcut earlier(long foundTypeBits) {
+    return new Shortcut(round - 1, typeBits | foundTypeBits, typeBits);
   }
 }

@@ -2,6 +2,7 @@ package baton.engine.schedule;
 
 import baton.engine.batch.Reply;
 import baton.engine.state.StateKey;
+import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -23,6 +24,9 @@ final class Speculation {
   interface Carrier {
     void carry(int worker, Hop hop);
   }
+
+  /** A call for an object that can only be among the belongings. */
+  private record Stray(int transaction, EntityType type, String key) {}
 
   private static final int NEVER = Integer.MAX_VALUE;
   private static final int BYTES_PER_VISIT = 200;
@@ -51,9 +55,7 @@ final class Speculation {
   private final Int2IntMap abortHops = new Int2IntOpenHashMap();
   private final Int2IntMap retractedThisRound = new Int2IntOpenHashMap();
   private final BitSet droppedThisRound = new BitSet();
-
-  /** Calls for objects that can only be among the belongings. */
-  private final List<Visit.Call> strays = new ArrayList<>();
+  private final List<Stray> strays = new ArrayList<>();
 
   private final Rewinder rewinder;
   private long visitBytes;
@@ -103,7 +105,7 @@ final class Speculation {
     if (hop.input() instanceof Visit.Call call
         && site.timelines().expect(call.type(), call.key()) == null
         && !site.timelines().knows(call.type(), call.key())) {
-      strays.add(call);
+      strays.add(new Stray(transaction, call.type(), call.key()));
     }
   }
 
@@ -142,6 +144,17 @@ final class Speculation {
       }
     }
     abortHops.keySet().removeIf(plan::isHuddled);
+  }
+
+  /** Ends a guess without a huddle. No object may turn hot meanwhile. */
+  void putHotObjectsRight() {
+    for (Timeline timeline : site.timelines().inPrefix()) {
+      if (timeline.isHot) {
+        site.counters().increment(Counter.LATE_REPAIRS);
+        rewinder.putRight(timeline, stays);
+      }
+    }
+    rewinder.finishPuttingRight();
   }
 
   void dropAll() {
@@ -224,11 +237,13 @@ final class Speculation {
   }
 
   private void recallStrays() {
-    for (Visit.Call stray : strays) {
+    for (Stray stray : strays) {
       int holder = belongings.holderOf(new StateKey(stray.type().name(), stray.key()));
       if (holder != Belongings.NOBODY) {
-        outbox.wanderer(stray.type());
         recallBelongings(holder);
+        if (holder != stray.transaction()) {
+          outbox.wanderer(stray.type());
+        }
       }
     }
     strays.clear();

@@ -4,6 +4,7 @@ import baton.engine.state.StateKey;
 import baton.steps.Cell;
 import baton.steps.EntityType;
 import baton.steps.Undo;
+import java.util.List;
 
 /** One object on this worker, and what the running prefix has done to it. */
 final class Timeline extends Cell {
@@ -27,6 +28,9 @@ final class Timeline extends Cell {
   boolean isCached;
   boolean isUsedSinceCut;
 
+  /** The entities that its state referred to when a scout first asked, or null. */
+  List<Scouts.Reference> references;
+
   // The rest lasts for one prefix.
   int lentTo = HERE;
   boolean isBorrowed;
@@ -46,8 +50,8 @@ final class Timeline extends Cell {
   /** Whether any visitor wrote it, even if that was undone since, or is likely to yet. */
   boolean wasWritten;
 
-  /** Some of its visitors took a shortcut, so nobody knows whether they write it. */
-  boolean isScouted;
+  /** Its visitors that took a shortcut, so that nobody knows whether they write it. */
+  int scoutCount;
 
   final Visitors visitors = new Visitors();
   Touch lastWrite;
@@ -158,7 +162,7 @@ final class Timeline extends Cell {
     visitors.clear();
     isHot = false;
     wasWritten = false;
-    isScouted = false;
+    scoutCount = 0;
     rerunCount = 0;
     rerunAllowance = FREE_RERUNS;
   }

@@ -24,7 +24,8 @@ public record Tuning(
     long cacheBytes) {
   public static final Tuning DEFAULT =
       new Tuning(
-          List.of(Policy.HUDDLE_EARLY, Policy.REPAIR_ALONE, Policy.HUDDLE_FIRST),
+          List.of(
+              Policy.HUDDLE_EARLY, Policy.REPAIR_ALONE, Policy.REPAIR_LATE, Policy.HUDDLE_FIRST),
           4,
           2,
           256,

@@ -1,6 +1,7 @@
 package baton.engine.schedule;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** A set of transaction numbers that is cheapest with one member, or when they come in order. */
 final class Visitors {
@@ -44,6 +45,10 @@ final class Visitors {
   /** In ascending order, for indexes below {@link #count}. */
   int get(int index) {
     return transactions == null ? last : transactions[index];
+  }
+
+  int[] toArray() {
+    return IntStream.range(0, count()).map(this::get).toArray();
   }
 
   void clear() {

@@ -7,7 +7,7 @@ import baton.steps.EntityType;
  * costs several rounds, so for a while they are not lent as {@link Belongings}.
  */
 final class Wanderers {
-  private static final int PREFIXES_REMEMBERED = 256;
+  private static final int PREFIXES_REMEMBERED = 64;
 
   private final long[] lastPrefixByType;
   private long prefixNumber = PREFIXES_REMEMBERED;

@@ -16,8 +16,8 @@ public final class Luggage {
    */
   static final int MAX_BYTES = Integer.getInteger("baton.travellingBytes", 512);
 
-  /** The longest list that a frame takes along. Below zero none is, for comparing the two. */
-  private static final int MOST_ELEMENTS = Integer.getInteger("baton.travellingElements", 32);
+  /** The longest list that a frame takes along. */
+  private static final int MOST_ELEMENTS = 32;
 
   /** A list whose quick size bound is over this is not worth encoding to see whether it fits. */
   private static final int LOOSEST_BOUND_BYTES = 16 << 10;
@@ -65,7 +65,10 @@ public final class Luggage {
   /** A list that no state has held and nobody shares can be reached only from these frames. */
   private boolean isOwnAndSmall(ArrayList<?> list) {
     long mark = list.batonMark();
-    if (Marks.isFrozen(mark) || Marks.isKept(mark) || list.size() > MOST_ELEMENTS) {
+    if (Marks.isFrozen(mark)
+        || Marks.isKept(mark)
+        || list.size() > MOST_ELEMENTS
+        || !execution.host.prefersFewHops()) {
       return false;
     }
     long sizeBound = 0;

@@ -214,6 +214,17 @@ final class StepRunner implements Runner {
   }
 
   @Override
+  public void forEachHeldReference(Entity entity, BiConsumer<EntityType, String> action) {
+    Context outer = Context.install(execution);
+    try {
+      execution.values.forEachReference(
+          entity, held -> action.accept(execution.typeOf(held), held.key()));
+    } finally {
+      Context.install(outer);
+    }
+  }
+
+  @Override
   public Undo undo() {
     return execution.journal;
   }

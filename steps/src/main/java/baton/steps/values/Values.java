@@ -16,6 +16,7 @@ import baton.steps.codec.ValueWriter;
 import baton.steps.codec.Walk;
 import baton.steps.journal.Additions;
 import baton.steps.journal.Journal;
+import java.util.function.Consumer;
 
 /**
  * Everything that one runner does with values: passing them between entities, writing them into
@@ -145,6 +146,13 @@ public final class Values {
   public byte[] encode(Entity entity) {
     stateWriter.begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE).writeState(entity);
     return stateBytes.toByteArray();
+  }
+
+  /** Names the entities that this one's state refers to. It costs as much as encoding it. */
+  public void forEachReference(Entity entity, Consumer<Entity> action) {
+    stateWriter.listen(action);
+    encode(entity);
+    stateWriter.listen(null);
   }
 
   /** Fills in a shell. It journals nothing and runs none of the application's code. */
