@@ -25,8 +25,10 @@ import java.util.TreeMap;
 
 /** The leader's part in batches: when to seal, the facts of each batch, and its manifest. */
 public final class Sequencer {
-  private static final int BATCHES_JOINED_AT_REPLAY = 4;
   private static final int REQUESTS_FOR_A_GAP_MILLI = 100;
+
+  /** Beyond this part of a full batch, rounds cost little, and chance ties more into one huddle. */
+  private static final int REPLAY_BATCH_DIVISOR = 2;
 
   /**
    * A generation starts with small batches. After a stall, clients that hear nothing for the whole
@@ -105,7 +107,7 @@ public final class Sequencer {
     }
     durable = opened;
     replay
-        .batches((long) BATCHES_JOINED_AT_REPLAY * fullBatchCount)
+        .batches(Math.ceilDiv(fullBatchCount, REPLAY_BATCH_DIVISOR))
         .forEach(batch -> channel.send(Tree.LEADER, batch));
     if (opened > snapshotted) {
       environment.count("positions_replayed", opened - snapshotted);
