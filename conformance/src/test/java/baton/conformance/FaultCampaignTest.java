@@ -21,7 +21,7 @@ class FaultCampaignTest {
       submissions_requeued suspected_gone suspected_silent suspected_slow wiped_disk bad_frame
       dismissed_as_cut_off dismissed_as_slow symptom_held_up symptom_slow_processor
       slow_dismissals_put_off overworked_workers joins_held_by_a_cut
-      pieces_capped queues_filled
+      pieces_capped queues_filled lessons_resumed
       """;
 
   @Test

@@ -103,6 +103,13 @@ final class Duties {
     reports.blameLaggards(trouble);
   }
 
+  void close() {
+    if (going) {
+      household.library().keepLessons(channel.roster().code(), scheduler.lessons());
+    }
+    scheduler().ifPresent(Scheduler::discard);
+  }
+
   void flush() {
     sealer.flush();
   }
@@ -128,7 +135,7 @@ final class Duties {
       case Message.Logged logged -> channel.sendUp(logged);
       case Message.Durable(long position) -> agenda.durable(position);
       case Message.Replay replay -> agenda.replay(replay);
-      case Message.Go() -> go();
+      case Message.Go(byte[] lessons) -> go(lessons);
       case Message.Serve() -> agenda.between(this::serve);
       case Message.Cut(long number) -> agenda.between(() -> deltaWriter.cut(scheduler, number));
       case Message.Counted(Snapshot snapshot) -> {
@@ -169,7 +176,11 @@ final class Duties {
     return !agenda.hasInterlude() && scheduler.uncutBytes() > environment.settings.maxUncutBytes;
   }
 
-  private void go() {
+  private void go(byte[] lessons) {
+    if (lessons.length > 0) {
+      environment.count("lessons_resumed", 1);
+    }
+    scheduler.resume(lessons);
     going = true;
     agenda.go(scheduler);
   }

@@ -80,7 +80,7 @@ final class Generation implements Channel, Scheduler.Effects {
     closed = true;
     jobs.close();
     asLeader(leader -> leader.chain().close());
-    duties.scheduler().ifPresent(Scheduler::discard);
+    duties.close();
   }
 
   Duties duties() {

@@ -32,6 +32,7 @@ final class Leadership {
   private final Every handover;
   private final boolean awaitsDeploy;
   private final long firstPosition;
+  private final byte[] lessons;
   private boolean going;
 
   /**
@@ -44,6 +45,7 @@ final class Leadership {
     this.channel = channel;
     this.awaitsDeploy = awaitsDeploy;
     chain = charter.chain();
+    lessons = household.library().lessonsOf(charter.roster().code());
     firstPosition = charter.snapshot().position();
     Marks marks = new Marks(charter.snapshot());
     sequencer =
@@ -127,7 +129,7 @@ final class Leadership {
 
   private void go() {
     going = true;
-    channel.send(Tree.LEADER, new Message.Go());
+    channel.send(Tree.LEADER, new Message.Go(lessons));
     if (!awaitsDeploy) {
       channel.send(Tree.LEADER, new Message.Serve());
       sequencer.allowBatches(true);

@@ -1,5 +1,8 @@
 package baton.engine.schedule;
 
+import java.util.stream.DoubleStream;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.ByteReader;
 import baton.engine.grid.Grid;
 import java.util.List;
 
@@ -16,6 +19,9 @@ final class PolicyChooser {
 
   /** A budget is checked only between rounds, and one round of a large bad trial takes seconds. */
   private static final int LARGEST_TRIAL_COUNT = 4096;
+
+  /** A new generation starts with a backlog, and a trial in the middle of that prolongs it. */
+  private static final int PREFIXES_WITHOUT_TRIALS_ON_RESUMING = 128;
 
   private static final double SMOOTHING = 0.25;
   private static final double CLEAR_WIN = 0.9;
@@ -45,6 +51,21 @@ final class PolicyChooser {
     Candidate(Policy policy) {
       this.policy = policy;
     }
+
+    void writeTo(ByteWriter out) {
+      out.writeLong(trialGap).writeLong(nextTrial);
+      DoubleStream.of(rounds, workPerTransaction, rivalRounds, rivalWorkPerTransaction)
+          .forEach(figure -> out.writeLong(Double.doubleToLongBits(figure)));
+    }
+
+    void readFrom(ByteReader in) {
+      trialGap = in.readLong();
+      nextTrial = in.readLong();
+      rounds = Double.longBitsToDouble(in.readLong());
+      workPerTransaction = Double.longBitsToDouble(in.readLong());
+      rivalRounds = Double.longBitsToDouble(in.readLong());
+      rivalWorkPerTransaction = Double.longBitsToDouble(in.readLong());
+    }
   }
 
   private final List<Candidate> candidates;
@@ -53,6 +74,7 @@ final class PolicyChooser {
   private Candidate favourite;
   private Candidate running;
   private long prefixNumber;
+  private long firstPrefixForTrials;
 
   /** The size of prefix that the running trial stands for. */
   private int wantedCount;
@@ -66,11 +88,31 @@ final class PolicyChooser {
     workPerRound = (hasOneRow ? 100 : 1000) * Math.sqrt(workerCount);
   }
 
+  /** All that it has learnt, which is nothing until there has been a trial. */
+  byte[] lessons() {
+    ByteWriter out = new ByteWriter();
+    if (candidates.stream().anyMatch(candidate -> candidate.rivalRounds > 0)) {
+      out.writeLong(prefixNumber).writeByte(candidates.indexOf(favourite));
+      candidates.forEach(candidate -> candidate.writeTo(out));
+    }
+    return out.toByteArray();
+  }
+
+  void resume(byte[] lessons) {
+    ByteReader in = new ByteReader(lessons);
+    if (in.hasMore()) {
+      prefixNumber = in.readLong();
+      firstPrefixForTrials = prefixNumber + PREFIXES_WITHOUT_TRIALS_ON_RESUMING;
+      favourite = candidates.get(in.readBelow(candidates.size()));
+      candidates.forEach(candidate -> candidate.readFrom(in));
+    }
+  }
+
   /** Picks the next prefix's policy, and returns how many of those transactions it should take. */
   int pick(int transactionCount) {
     wantedCount = transactionCount;
     running = favourite;
-    if (transactionCount >= smallestTellingCount && favourite.rounds > 0) {
+    if (transactionCount >= smallestTellingCount && favourite.rounds > 0 && prefixNumber >= firstPrefixForTrials) {
       for (Candidate candidate : candidates) {
         if (candidate != favourite && isDue(candidate, transactionCount)) {
           running = candidate;

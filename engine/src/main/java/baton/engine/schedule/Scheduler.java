@@ -114,6 +114,16 @@ public final class Scheduler {
     }
   }
 
+  /** What it has learnt about the traffic, for the next generation. It may be empty. */
+  public byte[] lessons() {
+    return chooser.lessons();
+  }
+
+  /** Before the first batch, and with the same lessons on every worker. */
+  public void resume(byte[] lessons) {
+    chooser.resume(lessons);
+  }
+
   public SchedulerCounters counters() {
     return counters;
   }

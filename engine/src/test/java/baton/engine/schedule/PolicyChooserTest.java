@@ -42,6 +42,18 @@ class PolicyChooserTest {
     assertThat(count).isLessThan(5 * COUNT);
   }
 
+  @Test
+  void aSuccessorKeepsTheFavouriteAndMakesNoTrialWhileItsBacklogLasts() {
+    run(20, 10, 5);
+    PolicyChooser successor = new PolicyChooser(List.of(HUDDLE_EARLY, REPAIR_ALONE), 256, 3);
+    successor.resume(chooser.lessons());
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(successor.choice(successor.pick(COUNT)).first()).isEqualTo(REPAIR_ALONE);
+      successor.learn(COUNT, 5, 5 * COUNT, false);
+    }
+  }
+
   private PolicyChooser.Choice choose() {
     return chooser.choice(chooser.pick(COUNT));
   }

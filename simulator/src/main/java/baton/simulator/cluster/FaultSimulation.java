@@ -42,6 +42,10 @@ public final class FaultSimulation {
     if (extras.nextInt(4) == 0) {
       cluster.settings.harmlessPieceSize = 1 << extras.nextInt(4);
     }
+    if (seed % 4 == 0) {
+      // Such small batches then count, so policies have trials and generations hand on lessons.
+      cluster.settings.tuning = cluster.settings.tuning.withTellingCount(2);
+    }
     ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);
     clients = new Clients(cluster, truth, workload.calls());

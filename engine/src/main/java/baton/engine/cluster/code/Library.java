@@ -27,6 +27,8 @@ public final class Library {
   private final Set<String> loading = new HashSet<>();
   private final byte[] startCode;
   private final String startHash;
+  private String lessonsHash = "";
+  private byte[] lessons;
 
   /** The start code may be null. */
   public Library(Environment environment, byte[] startCode, Runnable progressed) {
@@ -69,6 +71,17 @@ public final class Library {
           });
     }
     return Optional.ofNullable(loaded.get(code.hash()));
+  }
+
+  /** What the last scheduler learnt while it ran that code. */
+  public void keepLessons(Code code, byte[] learnt) {
+    lessonsHash = code.hash();
+    lessons = learnt;
+  }
+
+  /** Other code starts afresh. */
+  public byte[] lessonsOf(Code code) {
+    return code.hash().equals(lessonsHash) ? lessons : new byte[0];
   }
 
   public long troubleMillis() {
