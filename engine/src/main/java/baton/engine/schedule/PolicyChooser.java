@@ -1,10 +1,10 @@
 package baton.engine.schedule;
 
-import java.util.stream.DoubleStream;
-import baton.steps.bytes.ByteWriter;
-import baton.steps.bytes.ByteReader;
 import baton.engine.grid.Grid;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import java.util.List;
+import java.util.stream.DoubleStream;
 
 /**
  * Picks the policy that recent batches found cheapest, and now and then tries another. It sees only
@@ -112,7 +112,9 @@ final class PolicyChooser {
   int pick(int transactionCount) {
     wantedCount = transactionCount;
     running = favourite;
-    if (transactionCount >= smallestTellingCount && favourite.rounds > 0 && prefixNumber >= firstPrefixForTrials) {
+    if (transactionCount >= smallestTellingCount
+        && favourite.rounds > 0
+        && prefixNumber >= firstPrefixForTrials) {
       for (Candidate candidate : candidates) {
         if (candidate != favourite && isDue(candidate, transactionCount)) {
           running = candidate;

@@ -61,7 +61,10 @@ public sealed interface Message {
       List<Filing> pieces)
       implements Broadcast {}
 
-  /** Every worker has its partitions and the code, so batches may run. The lessons are those of the leader's last scheduler. */
+  /**
+   * Every worker has its partitions and the code, so batches may run. The lessons are those of the
+   * leader's last scheduler.
+   */
   record Go(byte[] lessons) implements Broadcast {}
 
   /** What follows is new work. */
