@@ -32,11 +32,8 @@ final class TuningOptions {
   private final List<String> knownNames = new ArrayList<>();
 
   Settings applyTo(Settings settings) throws ReflectiveOperationException {
-    for (Field field : Settings.class.getFields()) {
-      if (!Modifier.isStatic(field.getModifiers())) {
-        field.set(settings, changed(field.getName(), field.get(settings)));
-      }
-    }
+    changeFieldsOf(settings);
+    changeFieldsOf(settings.tuning);
     for (String name : values.keySet()) {
       if (!knownNames.contains(name)) {
         throw new Mistake("--set knows " + String.join(", ", knownNames) + ", not " + name + ".");
@@ -49,6 +46,14 @@ final class TuningOptions {
               .formatted(leastHeapBytes >> 20));
     }
     return settings;
+  }
+
+  private void changeFieldsOf(Object holder) throws ReflectiveOperationException {
+    for (Field field : holder.getClass().getFields()) {
+      if (!Modifier.isFinal(field.getModifiers())) {
+        field.set(holder, changed(field.getName(), field.get(holder)));
+      }
+    }
   }
 
   private Object changed(String name, Object present) throws ReflectiveOperationException {

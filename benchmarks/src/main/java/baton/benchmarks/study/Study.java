@@ -99,7 +99,7 @@ final class Study {
   private void load(List<Submission> setup) {
     BatchSimulator loader =
         new BatchSimulator(
-            forms.program(), Placement.even(1), Tuning.DEFAULT, loaded, new SplittableRandom(1));
+            forms.program(), Placement.even(1), new Tuning(), loaded, new SplittableRandom(1));
     for (int from = 0; from < setup.size(); from += LOADING_BATCH) {
       int to = Math.min(setup.size(), from + LOADING_BATCH);
       loader.run(SerialRun.batchOf(from, to), setup.subList(from, to));

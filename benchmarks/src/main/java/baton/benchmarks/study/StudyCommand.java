@@ -44,7 +44,7 @@ public final class StudyCommand implements Callable<Integer> {
   private int mostRounds = 400;
 
   @Option(names = "--sprints", description = "Sprints for each worker; 0 is pure lock-step.")
-  private int sprintsPerWorker = Tuning.DEFAULT.sprintsPerWorker();
+  private int sprintsPerWorker = new Tuning().sprintsPerWorker;
 
   @Option(names = "--workers", description = "Simulated workers.")
   private int workerCount = 128;
@@ -72,7 +72,7 @@ public final class StudyCommand implements Callable<Integer> {
     Map<String, List<Policy>> columns = new LinkedHashMap<>();
     policies.forEach(policy -> columns.put(policy.name(), List.of(policy)));
     if (batchCount > 1) {
-      columns.put("chosen", Tuning.DEFAULT.policies());
+      columns.put("chosen", new Tuning().policies);
     }
     StringJoiner heading = newRow().add("profile").add("serial calls").add("textbook");
     columns.keySet().forEach(heading::add);
@@ -89,7 +89,9 @@ public final class StudyCommand implements Callable<Integer> {
   }
 
   private String cell(Study study, String name, List<Policy> choices) {
-    Tuning tuning = Tuning.DEFAULT.withPolicies(choices).withSprintsPerWorker(sprintsPerWorker);
+    Tuning tuning = new Tuning();
+    tuning.policies = choices;
+    tuning.sprintsPerWorker = sprintsPerWorker;
     try {
       BatchSimulator cluster = study.simulate(tuning, mostRounds);
       if (printsCounters) {

@@ -23,7 +23,7 @@ import java.util.SplittableRandom;
 public final class SeededRun {
   private static final int MOST_WORKERS = 64;
 
-  private static final int[] SPRINTS_PER_WORKER = {0, Tuning.DEFAULT.sprintsPerWorker(), 1000};
+  private static final int[] SPRINTS_PER_WORKER = {0, new Tuning().sprintsPerWorker, 1000};
 
   private record Result(long digest, Map<StateKey, byte[]> stored) {}
 
@@ -79,17 +79,17 @@ public final class SeededRun {
   private BatchSimulator newCluster(Map<StateKey, byte[]> stored) {
     int workers = 1 + random.nextInt(random.nextInt(4) == 0 ? MOST_WORKERS : 8);
     Placement placement = new Placement(workers, _ -> random.nextInt(workers));
-    Tuning tuning = Tuning.DEFAULT.withMostHuddles(1 + random.nextInt(4));
+    Tuning tuning = new Tuning();
+    tuning.mostHuddles = 1 + random.nextInt(4);
     if (random.nextInt(8) > 0) {
-      tuning =
-          tuning.withPolicies(List.of(Policy.values()[random.nextInt(Policy.values().length)]));
+      tuning.policies = List.of(Policy.values()[random.nextInt(Policy.values().length)]);
     }
-    tuning = tuning.withSprintsPerWorker(SPRINTS_PER_WORKER[random.nextInt(3)]);
-    tuning = tuning.withTellingCount(1 + random.nextInt(20));
+    tuning.sprintsPerWorker = SPRINTS_PER_WORKER[random.nextInt(3)];
+    tuning.tellingCount = 1 + random.nextInt(20);
     switch (random.nextInt(12)) {
-      case 0 -> tuning = tuning.withPrefixCount(1 + random.nextInt(50));
-      case 1 -> tuning = tuning.withPrefixBytes(random.nextInt(50_000));
-      case 2 -> tuning = tuning.withCacheBytes(random.nextInt(2_000));
+      case 0 -> tuning.prefixCount = 1 + random.nextInt(50);
+      case 1 -> tuning.prefixBytes = random.nextInt(50_000);
+      case 2 -> tuning.cacheBytes = random.nextInt(2_000);
       default -> {}
     }
     return new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);

@@ -76,6 +76,7 @@ class SchedulerTest {
               """));
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Tuning tuning = new Tuning();
   private BatchSimulator cluster;
   private long position;
   private int requestCount;
@@ -162,7 +163,8 @@ class SchedulerTest {
 
   @Test
   void aHuddleThatWouldOverfillItsHostIsGivenUpBeforeItRuns() {
-    start(16, Tuning.DEFAULT.withPolicies(List.of(Policy.HUDDLE_FIRST)).withPrefixBytes(2 << 20));
+    tuning.prefixBytes = 2 << 20;
+    start(16, Policy.HUDDLE_FIRST);
     open(2_001);
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 
@@ -171,10 +173,7 @@ class SchedulerTest {
   }
 
   private void start(int workerCount, Policy policy) {
-    start(workerCount, Tuning.DEFAULT.withPolicies(List.of(policy)));
-  }
-
-  private void start(int workerCount, Tuning tuning) {
+    tuning.policies = List.of(policy);
     cluster =
         new BatchSimulator(
             RELAYS.program(), Placement.even(workerCount), tuning, new HashMap<>(), random);

@@ -17,8 +17,8 @@ enum Alarm {
   WAITING;
 
   /** Whether any says that there is work left. */
-  static boolean isAnyPendingIn(Tally tally) {
-    return (tally.alarmBits() & ~FOUND.bitIf(true) & ~WAITING.bitIf(true)) != 0;
+  static boolean isAnyPending(int alarmBits) {
+    return (alarmBits & ~FOUND.bitIf(true) & ~WAITING.bitIf(true)) != 0;
   }
 
   int bitIf(boolean isRaised) {

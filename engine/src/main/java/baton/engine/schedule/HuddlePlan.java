@@ -114,6 +114,16 @@ final class HuddlePlan {
     return hosts[transaction] != NO_HOST;
   }
 
+  BitSet hostedBy(int worker) {
+    BitSet hosted = new BitSet();
+    for (int transaction = 0; transaction < hosts.length; transaction++) {
+      if (hosts[transaction] == worker) {
+        hosted.set(transaction);
+      }
+    }
+    return hosted;
+  }
+
   /** The host that the others will wait for, if there is one, or else {@link #NO_HOST}. */
   int overloadedHost() {
     return largest.transactionCount >= OVERLOADING_COUNT ? largest.host : NO_HOST;

@@ -45,8 +45,8 @@ final class Inbox {
     for (ByteReader in : delivery.broadcasts()) {
       while (in.hasMore()) {
         switch (Kind.readFrom(in)) {
-          case RETRACTION -> speculation.retract(readNumber(in), readNumber(in));
-          case DUPLICATE -> speculation.cancel(readNumber(in));
+          case RETRACTION -> speculation.stays().retract(readNumber(in), readNumber(in));
+          case DUPLICATE -> speculation.stays().cancel(readNumber(in));
           case ABORT -> {
             aborts.add(readNumber(in));
             aborts.add(readNumber(in));
@@ -65,7 +65,7 @@ final class Inbox {
   int readMessages(Delivery delivery, boolean acceptsOffers) {
     this.acceptsOffers = acceptsOffers;
     for (int i = 0; i < aborts.size(); i += 2) {
-      speculation.abort(aborts.getInt(i), aborts.getInt(i + 1));
+      speculation.stays().abort(aborts.getInt(i), aborts.getInt(i + 1));
     }
     aborts.clear();
     int count = 0;

@@ -26,6 +26,11 @@ final class Outbox {
     this.counters = counters;
   }
 
+  /** Whether this round has a message so far that will make something run. */
+  boolean hasWork() {
+    return messageCount > asideCount;
+  }
+
   void finishRound(int alarmBits, long foundTypeBits, long work, long digest) {
     counters.setContinuationsInFlight(continuationCount);
     exchange.finishRound(

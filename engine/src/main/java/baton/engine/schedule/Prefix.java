@@ -41,9 +41,8 @@ final class Prefix {
   private final Outbox outbox;
   private final Sprints sprints;
   private final Tuning tuning;
-  private final PolicyChooser.Choice choice;
+  private final Approach approach;
   private final Guess guess;
-  private final int expectedLastRound;
   private final Scouts scouts;
   private final Speculation speculation;
   private final Ledger ledger;
@@ -63,30 +62,21 @@ final class Prefix {
   private long digest;
   private boolean wasTiedByChance;
 
-  Prefix(
-      Worksite site,
-      Window window,
-      Exchange exchange,
-      Tuning tuning,
-      PolicyChooser.Choice choice,
-      Guess guess,
-      int expectedLastRound,
-      boolean copies) {
-    this.expectedLastRound = expectedLastRound;
+  Prefix(Worksite site, Window window, Exchange exchange, Tuning tuning, Approach approach) {
     this.site = site;
     this.window = window;
     outbox = new Outbox(exchange, site.self(), site.counters());
     sprints = new Sprints(exchange, site.self());
     this.tuning = tuning;
-    this.choice = choice;
-    this.guess = guess;
-    scouts = new Scouts(site, outbox, tuning.mostHuddles() > 0);
+    this.approach = approach;
+    guess = approach.guess();
+    scouts = new Scouts(site, outbox, tuning.mostHuddles > 0);
     Belongings belongings = new Belongings(site, outbox, window.count());
     speculation =
         new Speculation(
-            site, window, outbox, scouts, belongings, tuning.prefixBytes(), this::turnsHot);
+            site, window, outbox, scouts, belongings, tuning.prefixBytes, this::turnsHot);
     ledger = new Ledger(site, window, outbox);
-    lending = new Lending(site, outbox, copies);
+    lending = new Lending(site, outbox, approach.lendsCopies());
     inbox = new Inbox(site, speculation, ledger, lending, belongings, scouts);
   }
 
@@ -112,7 +102,7 @@ final class Prefix {
   }
 
   void start() {
-    site.tracker().beginPrefix(choice.first());
+    site.tracker().beginPrefix(approach.choice().first());
     site.tracker().beginRound();
     window.forEachOwnSubmission(
         (submission, transaction) -> {
@@ -134,7 +124,7 @@ final class Prefix {
       return;
     }
     Hop hop = Hop.readFrom(Kind.readFrom(in), in, site.entityTypes());
-    Speculation.Carrier onward =
+    Publisher.Carrier onward =
         (worker, next) -> sprints.passOn(leg, speculation.alarmBits(), worker, next);
     if (!leg.mayGoOn()) {
       speculation.arrive(hop);
@@ -159,7 +149,7 @@ final class Prefix {
       return Alarm.OVERFULL.isRaisedIn(tally) ? Progress.OVERFULL : Progress.SPOILED;
     }
     guess.follow(tally, roundCount);
-    if (tally.messageCount() > 0 || Alarm.isAnyPendingIn(tally)) {
+    if (tally.messageCount() > 0 || Alarm.isAnyPending(tally.alarmBits())) {
       lastBusyRound = roundCount;
       return run(delivery);
     }
@@ -172,34 +162,13 @@ final class Prefix {
   }
 
   void discard() {
-    speculation.dropAll();
+    speculation.stays().dropAll();
   }
 
   private Progress run(Delivery delivery) {
     boolean isHuddling = phase == Phase.REPORTING;
-    site.tracker().beginRound();
-    if (Alarm.HOT.isRaisedIn(delivery.tally())) {
-      scouts.guessing();
-    }
-    SortedMap<Integer, byte[]> reports = inbox.readBroadcasts(delivery);
-    if (isHuddling) {
-      huddle(
-          new HuddlePlan(
-              reports, window.count(), site.placement().workerCount(), guess.huddlesEveryone()));
-    }
-    roundWork = inbox.readMessages(delivery, false);
-    ledger.judge();
-    scouts.register();
-    boolean endsGuess = !isHuddling && guess.endsWith(delivery.tally(), roundCount, policy());
-    if (endsGuess && policy() == Policy.REPAIR_LATE && guessCount == 0) {
-      guessCount++;
-      speculation.putHotObjectsRight();
-      endsGuess = false;
-    }
-    phase = endsGuess ? Phase.REPORTING : Phase.RUNNING;
-    if (guess.isBeingCutShort()) {
-      scouts.atHorizon();
-    }
+    takeIn(delivery, isHuddling);
+    phase = !isHuddling && guessEndsInHuddle(delivery.tally()) ? Phase.REPORTING : Phase.RUNNING;
     // A report must be the last word of its round, and loans must arrive before any visit to them.
     boolean isOrdinary = phase == Phase.RUNNING && !isHuddling;
     boolean maySprint = isOrdinary && isSparse(delivery.tally().messageCount());
@@ -209,7 +178,7 @@ final class Prefix {
     }
     scouts.take(guess.presentShortcut(), roundCount);
     runVisits(maySprint);
-    if (isDense && roundCount == expectedLastRound) {
+    if (isDense && roundCount == approach.expectedLastRound()) {
       return offer();
     }
     if (phase == Phase.REPORTING) {
@@ -219,8 +188,39 @@ final class Prefix {
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
   }
 
+  private void takeIn(Delivery delivery, boolean isHuddling) {
+    site.tracker().beginRound();
+    if (Alarm.HOT.isRaisedIn(delivery.tally())) {
+      scouts.guessing();
+    }
+    SortedMap<Integer, byte[]> reports = inbox.readBroadcasts(delivery);
+    if (isHuddling) {
+      int workerCount = site.placement().workerCount();
+      huddle(new HuddlePlan(reports, window.count(), workerCount, guess.huddlesEveryone()));
+    }
+    roundWork = inbox.readMessages(delivery, false);
+    ledger.judge();
+    scouts.register();
+  }
+
+  /** A guess that ends without a huddle is put right here and now. */
+  private boolean guessEndsInHuddle(Tally tally) {
+    if (!guess.endsWith(tally, roundCount, policy())) {
+      return false;
+    }
+    if (policy() == Policy.REPAIR_LATE && guessCount == 0) {
+      guessCount++;
+      speculation.putHotObjectsRight();
+      return false;
+    }
+    if (guess.isBeingCutShort()) {
+      scouts.atHorizon();
+    }
+    return true;
+  }
+
   private boolean isSparse(long messageCount) {
-    return messageCount < (long) tuning.sprintsPerWorker() * site.placement().workerCount();
+    return messageCount < (long) tuning.sprintsPerWorker * site.placement().workerCount();
   }
 
   private void runVisits(boolean maySprint) {
@@ -254,7 +254,7 @@ final class Prefix {
         (submission, transaction) -> {
           if (submission instanceof Submission.Call call
               && plan.isHuddled(transaction)
-              && !speculation.isCancelled(transaction)) {
+              && !speculation.stays().isCancelled(transaction)) {
             outbox.hop(plan.hostOf(transaction), firstHop(call, transaction));
             site.counters().increment(Counter.REEXECUTIONS);
           }
@@ -267,16 +267,20 @@ final class Prefix {
     scouts.huddled();
     site.counters().increment(Counter.HUDDLES);
     site.counters().add(Counter.SECOND_HUDDLES, huddleCount == 2 ? 1 : 0);
-    site.counters().add(Counter.HUDDLE_CAPS, huddleCount == tuning.mostHuddles() ? 1 : 0);
+    site.counters().add(Counter.HUDDLE_CAPS, huddleCount == tuning.mostHuddles ? 1 : 0);
   }
 
   /** Says how the prefix ends, if this round turns out to have left nothing to do. */
   private Progress offer() {
     site.counters().increment(Counter.OFFERS);
-    long ownDigest = speculation.offerOutcomes();
-    lending.sendHome();
-    site.replicas().spread(site.timelines(), outbox);
     int alarmBits = speculation.alarmBits() | Alarm.WAITING.bitIf(ledger.hasWaiting());
+    long ownDigest = 0;
+    // If it is bound to fail, an object may be hot, and then hold what cannot be encoded.
+    if (!outbox.hasWork() && !Alarm.isAnyPending(alarmBits)) {
+      ownDigest = speculation.endings().offer(outbox);
+      lending.sendHome();
+      site.replicas().spread(site.timelines(), outbox);
+    }
     outbox.finishRound(alarmBits, site.tracker().foundTypeBits(), roundWork, ownDigest);
     phase = Phase.OFFERING;
     return Progress.CLOSING;
@@ -286,11 +290,11 @@ final class Prefix {
   private Progress settle(Delivery delivery) {
     digest = delivery.tally().digest();
     countCalls();
-    speculation.freeParkedFrames();
+    speculation.endings().freeParkedFrames();
     inbox.readBroadcasts(delivery);
     inbox.readMessages(delivery, true);
     noteHottestKeys();
-    site.timelines().commit(tuning.cacheBytes());
+    site.timelines().commit(tuning.cacheBytes);
     ledger.answerWaiting();
     if (!Alarm.WAITING.isRaisedIn(delivery.tally())) {
       return Progress.SETTLED;
@@ -308,18 +312,18 @@ final class Prefix {
   }
 
   private void abandon() {
-    speculation.dropAll();
+    speculation.stays().dropAll();
     site.timelines().rollBack();
-    site.timelines().commit(tuning.cacheBytes());
+    site.timelines().commit(tuning.cacheBytes);
   }
 
   private boolean turnsHot(Timeline timeline) {
-    return huddleCount < tuning.mostHuddles()
+    return huddleCount < tuning.mostHuddles
         && policy().turnsHot(timeline, guessCount, roundsSinceHuddle);
   }
 
   private Policy policy() {
-    return choice.policyAfter(roundCount, criticalPathWork);
+    return approach.choice().policyAfter(roundCount, criticalPathWork);
   }
 
   private Hop firstHop(Submission.Call call, int transaction) {

@@ -2,7 +2,6 @@ package baton.engine.schedule;
 
 import baton.steps.Undo;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.function.Predicate;
 
@@ -12,7 +11,7 @@ import java.util.function.Predicate;
  */
 final class Rewinder {
   private final Undo undo;
-  private final BitSet dueTransactions;
+  private final Stays stays;
   private final Predicate<Timeline> turnsHot;
 
   /** Rewound stays with writes that may still be to undo. */
@@ -21,10 +20,9 @@ final class Rewinder {
   private boolean hasHotObject;
   private boolean isSpoiled;
 
-  /** Sets a bit of {@code dueTransactions} for each stay that must run again. */
-  Rewinder(Undo undo, BitSet dueTransactions, Predicate<Timeline> turnsHot) {
+  Rewinder(Undo undo, Stays stays, Predicate<Timeline> turnsHot) {
     this.undo = undo;
-    this.dueTransactions = dueTransactions;
+    this.stays = stays;
     this.turnsHot = turnsHot;
   }
 
@@ -38,12 +36,12 @@ final class Rewinder {
   }
 
   /** Undoes all that a hot object did, and has its visitors run again, in order. */
-  void putRight(Timeline timeline, Stay[] stays) {
+  void putRight(Timeline timeline) {
     int[] visitors = timeline.visitors.toArray();
     timeline.rollBack(undo);
     for (int visitor : visitors) {
-      if (stays[visitor] != null) {
-        restart(stays[visitor], 0);
+      if (stays.of(visitor) instanceof Stay stay) {
+        restart(stay, 0);
       }
     }
   }
@@ -148,7 +146,7 @@ final class Rewinder {
     if (stay.rewoundHop < earlierHop && stay.lastWrite != null) {
       leftovers.push(stay);
     }
-    dueTransactions.set(stay.transaction);
+    stays.due.set(stay.transaction);
   }
 
   private boolean mayRewind(Timeline timeline) {

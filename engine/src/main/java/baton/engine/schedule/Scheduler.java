@@ -61,9 +61,9 @@ public final class Scheduler {
     this.tuning = tuning;
     this.effects = effects;
     exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
-    chooser = new PolicyChooser(tuning.policies(), tuning.tellingCount(), placement.workerCount());
-    sizer = new PrefixSizer(tuning.prefixCount(), placement.workerCount());
-    horizon = new Horizon(tuning.tellingCount() / 4);
+    chooser = new PolicyChooser(tuning.policies, tuning.tellingCount, placement.workerCount());
+    sizer = new PrefixSizer(tuning.prefixCount, placement.workerCount());
+    horizon = new Horizon(tuning.tellingCount / 4);
     site = Worksite.of(program, self, placement, new Overlay(store), tuning, counters);
   }
 
@@ -180,18 +180,13 @@ public final class Scheduler {
   private void startPrefix(long position, int mostTransactions) {
     window = window.startingAt(position, mostTransactions);
     window = window.startingAt(position, chooser.pick(window.count()));
-    PolicyChooser.Choice choice = chooser.choice(window.count());
-    Guess guess = horizon.newGuess(window.count());
-    prefix =
-        new Prefix(
-            site,
-            window,
-            exchange,
-            tuning,
-            choice,
-            guess,
+    Approach approach =
+        new Approach(
+            chooser.choice(window.count()),
+            horizon.newGuess(window.count()),
             finale.expectedRound(),
             prefixesUntilCopies == 0);
+    prefix = new Prefix(site, window, exchange, tuning, approach);
     prefix.start();
   }
 

@@ -4,109 +4,28 @@ import java.util.List;
 
 /**
  * Settings that change the speed and never a result. The sizes in bytes may differ between workers;
- * the rest must not.
- *
- * @param policies those to choose from, with the one to start on first
- * @param mostHuddles after this many in one prefix, repair alone finishes it
- * @param sprintsPerWorker with fewer messages than this for each worker, hops skip the rounds
- * @param tellingCount a prefix with fewer transactions teaches nothing about how to run the next
- * @param prefixCount the most transactions to run at once
- * @param prefixBytes a prefix that holds more than this on one worker starts again at half the size
- * @param cacheBytes the encoded size of the entities that stay decoded between batches
+ * the rest must not. Set them before making a scheduler, and then leave them.
  */
-public record Tuning(
-    List<Policy> policies,
-    int mostHuddles,
-    int sprintsPerWorker,
-    int tellingCount,
-    int prefixCount,
-    long prefixBytes,
-    long cacheBytes) {
-  public static final Tuning DEFAULT =
-      new Tuning(
-          List.of(
-              Policy.HUDDLE_EARLY, Policy.REPAIR_ALONE, Policy.REPAIR_LATE, Policy.HUDDLE_FIRST),
-          4,
-          2,
-          256,
-          1 << 22,
-          1L << 30,
-          32 << 20);
+public final class Tuning {
+  /** Those to choose from, with the one to start on first. */
+  public List<Policy> policies =
+      List.of(Policy.HUDDLE_EARLY, Policy.REPAIR_ALONE, Policy.REPAIR_LATE, Policy.HUDDLE_FIRST);
 
-  public Tuning withPolicies(List<Policy> policies) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
+  /** After this many in one prefix, repair alone finishes it. */
+  public int mostHuddles = 4;
 
-  public Tuning withMostHuddles(int mostHuddles) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
+  /** With fewer messages than this for each worker, hops skip the rounds. */
+  public int sprintsPerWorker = 2;
 
-  public Tuning withSprintsPerWorker(int sprintsPerWorker) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
+  /** A prefix with fewer transactions teaches nothing about how to run the next. */
+  public int tellingCount = 256;
 
-  public Tuning withTellingCount(int tellingCount) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
+  /** The most transactions to run at once. */
+  public int prefixCount = 1 << 22;
 
-  public Tuning withPrefixCount(int prefixCount) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
+  /** A prefix that holds more than this on one worker starts again at half the size. */
+  public long prefixBytes = 1L << 30;
 
-  public Tuning withPrefixBytes(long prefixBytes) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
-
-  public Tuning withCacheBytes(long cacheBytes) {
-    return new Tuning(
-        policies,
-        mostHuddles,
-        sprintsPerWorker,
-        tellingCount,
-        prefixCount,
-        prefixBytes,
-        cacheBytes);
-  }
+  /** The encoded size of the entities that stay decoded between batches, and of the replicas. */
+  public long cacheBytes = 32 << 20;
 }

@@ -31,7 +31,7 @@ record Worksite(
     Runner runner = program.newRunner(tracker);
     Timelines timelines = new Timelines(self, placement, overlay, runner);
     Replicas replicas =
-        new Replicas(program.entityTypes(), runner, placement.workerCount(), tuning.cacheBytes());
+        new Replicas(program.entityTypes(), runner, placement.workerCount(), tuning.cacheBytes);
     tracker.attach(timelines, replicas, runner.undo());
     return new Worksite(
         self,

@@ -44,7 +44,7 @@ public final class FaultSimulation {
     }
     if (seed % 4 == 0) {
       // Such small batches then count, so policies have trials and generations hand on lessons.
-      cluster.settings.tuning = cluster.settings.tuning.withTellingCount(2);
+      cluster.settings.tuning.tellingCount = 2;
     }
     ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);
@@ -160,7 +160,7 @@ public final class FaultSimulation {
     settings.maxUnconfirmedBytes = 256L << random.nextInt(16);
     settings.slownessMillis = 4_000;
     settings.logPatienceMillis = 1_500 << random.nextInt(3);
-    settings.tuning = settings.tuning.withCacheBytes(1L << random.nextInt(24));
+    settings.tuning.cacheBytes = 1L << random.nextInt(24);
     return settings;
   }
 }

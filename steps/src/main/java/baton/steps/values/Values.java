@@ -151,8 +151,13 @@ public final class Values {
   /** Names the entities that this one's state refers to. It costs as much as encoding it. */
   public void forEachReference(Entity entity, Consumer<Entity> action) {
     stateWriter.listen(action);
-    encode(entity);
-    stateWriter.listen(null);
+    try {
+      encode(entity);
+    } catch (Unencodable _) {
+      // A guess leaves the writes of aborted transactions in place. Those named so far will do.
+    } finally {
+      stateWriter.listen(null);
+    }
   }
 
   /** Fills in a shell. It journals nothing and runs none of the application's code. */

@@ -11,7 +11,7 @@ public final class Settings {
   /** The limits of the batches that this worker opens while it leads. */
   public Limits limits = Limits.DEFAULT;
 
-  public Tuning tuning = Tuning.DEFAULT;
+  public final Tuning tuning = new Tuning();
 
   /** A cluster that starts from cold waits a little longer while it has fewer workers than this. */
   public int expectedWorkers = 1;
