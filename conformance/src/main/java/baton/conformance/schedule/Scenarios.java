@@ -38,6 +38,12 @@ public final class Scenarios {
         BothForms.of(ApplicationReader.fromSources(resource("/schedule/Gallery.java")));
   }
 
+  /** Loaded when first needed. */
+  private static final class Markets {
+    static final BothForms FORMS =
+        BothForms.of(ApplicationReader.fromSources(resource("/schedule/Market.java")));
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -135,6 +141,31 @@ public final class Scenarios {
       calls.add(Call.of("Gallery", "tour", rooms, random.nextInt(100)));
     }
     return numbered("gallery", Galleries.FORMS, calls);
+  }
+
+  /** Long and mostly alike, so that a scheduler has time to learn from it. */
+  public static Scenario market(SplittableRandom random) {
+    int stalls = 1 + random.nextInt(6);
+    int shoppers = 50 * (1 + random.nextInt(12));
+    int oddsOfSurprise = 5 + random.nextInt(200);
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, stalls).forEach(n -> calls.add(Call.of("Market", "openStall", "t" + n)));
+    for (int from = 0; from < shoppers; from += 50) {
+      calls.add(Call.of("Market", "arrive", from, from + 50));
+    }
+    for (int turn = 0; turn < 500; turn++) {
+      String shopper = "s" + random.nextInt(shoppers);
+      String stall = "t" + random.nextInt(1 + random.nextInt(stalls));
+      calls.add(
+          switch (random.nextInt(oddsOfSurprise)) {
+            case 0 -> Call.of("Market", "tip", shopper, shoppers);
+            case 1 -> Call.of("Market", "list", "a" + random.nextInt(9), turn);
+            case 2 -> Call.of("Market", "browse", List.of("a" + turn % 9, "r" + turn, "a0"));
+            case 3 -> Call.of("Market", "buy", shopper, stall, turn, true);
+            default -> Call.of("Market", "buy", shopper, stall, turn, false);
+          });
+    }
+    return numbered("market", Markets.FORMS, calls);
   }
 
   private static Call walk(SplittableRandom random, int from, int knots) {

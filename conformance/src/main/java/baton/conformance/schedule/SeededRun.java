@@ -47,6 +47,40 @@ public final class SeededRun {
     return seeded.totals;
   }
 
+  /** Like {@link #run}, but on one cluster that learns from every one of many even batches. */
+  public static Map<Counter, Long> runSteadily(Scenario scenario, long seed) {
+    SeededRun seeded = new SeededRun(scenario, new SplittableRandom(seed));
+    seeded.runSteadily();
+    return seeded.totals;
+  }
+
+  private void runSteadily() {
+    Map<StateKey, byte[]> stored = new HashMap<>();
+    Tuning tuning = new Tuning();
+    tuning.tellingCount = 4;
+    tuning.sprintsPerWorker = random.nextInt(2);
+    if (random.nextBoolean()) {
+      tuning.policies = List.of(Policy.HUDDLE_EARLY);
+    }
+    Placement placement = Placement.even(2 + random.nextInt(30));
+    BatchSimulator cluster =
+        new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
+    int batchSize = 10 + random.nextInt(30);
+    for (int from = 0; from < log.size(); from += batchSize) {
+      runBatch(cluster, from, Math.min(log.size(), from + batchSize));
+    }
+    finish(cluster, stored);
+  }
+
+  /** Returns its digest. */
+  private long runBatch(BatchSimulator cluster, int from, int to) {
+    BatchSimulator.Result result = cluster.run(SerialRun.batchOf(from, to), log.subList(from, to));
+    for (int position = from; position < to; position++) {
+      serial.check(position, result.replies().get(position - from));
+    }
+    return result.digest();
+  }
+
   private Result runLog() {
     Map<StateKey, byte[]> stored = new HashMap<>();
     long digest = 0;
@@ -54,12 +88,7 @@ public final class SeededRun {
     BatchSimulator cluster = newCluster(stored);
     for (int from = 0, to; from < log.size(); from = to) {
       to = Math.min(log.size(), from + longestBatch / 2 + 1 + random.nextInt(longestBatch));
-      BatchSimulator.Result result =
-          cluster.run(SerialRun.batchOf(from, to), log.subList(from, to));
-      for (int position = from; position < to; position++) {
-        serial.check(position, result.replies().get(position - from));
-      }
-      digest += result.digest();
+      digest += runBatch(cluster, from, to);
       if (random.nextInt(16) == 0) {
         retire(cluster);
         cluster = newCluster(stored);
@@ -67,13 +96,17 @@ public final class SeededRun {
         cluster.cut();
       }
     }
+    finish(cluster, stored);
+    return new Result(digest, stored);
+  }
+
+  private void finish(BatchSimulator cluster, Map<StateKey, byte[]> stored) {
     retire(cluster);
     StateText.difference(serial.state(), scenario.forms().describe(stored))
         .ifPresent(
             difference -> {
               throw new AssertionError("the final state differs at " + difference);
             });
-    return new Result(digest, stored);
   }
 
   private BatchSimulator newCluster(Map<StateKey, byte[]> stored) {

@@ -39,6 +39,15 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  void whatIsLearntFromSteadyTrafficChangesNoAnswer() {
+    Findings<Counter> report = ScheduleCampaign.runSteadily(Seeds.first(40));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(List.of(Counter.SHORTCUTS, Counter.RECALLS, Counter.REPLICAS))
+        .allMatch(counter -> report.totals().get(counter) > 0);
+  }
+
+  @Test
   void everySeedEqualsTheSerialRunAndEveryRarePathRuns() {
     Findings<Counter> report = ScheduleCampaign.run(Seeds.first(2_000));
 
