@@ -72,6 +72,12 @@ time for a sale, median (maximum) of 10 runs of 100,000 new sales, with every an
 The target was 2. It is met like for like by CPU time (by the wall clock, 2.2 and 1.5, with errors of up to 40%), and
 **missed against a bare Java call**.
 
+A second look, at 3dc0caa and a load of 20 to 40, gave 2.4 for both sizes (937 against 2,234 ns, and 1,944 against 4,601). In a profile of the
+compiled checkout with 1,000 buyers, 27% is the application's own scan for seats, and 26% is the host finding entities by key in a hash table, which
+the plain run mostly does by following a pointer. Reading the call is 6%, checking that values may pass as they are is 6%, and nothing else is over 4%.
+Taking out the lists' read barrier and the loop meter, by hand, changed nothing that four alternate runs could show: each variant ranged over about 2,500 to
+3,500 ns. So we left it. What would help is a reference that remembers its cell, and that belongs to the host, which evicts and lends them.
+
 - The largest message of a checkout is 184 bytes, with a 36-character ID (target 256).
 - A loop that builds a list sends at most 110, 111, 111 and 112 bytes for 10, 100, 1,000 and 10,000 calls. Our
   first version called one wallet and sent one message in all: the frame moved in with the wallet.
