@@ -2,8 +2,10 @@ package baton.compiler.code;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -26,6 +28,14 @@ public final class Instructions {
 
   public static List<MethodInsnNode> calls(MethodNode method) {
     return of(method, MethodInsnNode.class);
+  }
+
+  /** The jumps that test two references with {@code ==}. */
+  public static List<JumpInsnNode> identityTests(MethodNode method) {
+    return of(method, JumpInsnNode.class).stream()
+        .filter(
+            jump -> jump.getOpcode() == Opcodes.IF_ACMPEQ || jump.getOpcode() == Opcodes.IF_ACMPNE)
+        .toList();
   }
 
   public static void replace(MethodNode method, AbstractInsnNode old, Code replacement) {

@@ -3,7 +3,6 @@ package baton.compiler.entities;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
-import static org.objectweb.asm.Opcodes.IF_ACMPNE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.Pass;
@@ -47,10 +46,7 @@ public final class BindApi implements Pass {
   }
 
   private static void compareByName(Method method, Hierarchy hierarchy) {
-    List<JumpInsnNode> comparisons =
-        Instructions.of(method.node(), JumpInsnNode.class).stream()
-            .filter(jump -> jump.getOpcode() == IF_ACMPEQ || jump.getOpcode() == IF_ACMPNE)
-            .toList();
+    List<JumpInsnNode> comparisons = Instructions.identityTests(method.node());
     Flow flow = comparisons.isEmpty() ? null : new Flow(method, hierarchy);
     for (JumpInsnNode jump : comparisons) {
       if (Types.isEntity(flow.operand(jump, 0).type(), hierarchy)

@@ -78,8 +78,7 @@ public final class CallGraph {
         || className.startsWith("baton/steps/run/")
         || className.startsWith("baton/steps/journal/")
         || className.startsWith("baton/steps/values/")
-        || className.startsWith("baton/steps/meter/")
-        || className.startsWith("baton/steps/values/");
+        || className.startsWith("baton/steps/meter/");
   }
 
   private static boolean takesObjects(String descriptor) {

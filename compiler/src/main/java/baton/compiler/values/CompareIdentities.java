@@ -33,10 +33,7 @@ final class CompareIdentities {
   }
 
   private void rewrite(Method method) {
-    List<JumpInsnNode> jumps =
-        Instructions.of(method.node(), JumpInsnNode.class).stream()
-            .filter(jump -> jump.getOpcode() == IF_ACMPEQ || jump.getOpcode() == IF_ACMPNE)
-            .toList();
+    List<JumpInsnNode> jumps = Instructions.identityTests(method.node());
     Flow flow = jumps.isEmpty() ? null : new Flow(method, hierarchy);
     for (JumpInsnNode jump : jumps) {
       Slot left = flow.operand(jump, 1);

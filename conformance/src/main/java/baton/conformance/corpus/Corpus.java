@@ -43,10 +43,15 @@ public final class Corpus {
   private static final Pattern SHARING_WORKFLOW =
       Pattern.compile("(?s)  // > (?:shares|forbidden)\n  @[^{]*\\s(\\w+)\\(\\) \\{.*?\n  }\n");
 
+  /** Several tests and campaigns of one process need it, and javac is most of its cost. */
+  private static final class Compiled {
+    static final List<Subject> SUBJECTS = Draft.compileTogether(drafts());
+  }
+
   private Corpus() {}
 
   public static List<Subject> load() {
-    return Draft.compileTogether(drafts());
+    return Compiled.SUBJECTS;
   }
 
   public static List<Draft> drafts() {

@@ -13,6 +13,7 @@ import baton.steps.codec.Unencodable;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
@@ -231,12 +232,7 @@ final class StepRunner implements Runner {
 
   @Override
   public byte[] encode(Entity entity) {
-    Context outer = Context.install(execution);
-    try {
-      return execution.values.encode(entity);
-    } finally {
-      Context.install(outer);
-    }
+    return asCurrent(() -> execution.values.encode(entity));
   }
 
   @Override
@@ -255,9 +251,13 @@ final class StepRunner implements Runner {
   }
 
   String json(Entity entity) {
+    return asCurrent(() -> execution.values.json(entity));
+  }
+
+  private <T> T asCurrent(Supplier<T> work) {
     Context outer = Context.install(execution);
     try {
-      return execution.values.json(entity);
+      return work.get();
     } finally {
       Context.install(outer);
     }
