@@ -64,3 +64,15 @@ The machine was at a load of 70 to 105 on 32 cores throughout, so nothing here i
 | --- | --- |
 | `bin/baton differ` | 0 of 160 applications differ |
 | `bin/baton differ --programs 10000 --seed 1 --threads 10` | 0 of 10,000 differ, in 791 s: 183,010 commits, 26,990 aborts, 16,142 over a limit, none unsupported or refused, 1.9 million messages |
+
+## Campaigns after the later fixes
+
+| command | at | result |
+| --- | --- | --- |
+| `bin/baton differ` | 597dc8e | 0 of 170 applications differ |
+| `bin/baton differ --programs 1000 --seed 30000` | 597dc8e | 0 differ: 18,315 commits, 2,685 aborts, 193,312 messages |
+| `bin/baton differ --programs 1500 --sharing`, whose programs now also read and grow other entities' lists | just before 3dc0caa | 0 differ: 27,672 commits, 1,903 unsupported, 432 programs refused |
+| `bin/baton simulate schedule --seeds 1200 --seed 5000`, and 3,000 seeds of the `Gallery` scenario | 597dc8e | no mismatch |
+
+Those who made the fixes ran these, so they are not an independent check. No test plants a bug that throws while suspending. Running the
+suite with only the first JIT tier, to make it cheaper on two cores, saved a tenth of its CPU time and took longer, so that was dropped.
