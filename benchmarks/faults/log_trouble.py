@@ -134,6 +134,14 @@ class Cluster:
         return firewall([f"meta skgid {group_of(f'log-{one}')} tcp dport {self.ports(two)}"
                          for one, two in ((log, other), (other, log))])
 
+    def part(self, side, other_side):
+        """Cuts every node on one side from every node on the other."""
+        def ports(name):
+            first = int(self.nodes()[name]["address"].split(":")[1])
+            return f"{first}-{first + (1 if name.startswith('worker') else 2)}"
+        return firewall([f"meta skgid {group_of(one)} tcp dport {ports(two)}"
+                         for pair in itertools.product(side, other_side) for one, two in (pair, pair[::-1])])
+
     def isolate(self, log):
         return firewall([f"meta skgid {group_of(f'log-{log}')}", f"tcp dport {self.ports(log)}"])
 
@@ -165,12 +173,17 @@ class Cluster:
                 yield
 
     def strike(self, fault, log):
+        workers = [f"worker-{(log + step) % WORKERS}" for step in range(WORKERS)]
+        logs = [f"log-{(log + step) % 3}" for step in range(3)]
         return {
             "cut": self.cut,
             "cut-replies": lambda log: self.cut(log, only=f"tcp sport {self.ports(log)}"),
             "cut-some": lambda log: self.cut(log, workers=WORKERS // 2),
             "cut-between": lambda log: self.cut_between(log, (log + 1) % 3),
             "cut-and-freeze": lambda log: self.freeze_beside(self.cut, log),
+            "two-workers-apart": lambda _: self.part(workers[:1], workers[1:2]),
+            "two-workers-from-log": lambda _: self.part(workers[:2], logs),
+            "split": lambda _: self.part(workers[1:] + logs[:1], workers[:1] + logs[1:]),
             "isolate": self.isolate,
             "slow": self.slow,
             "slow-and-freeze": lambda log: self.freeze_beside(self.slow, log),
@@ -243,7 +256,8 @@ if __name__ == "__main__":
     parser.add_argument("--faults", default="cut,cut-replies,cut-some,slow",
                         help="also cut-between (two log nodes), isolate, freeze, cut-and-freeze and"
                              " slow-and-freeze, and any after blackout-then- or ragged-blackout-then-."
-                             " Each strikes the three log nodes in turn")
+                             " Each strikes the three log nodes in turn. So do two-workers-apart,"
+                             " two-workers-from-log and split, with the workers from the same number on")
     parser.add_argument("--seconds", type=int, default=10, help="how long a fault lasts")
     parser.add_argument("--rest", type=int, default=15, help="seconds between faults")
     parser.add_argument("--rate", type=int, default=1000, help="requests a second")

@@ -101,7 +101,8 @@ final class Leadership {
   void tick(Monitor monitor) {
     chain.tick();
     long durable = sequencer.durablePosition();
-    doctor.tick(monitor, !going || durable < sequencer.openedPosition(), durable);
+    doctor.noteBatches(!going || durable < sequencer.openedPosition(), durable);
+    doctor.tick(monitor, archivist.isLate());
     if (going) {
       archivist.tick();
       steward.tick(archivist.latest(), sequencer.openedPosition() - firstPosition);

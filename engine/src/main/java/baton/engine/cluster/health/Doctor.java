@@ -50,16 +50,20 @@ public final class Doctor {
   }
 
   /** {@code isWaiting}: for a restore, or for a batch to become durable beyond that position. */
-  public void tick(Monitor monitor, boolean isWaiting, long durablePosition) {
+  public void noteBatches(boolean isWaiting, long durablePosition) {
     if (!isWaiting || durablePosition != waitingAtPosition) {
       waitingAtPosition = durablePosition;
       waitingSince = environment.now();
     }
+  }
+
+  /** Small batches go through the leader alone, and then only a late snapshot shows a cut. */
+  public void tick(Monitor monitor, boolean isSnapshotLate) {
     if (channel.roster().size() == 1 || hasDismissed || !turn.isDue(periodMillis)) {
       return;
     }
     List<Vitals> all = monitor.subtree();
-    if (environment.now() - waitingSince >= STALL_MILLIS
+    if (isSnapshotLate || environment.now() - waitingSince >= STALL_MILLIS
         || all.stream().anyMatch(each -> each.reach().isTroubled())) {
       channel.send(Tree.LEADER, new Message.ProbeLog());
       dismiss(cutOff(all), Notice.DISMISSED_AS_CUT_OFF);

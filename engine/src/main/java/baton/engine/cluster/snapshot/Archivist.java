@@ -80,6 +80,11 @@ public final class Archivist {
     return latest;
   }
 
+  /** Whether the snapshot under way has taken as long as the time between two. */
+  public boolean isLate() {
+    return draft != null && environment.realMillis() - lastCutMillis > periodMillis;
+  }
+
   public void tick() {
     cutIfDue();
     trimmer.tick();
