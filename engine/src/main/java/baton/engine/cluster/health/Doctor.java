@@ -63,7 +63,8 @@ public final class Doctor {
       return;
     }
     List<Vitals> all = monitor.subtree();
-    if (isSnapshotLate || environment.now() - waitingSince >= STALL_MILLIS
+    if (isSnapshotLate
+        || environment.now() - waitingSince >= STALL_MILLIS
         || all.stream().anyMatch(each -> each.reach().isTroubled())) {
       channel.send(Tree.LEADER, new Message.ProbeLog());
       dismiss(cutOff(all), Notice.DISMISSED_AS_CUT_OFF);
