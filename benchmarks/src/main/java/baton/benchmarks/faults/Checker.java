@@ -6,6 +6,7 @@ import baton.steps.Limits;
 import baton.testkit.Call;
 import baton.testkit.Reply;
 import baton.testkit.Testkit;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -107,8 +108,11 @@ final class Checker {
   private void replay(List<Observation> serial) {
     for (Observation seen : serial) {
       boolean committed = Wire.isCommitted(seen.reply());
-      Reply given =
-          new Reply(committed, seen.reply().get(committed ? "result" : "error").toString());
+      var outcome = seen.reply().get(committed ? "result" : "error");
+      if (!committed && outcome.deepCopy() instanceof ObjectNode error) {
+        outcome = error.without("trace"); // Only `baton dev` adds one.
+      }
+      Reply given = new Reply(committed, outcome.toString());
       if (trustsLimits && !committed && BATONS_OWN_ABORTS.contains(given.errorType())) {
         continue;
       }

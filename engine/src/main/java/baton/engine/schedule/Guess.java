@@ -67,7 +67,7 @@ final class Guess {
       return false;
     }
     if (presentShortcut() != Shortcut.NONE) {
-      wasCutShort = round == shortcut.lastRound();
+      wasCutShort = round > shortcut.round();
       return wasCutShort;
     }
     fruitlessRounds = Alarm.FOUND.isRaisedIn(tally) ? 0 : fruitlessRounds + 1;

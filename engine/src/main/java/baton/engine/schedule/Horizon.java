@@ -43,15 +43,17 @@ final class Horizon {
         transactionCount,
         shortGuessesLeft > 0 ? lastFindRound : Guess.UNKNOWN,
         roundsWithFullGuess - lastFindRound > 2 * HUDDLE_ROUNDS,
-        nextShortcut());
+        nextShortcut(transactionCount));
   }
 
   /** A shortcut is judged against a short guess without one, so that comes first. */
-  private Shortcut nextShortcut() {
-    if (shortGuessesLeft == 0 || roundsWithShortGuess == 0 || !plainTrials.isDue()) {
+  private Shortcut nextShortcut(int transactionCount) {
+    if (shortGuessesLeft == 0
+        || roundsWithShortGuess == 0
+        || !plainTrials.isDue(transactionCount)) {
       return Shortcut.NONE;
     }
-    return followingTrials.isDue() && followingShortcut != Shortcut.NONE
+    return followingTrials.isDue(transactionCount) && followingShortcut != Shortcut.NONE
         ? followingShortcut
         : shortcut;
   }
@@ -60,7 +62,7 @@ final class Horizon {
   void learn(Guess guess, int transactionCount, int rounds) {
     if (guess.tookShortcut()) {
       shortGuessesLeft--;
-      judge(guess.shortcut(), roundsWithShortGuess - rounds);
+      judge(guess.shortcut(), transactionCount, roundsWithShortGuess - rounds);
     } else if (guess.wasCutShort()) {
       roundsWithShortGuess = rounds;
       plainTrials.skipped();
@@ -73,21 +75,24 @@ final class Horizon {
     } else if (fullGuessesLeft > 0) {
       fullGuessesLeft--;
     } else if (transactionCount >= smallestTellingCount && guess.lastFindRound() != Guess.UNKNOWN) {
+      // One rare transaction can hide a shortcut, and the trials will drop one that is outdated.
+      if (guess.foundShortcut() != Shortcut.NONE || guess.lastFindRound() < lastFindRound) {
+        shortcut = guess.foundShortcut();
+        followingShortcut = guess.foundFollowingShortcut();
+      }
       lastFindRound = guess.lastFindRound();
       roundsWithFullGuess = rounds;
-      shortcut = guess.foundShortcut();
-      followingShortcut = guess.foundFollowingShortcut();
       roundsWithShortGuess = 0;
       shortGuessesLeft = SHORT_GUESSES_IN_A_ROW;
     }
   }
 
-  private void judge(Shortcut taken, int savedRounds) {
+  private void judge(Shortcut taken, int transactionCount, int savedRounds) {
     if (taken.followedBits() == 0) {
-      plainTrials.learn(savedRounds);
+      plainTrials.learn(transactionCount, savedRounds);
       followingTrials.skipped();
     } else {
-      followingTrials.learn(savedRounds);
+      followingTrials.learn(transactionCount, savedRounds);
     }
   }
 

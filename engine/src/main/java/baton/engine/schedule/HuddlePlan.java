@@ -2,6 +2,8 @@ package baton.engine.schedule;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,13 +53,15 @@ final class HuddlePlan {
   private final int workerCount;
 
   /**
-   * Each transaction that is {@code heldBack} is reported as if it had a hot object of its own. If
-   * the guess is cut short, so is every shared object: its conflicts are yet to come.
+   * Each transaction that is held back is reported as if it had a hot object of its own. If the
+   * guess is cut short, so is every shared object: its conflicts are yet to come.
    */
-  static byte[] report(Timelines timelines, BitSet heldBack, Guess guess) {
+  static byte[] report(Timelines timelines, Scouts scouts, Guess guess) {
     BitSet writtenTypes = timelines.writtenTypes();
     ByteWriter out = new ByteWriter();
-    heldBack.stream()
+    out.writeUnsigned(scouts.leads().size() / 2);
+    scouts.leads().forEach(out::writeInt);
+    scouts.heldBack().stream()
         .forEach(
             held -> out.writeBoolean(true).writeUnsigned(1).writeUnsigned(1).writeUnsigned(held));
     for (Timeline timeline : timelines.inPrefix()) {
@@ -89,7 +93,13 @@ final class HuddlePlan {
     parents = new int[transactionCount];
     Arrays.setAll(parents, transaction -> transaction);
     List<SharedObject> objects = new ArrayList<>();
-    reports.forEach((holder, report) -> link(holder, new ByteReader(report), objects));
+    Int2IntMap firstByLead = new Int2IntOpenHashMap();
+    reports.forEach(
+        (holder, bytes) -> {
+          ByteReader report = new ByteReader(bytes);
+          linkLeads(report, firstByLead);
+          link(holder, report, objects);
+        });
     Group[] groupsByRoot = anchor(objects);
     List<Group> huddles = countHuddles(groupsByRoot);
     huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
@@ -141,6 +151,24 @@ final class HuddlePlan {
     return (largest.host + 1 + transaction % Math.max(1, workerCount - 1)) % workerCount;
   }
 
+  /** Two objects with one hash only make a huddle larger. */
+  private void linkLeads(ByteReader report, Int2IntMap firstByLead) {
+    for (int left = report.readCount(); left > 0; left--) {
+      int lead = report.readInt();
+      int transaction = report.readInt();
+      firstByLead.putIfAbsent(lead, transaction);
+      join(transaction, firstByLead.get(lead));
+    }
+  }
+
+  /** Returns the root of both. */
+  private int join(int first, int second) {
+    int root = rootOf(first);
+    int otherRoot = rootOf(second);
+    parents[Math.max(root, otherRoot)] = Math.min(root, otherRoot);
+    return Math.min(root, otherRoot);
+  }
+
   private void link(int holder, ByteReader report, List<SharedObject> objects) {
     while (report.hasMore()) {
       boolean isHot = report.readBoolean();
@@ -151,9 +179,7 @@ final class HuddlePlan {
       int root = rootOf(visitor);
       for (int i = 1; i < count; i++) {
         visitor += report.readBelow(parents.length);
-        int otherRoot = rootOf(visitor);
-        parents[Math.max(root, otherRoot)] = Math.min(root, otherRoot);
-        root = Math.min(root, otherRoot);
+        root = join(root, visitor);
       }
     }
   }

@@ -9,20 +9,19 @@ import baton.steps.bytes.ByteWriter;
 
 /** Writes one round's messages, which {@link Inbox} reads. */
 final class Outbox {
-  /** A few milliseconds of work, and about half a megabyte. */
-  private static final int MESSAGES_PER_SENDING = 4096;
-
   private final Exchange exchange;
   private final int self;
   private final SchedulerCounters counters;
   private final ByteWriter scratch = new ByteWriter();
   private long messageCount;
   private long asideCount;
+  private int messagesUntilSending;
   private long continuationCount;
 
   Outbox(Exchange exchange, int self, SchedulerCounters counters) {
     this.exchange = exchange;
     this.self = self;
+    messagesUntilSending = exchange.messagesPerSending();
     this.counters = counters;
   }
 
@@ -38,6 +37,7 @@ final class Outbox {
             messageCount - asideCount, alarmBits, foundTypeBits, work + messageCount, digest));
     messageCount = 0;
     asideCount = 0;
+    messagesUntilSending = exchange.messagesPerSending();
     continuationCount = 0;
   }
 
@@ -147,7 +147,9 @@ final class Outbox {
 
   /** Comes before a message is written, since only whole messages may be sent. */
   private void countMessage() {
-    if (++messageCount % MESSAGES_PER_SENDING == 0) {
+    messageCount++;
+    if (--messagesUntilSending == 0) {
+      messagesUntilSending = exchange.messagesPerSending();
       exchange.sendEarly();
     }
   }

@@ -182,7 +182,7 @@ final class Prefix {
       return offer();
     }
     if (phase == Phase.REPORTING) {
-      outbox.report(HuddlePlan.report(site.timelines(), scouts.heldBack(), guess));
+      outbox.report(HuddlePlan.report(site.timelines(), scouts, guess));
     }
     finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
@@ -194,13 +194,22 @@ final class Prefix {
       scouts.guessing();
     }
     SortedMap<Integer, byte[]> reports = inbox.readBroadcasts(delivery);
-    if (isHuddling) {
-      int workerCount = site.placement().workerCount();
-      huddle(new HuddlePlan(reports, window.count(), workerCount, guess.huddlesEveryone()));
-    }
+    HuddlePlan plan = isHuddling ? plan(reports) : null;
     roundWork = inbox.readMessages(delivery, false);
     ledger.judge();
-    scouts.register();
+    scouts.register(isHuddling);
+    if (isHuddling) {
+      huddle(plan);
+    }
+  }
+
+  /** Comes before the round's messages, since those of huddled transactions are void. */
+  private HuddlePlan plan(SortedMap<Integer, byte[]> reports) {
+    int workerCount = site.placement().workerCount();
+    HuddlePlan plan = new HuddlePlan(reports, window.count(), workerCount, guess.huddlesEveryone());
+    noteHottestKeys();
+    speculation.dropHuddled(plan);
+    return plan;
   }
 
   /** A guess that ends without a huddle is put right here and now. */
@@ -247,8 +256,6 @@ final class Prefix {
   }
 
   private void huddle(HuddlePlan plan) {
-    noteHottestKeys();
-    speculation.dropHuddled(plan);
     lending.lend(plan, huddleCount == 0);
     window.forEachOwnSubmission(
         (submission, transaction) -> {

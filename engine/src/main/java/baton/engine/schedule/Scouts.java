@@ -3,6 +3,8 @@ package baton.engine.schedule;
 import baton.steps.EntityType;
 import baton.steps.Outcome;
 import baton.steps.calls.CallBytes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -41,6 +43,9 @@ final class Scouts {
   private Shortcut shortcut = Shortcut.NONE;
   private boolean stopsCalls;
 
+  /** Pairs of an object's hash and a transaction whose scout is still on its way there. */
+  private final IntList leads = new IntArrayList();
+
   /** The keys that the present transaction's scouts have gone to. */
   private final List<String> sentKeys = new ArrayList<>();
 
@@ -56,6 +61,10 @@ final class Scouts {
 
   BitSet heldBack() {
     return heldBack;
+  }
+
+  IntList leads() {
+    return leads;
   }
 
   /** Some object is hot, so an abort may be nothing but a wrong guess. */
@@ -93,6 +102,7 @@ final class Scouts {
     mayHoldBack = false;
     followsAborts = false;
     heldBack.clear();
+    leads.clear();
   }
 
   /** Right after a visit that ran in a round. Returns the outcome to act on. */
@@ -119,15 +129,19 @@ final class Scouts {
     }
   }
 
-  /** Follows a round's arrivals, so that their objects are read in bulk. */
-  void register() {
+  /**
+   * Follows a round's arrivals, so that their objects are read in bulk. Those that come {@code
+   * afterReports} were reported as {@link #leads}, which made their transactions one group.
+   */
+  void register(boolean afterReports) {
     site.timelines().readExpected();
     for (Arrival arrival : arrivals) {
       Timeline timeline = arrival.timeline;
       if (shortcut.covers(timeline.type)) {
         timeline.visitors.add(arrival.transaction);
+        timeline.wasWritten |= afterReports;
         follow(arrival.transaction, timeline);
-      } else if (timeline.encodedBytes <= MOST_OBJECT_BYTES) {
+      } else if (!afterReports && timeline.encodedBytes <= MOST_OBJECT_BYTES) {
         timeline.visitors.add(arrival.transaction);
       }
     }
@@ -143,6 +157,8 @@ final class Scouts {
     for (Reference held : referencesOf(timeline)) {
       if (shortcut.follows(held.type)) {
         send(transaction, held.type, held.key);
+        leads.add(31 * held.key.hashCode() + held.type.number());
+        leads.add(transaction);
       }
     }
   }

@@ -26,11 +26,6 @@ record Shortcut(int round, long typeBits, long followedBits) {
     return followedBits == 0 ? round : round - 1;
   }
 
-  /** The round in which the last scouts arrive. */
-  int lastRound() {
-    return round + (followedBits == 0 ? 1 : 2);
-  }
-
   /** One that leaves out a further round of visits, in which those classes were found. */
   Shortcut earlier(long foundTypeBits) {
     return new Shortcut(round - 1, typeBits | foundTypeBits, typeBits);
