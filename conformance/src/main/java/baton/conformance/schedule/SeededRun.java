@@ -47,7 +47,7 @@ public final class SeededRun {
     return seeded.totals;
   }
 
-  /** Like {@link #run}, but on one cluster that learns from every one of many even batches. */
+  /** Like {@link #run}, but in many even batches, with all that is learnt from them kept. */
   public static Map<Counter, Long> runSteadily(Scenario scenario, long seed) {
     SeededRun seeded = new SeededRun(scenario, new SplittableRandom(seed));
     seeded.runSteadily();
@@ -68,6 +68,12 @@ public final class SeededRun {
     int batchSize = 10 + random.nextInt(30);
     for (int from = 0; from < log.size(); from += batchSize) {
       runBatch(cluster, from, Math.min(log.size(), from + batchSize));
+      if (random.nextInt(12) == 0) {
+        byte[] lessons = cluster.lessons();
+        retire(cluster);
+        cluster = new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
+        cluster.resume(lessons);
+      }
     }
     finish(cluster, stored);
   }

@@ -14,6 +14,11 @@ final class Finale {
     return expectedRound;
   }
 
+  void expect(int round) {
+    expectedRound = round;
+    lastRound = round;
+  }
+
   /** One odd prefix does not change the expectation, but two in a row do. */
   void learn(int round) {
     if (round == lastRound) {

@@ -1,5 +1,8 @@
 package baton.engine.schedule;
 
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+
 /**
  * Learns after how many rounds a guess finds nothing new.
  *
@@ -44,6 +47,24 @@ final class Horizon {
         shortGuessesLeft > 0 ? lastFindRound : Guess.UNKNOWN,
         roundsWithFullGuess - lastFindRound > 2 * HUDDLE_ROUNDS,
         nextShortcut(transactionCount));
+  }
+
+  /** For the next generation, whose first batch is a backlog and no time for a full guess. */
+  void writeTo(ByteWriter out) {
+    out.writeBoolean(shortGuessesLeft > 0 || (fullGuessesLeft == 0 && roundsWithShortGuess > 0));
+    out.writeInt(lastFindRound).writeInt(roundsWithFullGuess).writeInt(roundsWithShortGuess);
+    (plainTrials.isPaused() ? Shortcut.NONE : shortcut).writeTo(out);
+    boolean follows = !plainTrials.isPaused() && !followingTrials.isPaused();
+    (follows ? followingShortcut : Shortcut.NONE).writeTo(out);
+  }
+
+  void readFrom(ByteReader in) {
+    shortGuessesLeft = in.readBoolean() ? SHORT_GUESSES_IN_A_ROW : 0;
+    lastFindRound = in.readInt();
+    roundsWithFullGuess = in.readInt();
+    roundsWithShortGuess = in.readInt();
+    shortcut = Shortcut.readFrom(in);
+    followingShortcut = Shortcut.readFrom(in);
   }
 
   /** A shortcut is judged against a short guess without one, so that comes first. */

@@ -12,7 +12,9 @@ import baton.engine.state.Placement;
 import baton.engine.state.Store;
 import baton.steps.Program;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -114,14 +116,23 @@ public final class Scheduler {
     }
   }
 
-  /** What it has learnt about the traffic, for the next generation. It may be empty. */
+  /** What it has learnt about the traffic, for the next generation. */
   public byte[] lessons() {
-    return chooser.lessons();
+    ByteWriter out = new ByteWriter().writeBytes(chooser.lessons());
+    horizon.writeTo(out);
+    out.writeBytes(site.timelines().changedTypes().toByteArray());
+    return out.writeSigned(finale.expectedRound()).toByteArray();
   }
 
-  /** Before the first batch, and with the same lessons on every worker. */
+  /** Before the first batch, and with the same lessons, or none, on every worker. */
   public void resume(byte[] lessons) {
-    chooser.resume(lessons);
+    ByteReader in = new ByteReader(lessons);
+    if (in.hasMore()) {
+      chooser.resume(in.readBytes());
+      horizon.readFrom(in);
+      site.timelines().changedTypes().or(BitSet.valueOf(in.readBytes()));
+      finale.expect((int) in.readSigned());
+    }
   }
 
   public SchedulerCounters counters() {

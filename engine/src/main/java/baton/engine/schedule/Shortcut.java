@@ -1,6 +1,8 @@
 package baton.engine.schedule;
 
 import baton.steps.EntityType;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 
 /**
  * Ends a guess before its horizon. The last objects that a transaction comes to are often in its
@@ -12,6 +14,15 @@ import baton.steps.EntityType;
  */
 record Shortcut(int round, long typeBits, long followedBits) {
   static final Shortcut NONE = new Shortcut(-1, 0, 0);
+
+  static Shortcut readFrom(ByteReader in) {
+    Shortcut read = new Shortcut((int) in.readSigned(), in.readLong(), in.readLong());
+    return read.equals(NONE) ? NONE : read;
+  }
+
+  void writeTo(ByteWriter out) {
+    out.writeSigned(round).writeLong(typeBits).writeLong(followedBits);
+  }
 
   boolean covers(EntityType type) {
     return (typeBits >>> type.number() & 1) != 0;

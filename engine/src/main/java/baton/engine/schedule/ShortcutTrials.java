@@ -25,6 +25,10 @@ final class ShortcutTrials {
     return prefixesUntilTrial == 0 || transactionCount > 2L * largestFailedCount;
   }
 
+  boolean isPaused() {
+    return prefixesUntilTrial > 0;
+  }
+
   void skipped() {
     prefixesUntilTrial = Math.max(0, prefixesUntilTrial - 1);
   }

@@ -140,6 +140,11 @@ final class Timelines {
     return inPrefix;
   }
 
+  /** The classes, by number, of which an object has ever been changed here. */
+  BitSet changedTypes() {
+    return changedTypes;
+  }
+
   /** Those written in this prefix, and those of which an object has ever been changed here. */
   BitSet writtenTypes() {
     BitSet types = (BitSet) changedTypes.clone();

@@ -90,6 +90,14 @@ public final class BatchSimulator {
     return gather(batch, pieces);
   }
 
+  public byte[] lessons() {
+    return workers.getFirst().scheduler.lessons();
+  }
+
+  public void resume(byte[] lessons) {
+    workers.forEach(worker -> worker.scheduler.resume(lessons));
+  }
+
   /** Cuts a snapshot, which the stores apply at some later time. */
   public void cut() {
     workers.forEach(SimulatedWorker::cut);
