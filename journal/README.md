@@ -20,6 +20,7 @@ pages were written along the way and are not kept up to date, and many of their 
 ## Scheduling and speed
 
 - [Scheduling a batch with a hot object](scheduling.md)
+- [A cheaper batch](a-cheaper-batch.md)
 - [How large a batch should be under overload](batch-size-under-overload.md)
 - [Small batches](small-batches.md)
 - [The main job on one host](one-host.md)

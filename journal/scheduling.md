@@ -150,7 +150,5 @@ more at b1f9208, with counters showing that both ran.
 
 ## What is still slow
 
-- **`tpcc` takes about 100 rounds** under any policy. Its frame parks, so each call is two hops, and the look-up of each
-  stock is not fused with its call, so a line takes about six. Fusing it, and keeping copies of entities that never
-  change, would leave two. Neither was built.
+- `tpcc` took about 100 rounds under any policy. [A later page](a-cheaper-batch.md) halves that, and changes much else here.
 - Prefixes of under 256 transactions teach the chooser nothing, so light traffic keeps whichever policy it has.
