@@ -33,6 +33,8 @@ pages were written along the way and are not kept up to date, and many of their 
 ## Staying right through failures
 
 - [The log engine, and log nodes that come back on an old disk](log-engine.md)
+- [A log node that is cut off or slow](log-node-trouble.md)
+- [Damage to the small files of a log node](log-node-damage.md)
 - [Fencing old leaders with nothing but an ordered log](fencing.md)
 - [Snapshots: deltas in the log, copies to the standbys](snapshots.md)
 - [Failover: quick, without throwing out the healthy](failover.md)

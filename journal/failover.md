@@ -82,7 +82,7 @@ of that was the host's other work.
 **A log node that freezes just after a blackout can stall calls for the whole freeze.** We saw it again, once
 in 7 freezes among blackouts: 6.2 s, from a freeze 0.5 s after the workers began to serve. No worker
 reported a failed append, and we have not found the cause. Without blackouts, the worst of 28 kills and
-freezes at 1,000 a second was 2.85 s.
+freezes at 1,000 a second was 2.85 s. [A later hunt](log-node-trouble.md#a-freeze-just-after-a-blackout) has more.
 
 Cuts between two workers, and workers that are slow only in their own thread, were solved
 [later](slow-and-half-cut-workers.md).

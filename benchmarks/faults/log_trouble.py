@@ -24,6 +24,7 @@ HOME = Path(__file__).resolve().parents[2]
 BATON = str(HOME / "bin/baton")
 WORKERS = 4
 BLKIO = Path("/sys/fs/cgroup/blkio")
+SPREAD_SECONDS = 60  # After a restart one node may lead every stream, for this long.
 RESTART_SECONDS = 16
 SECOND_FAULT_SECONDS = 6
 PATIENCE_SECONDS = 180
@@ -232,7 +233,7 @@ def main(flags, cleanup):
     run("ip", "link", "set", "lo", "up")
     cluster = Cluster(folder, flags.iops, cleanup)
     trials = [(fault, log) for fault in flags.faults.split(",") for log in range(3)]
-    seconds = 10 + sum(flags.seconds + flags.rest + lead_in_seconds(fault) for fault, _ in trials)
+    seconds = SPREAD_SECONDS + 5 + sum(flags.seconds + flags.rest + lead_in_seconds(fault) for fault, _ in trials)
     history = folder / "history.ndjson"
     driver = subprocess.Popen(
         [BATON, "faults", "run", "--running", folder, "--faults", "none", "--history", history,
@@ -245,7 +246,7 @@ def main(flags, cleanup):
         if line.startswith("Sending") and clock_start is None:
             clock_start = time.monotonic()
         if line.startswith("Sending: load"):
-            time.sleep(5)
+            time.sleep(SPREAD_SECONDS)
             windows = strike_all(cluster, trials, flags)
     report(history, clock_start, trials, windows)
     return driver.wait()
