@@ -16,7 +16,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from datetime import datetime
 from pathlib import Path
 
@@ -189,6 +189,7 @@ class Cluster:
             "slow": self.slow,
             "slow-and-freeze": lambda log: self.freeze_beside(self.slow, log),
             "freeze": self.freeze,
+            "nothing": nullcontext,
         }[fault.split("-then-")[-1]](log)
 
 
@@ -221,6 +222,9 @@ def report(history, clock_start, trials, windows):
         times = [start] + [moment for moment in answers if start < moment < end] + [end]
         stall, since = max((later - earlier, earlier) for earlier, later in zip(times, times[1:]))
         waits = [line["answeredNanos"] - line["sentNanos"] for line in seen if start < line["sentNanos"] / 1e9 < end]
+        if not waits:
+            print(f"{fault} log-{log}: the load had ended")
+            continue
         print(f"{fault} log-{log}: a stall of {stall:.1f} s from {since - start:.1f} s on;"
               f" the longest wait was {max(waits) / 1e9:.1f} s")
 
@@ -231,6 +235,8 @@ def main(flags, cleanup):
     if not flags.dir:
         cleanup.callback(shutil.rmtree, folder)
     run("ip", "link", "set", "lo", "up")
+    # If connections were followed only during cuts, one that outlived a cut could slip through the next.
+    run("nft", "table inet follow { chain leaving { type filter hook output priority 0; ct state new accept; }; }")
     cluster = Cluster(folder, flags.iops, cleanup)
     trials = [(fault, log) for fault in flags.faults.split(",") for log in range(3)]
     seconds = SPREAD_SECONDS + 5 + sum(flags.seconds + flags.rest + lead_in_seconds(fault) for fault, _ in trials)
@@ -255,7 +261,7 @@ def main(flags, cleanup):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", default="cut,cut-replies,cut-some,slow",
-                        help="also cut-between (two log nodes), isolate, freeze, cut-and-freeze and"
+                        help="also cut-between (two log nodes), isolate, freeze, nothing, cut-and-freeze and"
                              " slow-and-freeze, and any after blackout-then- or ragged-blackout-then-."
                              " Each strikes the three log nodes in turn. So do two-workers-apart,"
                              " two-workers-from-log and split, with the workers from the same number on")
