@@ -11,6 +11,9 @@ final class Seen {
 
   private static final int INITIAL_CAPACITY = 512;
 
+  /** Up to this many are compared one by one, since a new object's first hash is slow to make. */
+  private static final int FEW = 12;
+
   private Object[] keys = new Object[INITIAL_CAPACITY];
   private int[] hashes = new int[INITIAL_CAPACITY];
 
@@ -21,7 +24,31 @@ final class Seen {
 
   /** The key's number, or {@link #NEW} after giving it the next. */
   int numberOf(Object key, boolean byValue) {
-    int hash = (byValue ? key.hashCode() : System.identityHashCode(key)) * 0x9E3779B9;
+    if (count >= FEW) {
+      return numberByHash(key, byValue);
+    }
+    for (int number = 0; number < count; number++) {
+      if (keys[number] == key || (byValue && key.equals(keys[number]))) {
+        return number;
+      }
+    }
+    keys[count++] = key;
+    if (count == FEW) {
+      for (int number = 0; number < FEW; number++) {
+        Object early = keys[number];
+        hashes[number] = hashOf(early, early instanceof String || early instanceof Long);
+      }
+      fillBuckets();
+    }
+    return NEW;
+  }
+
+  private static int hashOf(Object key, boolean byValue) {
+    return (byValue ? key.hashCode() : System.identityHashCode(key)) * 0x9E3779B9;
+  }
+
+  private int numberByHash(Object key, boolean byValue) {
+    int hash = hashOf(key, byValue);
     int bucket = firstBucket(hash);
     for (; buckets[bucket] != 0; bucket = nextBucket(bucket)) {
       int number = buckets[bucket] - 1;
@@ -43,6 +70,8 @@ final class Seen {
       keys = new Object[INITIAL_CAPACITY];
       hashes = new int[INITIAL_CAPACITY];
       buckets = new int[2 * INITIAL_CAPACITY];
+    } else if (count < FEW) {
+      Arrays.fill(keys, 0, count, null);
     } else {
       for (int number = 0; number < count; number++) {
         keys[number] = null;
@@ -58,6 +87,10 @@ final class Seen {
     keys = Arrays.copyOf(keys, 2 * count);
     hashes = Arrays.copyOf(hashes, 2 * count);
     buckets = new int[4 * count];
+    fillBuckets();
+  }
+
+  private void fillBuckets() {
     for (int number = 0; number < count; number++) {
       int bucket = firstBucket(hashes[number]);
       while (buckets[bucket] != 0) {

@@ -18,6 +18,11 @@ final class Simple<T> extends Kind {
   }
 
   @Override
+  boolean hasBody() {
+    return false;
+  }
+
+  @Override
   @SuppressWarnings("unchecked") // The catalog chose this kind by the value's class.
   void writeHead(ValueWriter out, Object value) {
     writer.accept(out, (T) value);

@@ -150,19 +150,21 @@ public final class ValueReader {
 
   private Object readWhole(Kind kind, long mark) {
     int number = seen.size();
-    if (kind.hasIdentity()) {
+    boolean hasIdentity = kind.hasIdentity();
+    if (hasIdentity) {
       seen.add(null);
     }
     depth++;
     Object value = kind.readHead(this);
     depth--;
-    if (kind.hasIdentity()) {
+    if (hasIdentity) {
       seen.set(number, value);
       Marks.set(value, mark);
     }
-    if (kind.hasBody() && depth >= ValueWriter.DEEPEST_BODY) {
+    boolean hasBody = kind.hasBody();
+    if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {
       waiting.add(new Waiting(kind, value));
-    } else if (kind.hasBody()) {
+    } else if (hasBody) {
       readBody(kind, value);
     } else if (depth == 0) {
       readWaiting();

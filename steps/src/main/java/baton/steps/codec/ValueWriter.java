@@ -92,6 +92,10 @@ public final class ValueWriter {
     } else if (value instanceof Integer number) {
       bytes.writeByte(Tags.INTEGER);
       writeInt(number);
+    } else if (value instanceof CompiledEntity entity && depth > 0 && depth < DEEPEST_HEAD) {
+      count(Sizes.OBJECT_BYTES); // What writeWhole would do, without its calls through the kind.
+      writeTag(catalog.kindOf(entity));
+      writeReference(entity);
     } else {
       writeObject(value, null);
     }
@@ -230,9 +234,10 @@ public final class ValueWriter {
     }
     kind.writeHead(this, value);
     depth--;
-    if (kind.hasBody() && depth >= DEEPEST_BODY) {
+    boolean hasBody = kind.hasBody();
+    if (hasBody && depth >= DEEPEST_BODY) {
       waiting.add(new Waiting(kind, value));
-    } else if (kind.hasBody()) {
+    } else if (hasBody) {
       writeBody(kind, value);
     } else if (depth == 0) {
       writeWaiting();
