@@ -51,6 +51,7 @@ work (a load of 5 to 45 on 32 cores). Every run passed the history checker. [Raw
 | it is cut from everyone; from one peer | not measured | at most 3.1; 0.9 s |
 | its disk held to 40 writes a second | **9.9**, 3.0, 1.9 s | 2.6, 2.1, 1.7 s |
 
+The 3.6 s was the seventh cut in under three minutes. The leading worker made no move, probably having used up its own, and another did.
 Earlier runs of the same design had slow disks stall for up to 3.6 s, and a single request waited up to 4.5 s.
 
 A short stall often means that the node led none of the few streams that four workers use. The script's first cuts leaked:
