@@ -40,6 +40,7 @@ final class Dashboard {
     Map<String, Long> gauges = new TreeMap<>();
     gauges.put("queued_submissions", (long) household.admission().queuedCount());
     gauges.put("unanswered_submissions", (long) household.admission().heldCount());
+    gauges.put("median_round_work_nanos", household.fitness().medianRoundNanos());
     if (current.isEmpty()) {
       return new Status(phase, room, -1, List.of(), List.of(), "", counters, gauges, List.of());
     }

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.schedule.Counter;
 import baton.engine.cluster.batching.Agenda;
 import baton.engine.cluster.batching.Scribe;
 import baton.engine.cluster.batching.Sealer;
@@ -126,7 +127,7 @@ final class Duties {
   /** A broadcast has already been passed on. */
   void receive(int from, Message message) {
     switch (message) {
-      case Message.Packet(byte[] bytes) -> scheduler.receive(from, bytes);
+      case Message.Packet(byte[] bytes) -> receivePacket(from, bytes);
       case Message.Want(long round) -> sealer.want(round);
       case Message.Seal(long round) -> sealer.seal(round, needsCut());
       case Message.Offer offer -> sealer.offered(from, offer);
@@ -147,6 +148,16 @@ final class Duties {
       case Message.ProbeLog _, Message.Dismiss _ ->
           throw new IllegalStateException("not a duty: " + message);
       case Message.Report report -> reports.add(from, report);
+    }
+  }
+
+  /** The packet that ends a round sets off the work of the next. */
+  private void receivePacket(int from, byte[] packet) {
+    long roundsBefore = scheduler.counters().get(Counter.ROUNDS);
+    long startNanos = environment.effects.monotonicNanos();
+    scheduler.receive(from, packet);
+    if (scheduler.counters().get(Counter.ROUNDS) > roundsBefore) {
+      household.fitness().roundTook(environment.effects.monotonicNanos() - startNanos);
     }
   }
 

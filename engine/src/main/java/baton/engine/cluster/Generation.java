@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import java.util.OptionalLong;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
@@ -205,6 +206,16 @@ final class Generation implements Channel, Scheduler.Effects {
   @Override
   public void roundEnded() {
     asLeader(_ -> duties.agenda().roundEnded());
+  }
+
+  @Override
+  public OptionalLong sluggishness() {
+    return household.fitness().sluggishness();
+  }
+
+  @Override
+  public void hostsLargeHuddle() {
+    household.fitness().hostsLargeHuddle();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.health.Fitness;
 import baton.engine.cluster.batching.Admission;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.membership.Standing;
@@ -14,4 +15,4 @@ record Household(
     Admission admission,
     Shelf shelf,
     Library library,
-    Standing standing) {}
+    Standing standing, Fitness fitness) {}

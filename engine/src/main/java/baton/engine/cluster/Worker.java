@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.health.Fitness;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Admission;
@@ -55,7 +56,7 @@ public final class Worker {
     shelf = new Shelf(environment, this::progressed);
     library = new Library(environment, code, this::progressed);
     standing = new Standing(environment);
-    Household household = new Household(environment, post, admission, shelf, library, standing);
+    Household household = new Household(environment, post, admission, shelf, library, standing, new Fitness(environment));
     dashboard = new Dashboard(household);
     career = new Career(household, this::deployStartCode, dashboard::ended);
     leaveReminder = new Every(environment);

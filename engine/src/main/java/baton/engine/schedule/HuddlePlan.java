@@ -88,6 +88,7 @@ final class HuddlePlan {
       SortedMap<Integer, byte[]> reports,
       int transactionCount,
       int workerCount,
+      Hosting hosting,
       boolean takesEveryone) {
     this.workerCount = workerCount;
     parents = new int[transactionCount];
@@ -104,6 +105,7 @@ final class HuddlePlan {
     List<Group> huddles = countHuddles(groupsByRoot);
     huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
     largest = huddles.isEmpty() ? new Group() : huddles.getFirst();
+    largest.host = hosting.choose(largest.host, largest.anchorWeight, largest.transactionCount);
     spread(huddles);
     hosts = new int[transactionCount];
     for (int transaction = 0; transaction < transactionCount; transaction++) {

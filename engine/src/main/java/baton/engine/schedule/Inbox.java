@@ -53,6 +53,7 @@ final class Inbox {
           }
           case WANDERER -> site.wanderers().add(readType(in));
           case REPLICA -> site.replicas().add(readType(in), in.readString(), in.readBytes());
+          case BID -> site.hosting().hear(readNumber(in), in.readUnsigned());
           case REPORT -> reports.put(readNumber(in), in.readBytes());
           case Kind kind -> throw new IllegalStateException(kind + " was broadcast");
         }

@@ -27,6 +27,7 @@ enum Kind {
   DUPLICATE,
   WANDERER,
   REPLICA,
+  BID,
   REPORT;
 
   private static final Kind[] ALL = values();

@@ -75,6 +75,10 @@ final class Outbox {
     toEveryone(Kind.REPORT).writeUnsigned(self).writeBytes(report);
   }
 
+  void bid(long sluggishness) {
+    toEveryone(Kind.BID).writeUnsigned(self).writeUnsigned(sluggishness);
+  }
+
   void claim(int recordKeeper, int transaction, String requestId, long fingerprint) {
     question(recordKeeper, Kind.CLAIM, transaction, requestId).writeLong(fingerprint);
   }

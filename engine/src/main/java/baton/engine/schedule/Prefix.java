@@ -182,6 +182,7 @@ final class Prefix {
       return offer();
     }
     if (phase == Phase.REPORTING) {
+      site.hosting().bid(outbox);
       outbox.report(HuddlePlan.report(site.timelines(), scouts, guess));
     }
     finishRoundUnlessHeld();
@@ -206,7 +207,7 @@ final class Prefix {
   /** Comes before the round's messages, since those of huddled transactions are void. */
   private HuddlePlan plan(SortedMap<Integer, byte[]> reports) {
     int workerCount = site.placement().workerCount();
-    HuddlePlan plan = new HuddlePlan(reports, window.count(), workerCount, guess.huddlesEveryone());
+    HuddlePlan plan = new HuddlePlan(reports, window.count(), workerCount, site.hosting(), guess.huddlesEveryone());
     noteHottestKeys();
     speculation.dropHuddled(plan);
     return plan;

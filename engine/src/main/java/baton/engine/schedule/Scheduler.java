@@ -1,5 +1,6 @@
 package baton.engine.schedule;
 
+import java.util.OptionalLong;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
@@ -30,6 +31,13 @@ public final class Scheduler {
     default void closing() {}
 
     default void roundEnded() {}
+
+    /** How slow this worker is, in any unit that all share. Empty if it should host no more. */
+    default OptionalLong sluggishness() {
+      return OptionalLong.empty();
+    }
+
+    default void hostsLargeHuddle() {}
 
     /** May call {@link #begin} and {@link #cut}. */
     void settled(Settlement settlement);
@@ -66,7 +74,7 @@ public final class Scheduler {
     chooser = new PolicyChooser(tuning.policies, tuning.tellingCount, placement.workerCount());
     sizer = new PrefixSizer(tuning.prefixCount, placement.workerCount());
     horizon = new Horizon(tuning.tellingCount / 4);
-    site = Worksite.of(program, self, placement, new Overlay(store), tuning, counters);
+    site = Worksite.of(program, self, placement, new Overlay(store), tuning, effects, counters);
   }
 
   /**

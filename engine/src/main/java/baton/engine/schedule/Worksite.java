@@ -18,6 +18,7 @@ record Worksite(
     Overlay overlay,
     Wanderers wanderers,
     Replicas replicas,
+    Hosting hosting,
     SchedulerCounters counters) {
 
   static Worksite of(
@@ -26,6 +27,7 @@ record Worksite(
       Placement placement,
       Overlay overlay,
       Tuning tuning,
+      Scheduler.Effects effects,
       SchedulerCounters counters) {
     Tracker tracker = new Tracker(self);
     Runner runner = program.newRunner(tracker);
@@ -43,6 +45,7 @@ record Worksite(
         overlay,
         new Wanderers(program.entityTypes().size()),
         replicas,
+        new Hosting(effects, self, placement.workerCount(), tuning),
         counters);
   }
 }

@@ -1,5 +1,7 @@
 package baton.simulator.batch;
 
+import java.util.OptionalLong;
+import baton.engine.schedule.Counter;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import baton.engine.schedule.Tuning;
@@ -42,6 +44,13 @@ final class SimulatedWorker implements Scheduler.Effects {
   @Override
   public void send(int worker, byte[] packet) {
     network.accept(packet, worker);
+  }
+
+  /** Changes with every round, so that large huddles move about. Some workers do not bid. */
+  @Override
+  public OptionalLong sluggishness() {
+    long bid = (31 * number + 17 * scheduler.counters().get(Counter.ROUNDS)) % 23;
+    return bid % 4 == 0 ? OptionalLong.empty() : OptionalLong.of(bid);
   }
 
   @Override
