@@ -1,6 +1,5 @@
 package baton.engine.cluster;
 
-import baton.engine.schedule.Counter;
 import baton.engine.cluster.batching.Agenda;
 import baton.engine.cluster.batching.Scribe;
 import baton.engine.cluster.batching.Sealer;
@@ -16,6 +15,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
+import baton.engine.schedule.Counter;
 import baton.engine.schedule.Scheduler;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package baton.engine.cluster;
 
-import java.util.OptionalLong;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
@@ -21,6 +20,7 @@ import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** This worker's membership of one generation. It routes events, and all of it ends together. */

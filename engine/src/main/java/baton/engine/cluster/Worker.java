@@ -1,12 +1,12 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.health.Fitness;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Admission;
 import baton.engine.cluster.code.Deployment;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.health.Fitness;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Standing;
 import baton.engine.cluster.port.Halt;
@@ -56,7 +56,9 @@ public final class Worker {
     shelf = new Shelf(environment, this::progressed);
     library = new Library(environment, code, this::progressed);
     standing = new Standing(environment);
-    Household household = new Household(environment, post, admission, shelf, library, standing, new Fitness(environment));
+    Household household =
+        new Household(
+            environment, post, admission, shelf, library, standing, new Fitness(environment));
     dashboard = new Dashboard(household);
     career = new Career(household, this::deployStartCode, dashboard::ended);
     leaveReminder = new Every(environment);

@@ -207,7 +207,9 @@ final class Prefix {
   /** Comes before the round's messages, since those of huddled transactions are void. */
   private HuddlePlan plan(SortedMap<Integer, byte[]> reports) {
     int workerCount = site.placement().workerCount();
-    HuddlePlan plan = new HuddlePlan(reports, window.count(), workerCount, site.hosting(), guess.huddlesEveryone());
+    HuddlePlan plan =
+        new HuddlePlan(
+            reports, window.count(), workerCount, site.hosting(), guess.huddlesEveryone());
     noteHottestKeys();
     speculation.dropHuddled(plan);
     return plan;

@@ -1,6 +1,5 @@
 package baton.engine.schedule;
 
-import java.util.OptionalLong;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
@@ -17,6 +16,7 @@ import baton.steps.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One worker's part in running batches, for one generation. It has no way to survive a lost packet

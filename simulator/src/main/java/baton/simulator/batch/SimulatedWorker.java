@@ -1,6 +1,5 @@
 package baton.simulator.batch;
 
-import java.util.OptionalLong;
 import baton.engine.schedule.Counter;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
@@ -13,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.ObjIntConsumer;
 
 /** A scheduler, and the snapshots that it has cut but its store has not yet applied. */
