@@ -70,14 +70,42 @@ The late stalls did not come back in the next five freezes.
 `--fault kill:hot` could also pick the worker that ran the hot object's huddle instead of its owner. The
 hottest keys are now counted before anything is lent.
 
+## On a machine of its own
+
+With [`failover.sh`](../benchmarks/failover.sh) and the workers' own timings, at 115,000 and 140,000 requests a second
+([the numbers](../docs/results/failover/README.md)). From the first suspicion:
+
+| step | took |
+| --- | --- |
+| the claim | 0.01 to 0.10 s |
+| the replay, of 14,000 to 107,000 requests | 0.2 to 0.95 s |
+| the backlog, in full batches at about 160,000 and 200,000 a second | 1 to 4 s |
+| new standbys, during which a full batch takes 250 to 300 ms in place of 150 | about 2 s |
+
+Replay is little faster than the traffic was, and at 70% of peak each second of stall takes over two more to drain.
+What we changed:
+
+- **The trial was still there.** Capped at 4,096 transactions, it took 248 to 625 ms and 33 to 45 rounds, at the sixteenth
+  batch, in all six recoveries that had a long backlog. The leader now hands its last chooser's lessons to the new
+  generation, which makes no trial for 128 prefixes. None of the next six showed one. It also spares an application
+  whose best policy is not the first from recovering under the wrong one.
+- **Replay joined batches up to four full ones.** Chance ties so many into one huddle. It now stops at half of one.
+  That rests on a busy host's run, where 32,768 requests mostly took 20 to 86 rounds and 8,192 took 10. Not timed on its own.
+- **Survivors keep their places in the grid,** and the last fills the gap. Before, all those after the victim moved up
+  by one, and needed new connections. This matters only above 24 workers, and is not measured.
+- **The producer for claims** is made at the start. A first claim took 120 to 150 ms on a busy host, and a later one 30.
+- **A base waits for the backlog,** as new standbys do. Not measured.
+
 ## Not solved
 
-**The drain is slow when a sixth of the workers is gone.** After a freeze five workers sold about 61,000 a
-second against arrivals of 49,000, and less while new standbys were filled, so p99 took up to 15 s.
+**With little spare capacity the backlog outlasts 10 s.** In both runs in which the machine was short of processors,
+p99 after `kill:hot` had not come back 16 s later. New standbys all fill at once, which takes about 40% of the capacity,
+and a worker starts on that as soon as its own queue has been short for an instant. Pacing them, or a shorter time
+between snapshots, would be next. Neither was tried. The guess's horizon is not handed on either, so a replay's first
+prefix takes 13 to 15 rounds in place of 8.
 
-**The leader's death is not shown at 70% of peak.** In four of its five runs the cluster was saturated before
-the fault, and it stalled again for up to 3 s, seconds after recovering. We did not find out how much
-of that was the host's other work.
+**A worker that has rejoined is nobody's standby,** so after the next failure it fills about three times as many
+partitions as the others, and finishes 5 to 9 s later.
 
 **A log node that freezes just after a blackout can stall calls for the whole freeze.** We saw it again, once
 in 7 freezes among blackouts: 6.2 s, from a freeze 0.5 s after the workers began to serve. No worker

@@ -41,14 +41,18 @@ times the last, from 4 s to 17 minutes. Slow disks and processors were tried onl
 
 ## Cuts
 
-These times are simulated, with the default settings, and are the bounds in `EvictionTest`. None was repeated on
-separate machines.
+"Now" is on one host, with real processes and a firewall, three trials each ([output](../docs/results/failover/worker-cuts.txt)).
+There were four workers, so the split left one. `EvictionTest` has the same with five. None was repeated on separate machines.
 
 | fault | before, on machines | what changed | now |
 | --- | --- | --- | --- |
-| two workers cannot reach each other | a stall every 16 s | An outsider pings every neighbour that it would have, and asks to join only once all have answered | one change of generation in 60 s |
-| two of five cannot reach the log | 12.6 s, one after the other | When work has waited 0.4 s, everyone asks the log the same question. Those that fail for 2.5 s while others succeed go together | under 4 s, once |
-| the majority is split from the rest and from the log | 11.2 s | The minority knocks while it still waits as members, and then gathers for 0.8 s in place of 2 | under 5 s |
+| two workers cannot reach each other | a stall every 16 s | An outsider pings every neighbour that it would have, and asks to join only once all have answered | stalls of 0.2 s or less, and one eviction in 14 s |
+| two of five cannot reach the log | 12.6 s, one after the other | When work has waited 0.4 s, everyone asks the log the same question. Those that fail for 2.5 s while others succeed go together | 1.1, 4.4 and 4.4 s |
+| the majority is split from the rest and from the log | 11.2 s | The minority knocks while it still waits as members, and then gathers for 0.8 s in place of 2 | 2.4, 4.4 and **15.0 s** |
+
+In the third split the log itself served nobody until the cut healed, 12 s after another of its nodes had been split off.
+We did not find out why. At first only a late batch set off the question to the log. But small batches go through the
+leader alone, so two workers were still found one after the other, in 6 and 10 s. A late snapshot now sets it off too.
 
 For the pair we could have kept a list of quarrels in the roster. Pinging needs no memory, and also covers a new
 machine behind a firewall. The 2.5 s is long because a call to a log node that has just died takes 2 s to fail, and that
