@@ -83,6 +83,8 @@ properly, and two others took their places.
 Two settings were not the defaults: the heap was touched at the start, since these machines are slow to fault
 memory in, and `silenceMillis` was 2,000. The second trades away the 2 s target for a frozen worker.
 
+[The stalls have their own page](stalled-paths.md), with the cause and the cure.
+
 ## 1,000 workers on 16 machines
 
 They formed one cluster in under a minute, and loaded 7 million entities in 93 s. On the host that we looked at, a worker peaked
@@ -99,3 +101,25 @@ at 171 MB (186 MB at most) and held about 200 sockets. 128 workers on the same h
 
 We had guessed that the plan's cost would not matter, since it is about 10 ns for each visitor. It does once 62
 workers share 8 cores and have no optimising compiler. The next thing to try is one planner for each row of the grid.
+
+### Third try
+
+We never built that planner. The slow batches' own lines showed three other things.
+
+- **The driver** gave up on any worker that was silent for a second while another answered. With batches of 3 s that is
+  all of them, so it kept sending its requests again. It now allows twice the wait of its newest answer. We found
+  this by reading, and did not measure it alone.
+- **A status for each tick** listed every member, 40 times a second: 17% of an engine's profile. It is now kept.
+- **A round took 90 ms even when nearly empty.** We guessed CPU, and turned the optimising compiler on. The round stayed
+  at 90 ms with 41% of the cores idle, which leaves the packets between hosts. Workers are now numbered by address, so a row
+  shares a host, and above 256 workers the grid has a third leg: 27 packets for each worker, where there were 62.
+  A light round then took about 50 ms, on other machines of the same kind.
+
+| configuration | sold a second | |
+| --- | --- | --- |
+| two legs, heaps that may grow, optimising compiler, scale 0.5, 200,000 in flight | about 65,000 | unaudited; 300 MB each, and 2 GB for the hot worker |
+| three legs, 256 MB each, scale 0.25, 30,000 in flight | 24,957 | audited, after a kill that stopped sales for 7.4 s |
+| three legs, heaps that may grow, scale 1, 400,000 loading requests in flight | none | the hosts ran out of memory at 515 MB a worker |
+
+With rounds this dear only a huge batch is quick, and a huge batch needs one worker with room for its huddle. So the
+rate and the 256 MB pull against each other.

@@ -51,3 +51,23 @@ It now goes by the receipts on the connection that carries the rounds.
 **Stalls began three to four times as often 200 to 300 ms into a snapshot,** when all 128 workers were sending 85 MB to
 three log nodes. Workers now take turns at that. Kafka had also put most of the snapshots' replicas on the same three
 of six nodes, and `Topic` now spreads them.
+
+The next run (2d980d9, default flags, audited) had no stall. Its three minutes had a p99 of 832, 522 and 729 ms, and its
+worst second sold 139,000. We made the three changes together, so their gains are not separated.
+
+## Then the machine that hosts the huddle
+
+What was left came and went with the hot event, which the benchmark replaces every 70 s. Its huddle took 1.4 µs for each
+request of the batch on one machine, 2.5 on a second and 3.0 on a third, and p99 followed: about 300, 450 and 870 ms. Identical work
+cost the workers between 10 and 28% of a core, so these machines differ by more than the factor of two that we had allowed for.
+
+| option | |
+| --- | --- |
+| move the hot partition to a quick worker | needs a new generation, and again for each hot object. Not built |
+| time a drill of arithmetic | we expected it to miss shared caches and sibling threads. Not measured |
+| **lend the hot object to the quickest worker, in each batch** | built (`Hosting`, `Fitness`) |
+
+Each worker follows the median time that it works on a round, and bids it along with its report for the plan. The last
+host gets a discount, since its code is compiled. A second gain is that a new hot event finds a warm host.
+On 36 machines the bids ranged from 0.7 to 1.8 ms. The quickest took the huddle and kept it for all 1,003 batches, at about 1.1 µs
+a request. That trial was not audited, and had no run without the change beside it.
