@@ -12,6 +12,10 @@ import baton.steps.bytes.ByteWriter;
  */
 final class Horizon {
   private static final int SHORT_GUESSES_IN_A_ROW = 128;
+
+  /** A shortcut that keeps working shows that little has changed, and a full guess is slow. */
+  private static final int SHORTCUTS_PER_SHORT_GUESS = 16;
+
   private static final int FEW_SUCCESSES = 16;
   private static final int LONGEST_PAUSE = 1024;
 
@@ -35,6 +39,7 @@ final class Horizon {
   private Shortcut shortcut = Shortcut.NONE;
   private Shortcut followingShortcut = Shortcut.NONE;
   private int roundsWithShortGuess;
+  private long shortcutCount;
 
   /** A prefix smaller than {@code smallestTellingCount} may lack the rarer transactions. */
   Horizon(int smallestTellingCount) {
@@ -82,7 +87,7 @@ final class Horizon {
   /** {@code rounds} is what the whole prefix took. */
   void learn(Guess guess, int transactionCount, int rounds) {
     if (guess.tookShortcut()) {
-      shortGuessesLeft--;
+      shortGuessesLeft -= ++shortcutCount % SHORTCUTS_PER_SHORT_GUESS == 0 ? 1 : 0;
       judge(guess.shortcut(), transactionCount, roundsWithShortGuess - rounds);
     } else if (guess.wasCutShort()) {
       roundsWithShortGuess = rounds;
