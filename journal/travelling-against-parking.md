@@ -29,7 +29,7 @@ The frames of one entity may share objects, so they go or stay together. When so
 must come back anyway. They stay if:
 
 - `this` is live;
-- a live value is mutable. A small list is let through (see below), and so is an exception, if no entity's state can refer to it, because a catch block
+- a live value is mutable. An exception is the one case let through, if no entity's state can refer to it, because a catch block
   that makes calls keeps it live;
 - the message's frames would pass 512 bytes;
 - the rest of the code may call an entity of its own class. We found this one on paper: an entity that calls itself shares its
@@ -60,8 +60,8 @@ every `Entity.get` in a program that never catches `NotFound`, but after the wid
 ## Loops that take their lists along
 
 A for-each loop always parked, since its iterator and the list that it fills are mutable. But an `ArrayList` that no state has held and
-nobody shares can be reached only from the frames that hold it, and those travel together. So one of up to 32 values now goes along, with
-its iterators, within the same 512 bytes. That is so only in a prefix that huddles (see below).
+nobody shares can be reached only from the frames that hold it, and those travel together. So in c9be612 one of up to 32 values went along, with
+its iterators, within the same 512 bytes. **We took that out again.**
 
 | | parked | travelling |
 | --- | --- | --- |
@@ -75,9 +75,10 @@ its iterators, within the same 512 bytes. That is so only in a prefix that huddl
 | p99, ms | 112, 226 | 202, 279 |
 
 The first four rows are `bin/baton study --workers 16 --batch 5000 --scale 0.1`. The rest are two alternate runs of `bin/baton bench` on
-14 cores that others were using (a load of 23 to 48 on 32), so trust the counts and not the times. Travelling halves the rounds, and
-is kept for that. Its price is in repair: a parked frame sends the same calls again after an early answer has changed, so the change stops
-there, while a travelling frame carries the changed value down the whole chain. The peak rate was not measured either way. Since repair is what
-suits `tpcc`, lists now travel only under the policies that huddle.
+14 cores that others were using (a load of 23 to 48 on 32), so trust the counts and not the times. Travelling halves the rounds.
+Its price is in repair: a parked frame sends the same calls again after an early answer has changed, so the change stops
+there, while a travelling frame carries the changed value down the whole chain. The peak rate was not measured either way.
 
-Iterators over `List.of` and other collections still park.
+Repair is what suits `tpcc`, so for a while lists travelled only under the policies that huddle, where a short guess already skips most of
+those hops. Then the whole test suite ran, and showed that a loop's messages now grew with its list, from 126 to 246 bytes. They must not,
+so loops park.

@@ -21,14 +21,6 @@ public interface Host {
    */
   void reenter(Cell cell);
 
-  /**
-   * Whether frames should travel even with their lists. That saves hops, but carries any repaired
-   * answer through all the visits that follow.
-   */
-  default boolean prefersFewHops() {
-    return true;
-  }
-
   /** Whether other workers may have this entity too, for as long as nobody writes it. */
   default boolean hasCopies(Cell cell) {
     return false;

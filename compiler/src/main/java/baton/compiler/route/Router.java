@@ -30,10 +30,6 @@ public final class Router {
           "java/util/stream/BaseStream",
           "java/lang/Appendable");
 
-  /** A frame takes a small list of its own along, and its place in that list. */
-  private static final List<String> MAY_BE_SMALL_LISTS =
-      List.of("java/util/ArrayList", "java/util/Iterator", "java/util/ListIterator");
-
   private final Hierarchy hierarchy;
   private final Reentry reentry;
 
@@ -68,7 +64,6 @@ public final class Router {
   private boolean isNeverValue(Type type) {
     return type.getSort() == Type.ARRAY
         || (type.getSort() == Type.OBJECT
-            && !MAY_BE_SMALL_LISTS.contains(type.getInternalName())
             && NEVER_VALUES.stream().anyMatch(t -> hierarchy.isSubtype(type.getInternalName(), t)));
   }
 

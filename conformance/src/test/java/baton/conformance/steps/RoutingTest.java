@@ -45,13 +45,8 @@ class RoutingTest {
                 return get(Node.class, "a").tick() + text.length();
               }
               @Workflow public static int loop(int turns) {
-                List<Integer> seen = new LinkedList<>();
-                for (int i = 0; i < turns; i++) seen.add(get(Node.class, "a").tick());
-                return seen.size();
-              }
-              @Workflow public static int each(List<String> keys) {
                 List<Integer> seen = new ArrayList<>();
-                for (String key : keys) seen.add(get(Node.class, key).tick());
+                for (int i = 0; i < turns; i++) seen.add(get(Node.class, "a").tick());
                 return seen.size();
               }
               record Wish(String key, int extra) {}
@@ -119,14 +114,6 @@ class RoutingTest {
   void aLookupAndItsCallAreOneHopEvenFromAParkedFrame() {
     network.run("Node.loop [2]");
     assertThat(network.route()).containsExactly("Node/a", "back", "Node/a", "back");
-  }
-
-  @Test
-  void aLoopTakesItsListsAlongWhileTheyAreSmall() {
-    network.run("Node.each [[\"a\", \"b\", \"a\"]]");
-    assertThat(network.route()).containsExactly("Node/a", "Node/b", "Node/a");
-    network.run("Node.each [[" + "\"a\", \"b\", ".repeat(100) + "\"a\"]]");
-    assertThat(network.largestMessageBytes()).isLessThan(80);
   }
 
   @Test

@@ -102,7 +102,6 @@ final class Prefix {
   }
 
   void start() {
-    site.tracker().beginPrefix(approach.choice().first());
     site.tracker().beginRound();
     window.forEachOwnSubmission(
         (submission, transaction) -> {

@@ -19,7 +19,6 @@ final class Tracker implements Host {
   private List<Timeline> inHand;
   private Timeline current;
   private int fromMark;
-  private boolean prefersFewHops;
   private long foundTypeBits;
   private long absentTypeBits;
 
@@ -56,15 +55,6 @@ final class Tracker implements Host {
   /** The classes, by number modulo 64, of the new objects that were come to in this round. */
   long foundTypeBits() {
     return foundTypeBits;
-  }
-
-  void beginPrefix(Policy policy) {
-    prefersFewHops = !policy.isRepair();
-  }
-
-  @Override
-  public boolean prefersFewHops() {
-    return prefersFewHops;
   }
 
   void beginRound() {

@@ -1,7 +1,7 @@
 package baton.steps.codec;
 
 /** The tags that stand for no {@link Kind}. Stored state has them, so they never change. */
-public final class Tags {
+final class Tags {
   static final int NULL = 0;
 
   /** A string or an object that was met before, by its number. */
@@ -21,9 +21,6 @@ public final class Tags {
 
   /** In an array, a count, and then the null or the string that occurs so many times in a row. */
   static final int RUN = 7;
-
-  /** In place of a value in a frame, where there are no runs: an iterator over a list. */
-  public static final int CURSOR = RUN;
 
   static final int FIRST_BUILT_IN = 8;
   static final int FIRST_OWN = 104;

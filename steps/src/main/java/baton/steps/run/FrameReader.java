@@ -2,9 +2,7 @@ package baton.steps.run;
 
 import baton.Entity;
 import baton.steps.bytes.ByteReader;
-import baton.steps.codec.Tags;
 import baton.steps.codec.ValueReader;
-import baton.steps.util.Cursor;
 
 /** Reads what a {@link FrameWriter} wrote. */
 public final class FrameReader {
@@ -75,7 +73,7 @@ public final class FrameReader {
     if (values == null) {
       values = execution.values.reader(in);
     }
-    return in.skipIf(Tags.CURSOR) ? Cursor.read(values) : values.readValue();
+    return values.readValue();
   }
 
   Object[] readObjects() {

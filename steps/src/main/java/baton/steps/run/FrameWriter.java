@@ -3,9 +3,7 @@ package baton.steps.run;
 import baton.Entity;
 import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.Tags;
 import baton.steps.codec.ValueWriter;
-import baton.steps.util.Cursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -101,12 +99,7 @@ public final class FrameWriter {
       values = execution.values.writer(out);
       values.listen(noting);
     }
-    if (value instanceof Cursor<?> cursor) {
-      out.writeByte(Tags.CURSOR);
-      cursor.write(values);
-    } else {
-      values.writeValue(value);
-    }
+    values.writeValue(value);
   }
 
   void writeObjects(Object[] objects) {

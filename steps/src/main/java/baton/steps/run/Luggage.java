@@ -1,12 +1,7 @@
 package baton.steps.run;
 
 import baton.steps.Cell;
-import baton.steps.codec.Sizes;
-import baton.steps.journal.Marks;
-import baton.steps.util.ArrayList;
-import baton.steps.util.Cursor;
 import java.util.Collection;
-import java.util.List;
 
 /** Judges what a frame holds, to decide whether it may travel. */
 public final class Luggage {
@@ -16,27 +11,13 @@ public final class Luggage {
    */
   static final int MAX_BYTES = Integer.getInteger("baton.travellingBytes", 512);
 
-  /** The longest list that a frame takes along. */
-  private static final int MOST_ELEMENTS = 32;
-
-  /** A list whose quick size bound is over this is not worth encoding to see whether it fits. */
-  private static final int LOOSEST_BOUND_BYTES = 16 << 10;
-
   private final Execution execution;
 
   /** The cell of the entity that the frames being judged belong to, or null. */
-  private Cell owner;
-
-  private final List<Cursor<?>> cursors = new java.util.ArrayList<>();
+  Cell owner;
 
   Luggage(Execution execution) {
     this.execution = execution;
-  }
-
-  /** Begins to judge the frames of that entity, or of none. */
-  void begin(Cell owner) {
-    this.owner = owner;
-    cursors.clear();
   }
 
   /** The mask has the bit of each entity type that the frame may still call, modulo 64. */
@@ -54,33 +35,8 @@ public final class Luggage {
       return owner == null
           && !execution.program.isTracing()
           && execution.values.canTravelAlone(exception);
-    } else if (value instanceof Cursor<?> cursor) {
-      return cursor.listIfInStep() instanceof Object list && admits(list) && isFirst(cursor);
-    } else if (value.getClass() == ArrayList.class) {
-      return isOwnAndSmall((ArrayList<?>) value);
     }
     return !isLongList(value) && execution.values.canTravel(value);
-  }
-
-  /** A list that no state has held and nobody shares can be reached only from these frames. */
-  private boolean isOwnAndSmall(ArrayList<?> list) {
-    long mark = list.batonMark();
-    if (Marks.isFrozen(mark)
-        || Marks.isKept(mark)
-        || list.size() > MOST_ELEMENTS
-        || !execution.host.prefersFewHops()) {
-      return false;
-    }
-    long sizeBound = 0;
-    for (int i = 0; i < list.size() && sizeBound < LOOSEST_BOUND_BYTES; i++) {
-      sizeBound += Sizes.ofFree(list.get(i), 0);
-    }
-    return sizeBound < LOOSEST_BOUND_BYTES;
-  }
-
-  /** A cursor that two variables hold would arrive as two. */
-  private boolean isFirst(Cursor<?> cursor) {
-    return !cursors.contains(cursor) && cursors.add(cursor);
   }
 
   /** Spares a loop from examining a long constant list at every hop. */

@@ -76,7 +76,7 @@ final class Messages {
   /** Takes off and writes one entity's frames, or else none of them. */
   private boolean writeUpToBoundary(
       Continuation rest, Boundary above, ByteWriter out, int sizeLimit) {
-    luggage.begin(above.cell);
+    luggage.owner = above.cell;
     Frame end = rest.top;
     for (; end != null && end.site != Frame.BOUNDARY; end = end.caller) {
       if (!end.canTravel(luggage)) {

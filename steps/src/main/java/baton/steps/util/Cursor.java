@@ -1,14 +1,12 @@
 package baton.steps.util;
 
-import baton.steps.codec.ValueReader;
-import baton.steps.codec.ValueWriter;
 import java.util.ListIterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
 
 /** An iterator over a {@link TrackedList}. */
-public final class Cursor<E> implements ListIterator<E> {
+final class Cursor<E> implements ListIterator<E> {
   private final TrackedList<E> list;
   private int next;
   private int last = -1;
@@ -18,24 +16,6 @@ public final class Cursor<E> implements ListIterator<E> {
     this.list = list;
     this.next = next;
     expectedChanges = list.changes();
-  }
-
-  /** Null unless the cursor is at rest in a list that has not changed behind it. */
-  public Object listIfInStep() {
-    return list instanceof ArrayList && expectedChanges == list.changes() ? list : null;
-  }
-
-  /** Only a frame that travels writes a cursor. It cannot be stored, or passed to an entity. */
-  public void write(ValueWriter out) {
-    out.writeValue(list);
-    out.writeInt(next);
-    out.writeInt(last);
-  }
-
-  public static Cursor<?> read(ValueReader in) {
-    Cursor<?> cursor = new Cursor<>(in.read(), in.readInt());
-    cursor.last = in.readInt();
-    return cursor;
   }
 
   /**

@@ -1,4 +1,4 @@
-/** A frame may take its own small lists along, but every alias must still be one. */
+/** Wherever a loop keeps its lists and iterators, every alias must still be one. */
 public class Main extends Boxes {
   static class Shelf extends Entity {
     List<Integer> kept = new ArrayList<>(List.of(1));
