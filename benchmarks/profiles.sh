@@ -14,14 +14,14 @@ down() {
 
 up() {
   down
-  bin/baton cluster up "examples/$1/src/main/java" --workers "${WORKERS:-12}" \
+  bin/baton cluster up "examples/$1/src/main/java" --workers "${WORKERS:-16}" \
     --dir "$scratch/cluster" --port "${PORT:-9000}" >/dev/null
 }
 
 # PROFILE SCALE WARM_UP_SECONDS RATES [FLAG...]
 run() {
   echo "$1, scale $2${5:+ ${*:5}}"
-  timeout 100 bin/baton bench --running "$scratch/cluster" --out "$scratch" --profile "$1" \
+  timeout 150 bin/baton bench --running "$scratch/cluster" --out "$scratch" --profile "$1" \
     --scale "$2" --warmup "$3" --rate "$4" --seconds 5 --in-flight 30000 "${@:5}" \
     2>&1 | awk '
     /^offered/ { line = " " $2 " " $4 }
@@ -38,29 +38,30 @@ for group in "$@"; do
   case $group in
     tickets)
       up kestrel
-      run express 0.1 20 100000,200000
-      run uniform 0.1 0 150000,280000
-      run all-hot 0.05 0 40000,90000
+      run uniform 0.1 25 200000,320000
+      run checkout 0.1 5 150000,260000
+      run express 0.1 10 150000,260000
+      run all-hot 0.05 5 60000,90000,140000
       ;;
     contention)
       up kestrel
-      run stadium 0.1 20 60000,120000,200000
-      run pick 0.1 5 10000,30000,60000
+      run stadium 0.1 20 80000,160000,260000
+      run pick 0.1 10 20000,50000,100000,160000
       ;;
     gentle)
       up kestrel
-      run checkout 0.05 20 50000
+      run checkout 0.05 25 50000
       run checkout-with-long 0.05 5 50000
-      run checkout 0.01 5 20000 --batch 1
-      run checkout 0.01 0 1000
+      run checkout 0.01 10 20000,60000 --batch 1
+      run checkout 0.01 5 1000
       ;;
     transfers)
       up transfers
-      run transfers 1 15 100000,210000
-      run transfers-setters 1 5 100000,200000
+      run transfers 1 15 210000,320000
+      run transfers-setters 1 10 110000,220000
       ;;
-    tpcc) up tpcc && run tpcc 1 15 10000,50000 ;;
-    chains) up chains && run chains 1 15 60000,160000 ;;
+    tpcc) up tpcc && run tpcc 1 35 40000,52000,70000 ;;
+    chains) up chains && run chains 1 25 155000,220000 ;;
     loops)
       up loops
       run loops-100 0.1 5 100
