@@ -18,6 +18,7 @@ record Worksite(
     Overlay overlay,
     Wanderers wanderers,
     Replicas replicas,
+    Namesakes namesakes,
     Hosting hosting,
     SchedulerCounters counters) {
 
@@ -45,6 +46,7 @@ record Worksite(
         overlay,
         new Wanderers(program.entityTypes().size()),
         replicas,
+        new Namesakes(program.entityTypes()),
         new Hosting(effects, self, placement.workerCount(), tuning),
         counters);
   }
