@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjIntConsumer;
 
 /**
  * Keeps each request ID to one effect. A transaction sets off at once, while its claim goes to the
@@ -78,15 +77,6 @@ final class Ledger {
       judge(unjudged.get(i), records[i], claimed);
     }
     unjudged.clear();
-  }
-
-  /** The request IDs that were new, each with its transaction. */
-  void forEachWinner(ObjIntConsumer<String> action) {
-    winners.values().forEach(claim -> action.accept(claim.name.key(), claim.asker.transaction));
-  }
-
-  List<String> someWinners(int count) {
-    return winners.values().stream().limit(count).map(claim -> claim.name.key()).toList();
   }
 
   void record(int transaction, Reply reply) {

@@ -114,14 +114,11 @@ final class Lending {
    * Creating an object, as the last thing that a transaction does, cannot send it back to the
    * huddle. So it may as well leave for that, and make its reply here.
    */
-  private boolean isCreatedLast(Timeline timeline) {
-    if (timeline.encoded != Timeline.ABSENT || timeline.visitors.count() != 1) {
-      return false;
-    }
-    if (timeline.lastWrite == null) {
-      return timeline.type.equals(site.namesakes().usual());
-    }
-    return timeline.lastWrite.stay.lastVisit instanceof Visit last
+  private static boolean isCreatedLast(Timeline timeline) {
+    return timeline.encoded == Timeline.ABSENT
+        && timeline.visitors.count() == 1
+        && timeline.lastWrite != null
+        && timeline.lastWrite.stay.lastVisit instanceof Visit last
         && last.outcome instanceof Outcome.Committed
         && last.input instanceof Visit.Call call
         && call.key().equals(timeline.key);

@@ -4,9 +4,7 @@ import baton.engine.batch.Submission;
 import baton.engine.grid.Delivery;
 import baton.engine.grid.Exchange;
 import baton.engine.grid.Tally;
-import baton.steps.EntityType;
 import baton.steps.bytes.ByteReader;
-import java.util.List;
 import java.util.SortedMap;
 
 /**
@@ -183,7 +181,6 @@ final class Prefix {
       return offer();
     }
     if (phase == Phase.REPORTING) {
-      scoutNamesakes();
       site.hosting().bid(outbox);
       outbox.report(HuddlePlan.report(site.timelines(), scouts, guess));
     }
@@ -231,14 +228,6 @@ final class Prefix {
       scouts.atHorizon();
     }
     return true;
-  }
-
-  /** Spares the huddled a last hop to make their entity, while one large huddle is still busy. */
-  private void scoutNamesakes() {
-    if (guess.huddlesEveryone() && site.namesakes().usual() instanceof EntityType type) {
-      ledger.forEachWinner((id, transaction) -> scouts.arrive(transaction, type, id));
-      scouts.register(false);
-    }
   }
 
   private boolean isSparse(long messageCount) {
@@ -312,9 +301,7 @@ final class Prefix {
     countCalls();
     speculation.endings().freeParkedFrames();
     inbox.readBroadcasts(delivery);
-    List<String> sampledIds = ledger.someWinners(Namesakes.SAMPLE_COUNT);
     inbox.readMessages(delivery, true);
-    site.namesakes().learn(sampledIds, site.timelines());
     noteHottestKeys();
     site.timelines().commit(tuning.cacheBytes);
     ledger.answerWaiting();

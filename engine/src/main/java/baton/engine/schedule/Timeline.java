@@ -73,11 +73,6 @@ final class Timeline extends Cell {
     encodedBytes = encoded.length;
   }
 
-  /** Whether this prefix made it, here or where it was lent. */
-  boolean isNew() {
-    return encoded == ABSENT && (entity != null || givenBack != null);
-  }
-
   /** Whether it is cheaper to decode again than to keep. */
   boolean isSmall() {
     return encodedBytes < SMALL_BYTES;

@@ -18,7 +18,6 @@ record Worksite(
     Overlay overlay,
     Wanderers wanderers,
     Replicas replicas,
-    Namesakes namesakes,
     Hosting hosting,
     SchedulerCounters counters) {
 
@@ -46,7 +45,6 @@ record Worksite(
         overlay,
         new Wanderers(program.entityTypes().size()),
         replicas,
-        new Namesakes(program.entityTypes()),
         new Hosting(effects, self, placement.workerCount(), tuning),
         counters);
   }
