@@ -33,6 +33,7 @@ Batches of 10,000 on 16 or 20 workers.
 | A shortcut scouts what is in hand (f41f662) | 8 | 2.27 to 2.07 | 19.4 to 17.4 | 176,000 |
 | Scouts follow references (a67c83b) | 8 | 2.39 to 2.31 | 17.6 to 16.1 | 197,000 |
 | Reports say where scouts are still going | 7 | not separated | | |
+| Small values are encoded without hashing (31a7fc9; `all-hot`) | 7 | 5.09 to 4.74 | 14.8 to 13.8 | |
 
 The store and the collector got cheaper between those real runs too ([one host](one-host.md)), so the last column
 isolates nothing.
@@ -92,3 +93,6 @@ replaces a rewind in every round with one, and the chooser only takes it there.
    we took it out. It may still pay on many machines.
 6. *"Cache misses are the cost."* The huddle runs from the cache now and still takes 4 µs a transaction on a core of its
    own, or 6 when the core's other thread is busy. A sixth of that is the application's search for a seat.
+7. *"Cold huddles could make their orders while they wait for the hot one."* 19f346d lent them the absent order, and
+   the next commit reverts it. It saved 0.10 µs in the last two rounds and spent as much in the three before: a path of
+   2.04 to 2.08, against 2.03 to 2.06.
