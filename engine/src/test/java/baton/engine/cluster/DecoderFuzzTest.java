@@ -8,7 +8,9 @@ import baton.engine.cluster.batching.Pieces;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.layout.Newcomer;
+import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.Index;
 import baton.engine.cluster.storage.Part;
@@ -16,6 +18,7 @@ import baton.engine.cluster.storage.Stamps;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.Pulse;
+import baton.engine.cluster.wire.Vitals;
 import baton.engine.state.Change;
 import baton.steps.Limits;
 import baton.steps.bytes.MalformedBytes;
@@ -60,6 +63,24 @@ class DecoderFuzzTest {
           Pulse.answer(Samples.member(0), bytes);
           Frame.CODEC.decode(bytes);
         });
+  }
+
+  @Test
+  void framesOfDetoursHealthAndSmallBatches() throws Exception {
+    Vitals vitals =
+        new Vitals(1, new Vitals.Speed(4, 50, 5, 0, 10_000), new Vitals.Reach(true, 0, 900));
+    Stream<Frame> numbered =
+        Stream.of(
+                new Message.Logged(5, 3, new Filing.Enclosure(new byte[20])),
+                new Message.Go(new byte[6]),
+                new Message.Dismiss(List.of(0, 2), Notice.DISMISSED_AS_SLOW))
+            .map(message -> new Frame.Numbered(3, 1, 17, 500, message));
+    Stream<Frame> others =
+        Stream.of(
+            new Frame.Relayed(3, 2, 0, Frame.CODEC.encode(new Frame.Probe(3, 1, 500))),
+            new Frame.Echo(3, 1, 500, 17),
+            new Frame.Checkup(3, List.of(vitals)));
+    fuzz(Stream.concat(numbered, others).map(Frame.CODEC::encode).toList(), Frame.CODEC::decode);
   }
 
   @Test

@@ -85,8 +85,7 @@ public final class FaultSimulation {
     beneath.accept(micros);
     new Schedule(cluster, saboteur, faults, micros).start();
     timeline.runFor(micros);
-    timeline.runFor(
-        Math.max(0, Math.max(saboteur.lastEnd(), cluster.disksLagUntil) - timeline.now()));
+    timeline.runFor(Math.max(0, saboteur.lastEnd() - timeline.now()));
     timeline.trace("fault", "no more");
   }
 
@@ -98,9 +97,9 @@ public final class FaultSimulation {
     Audit.checkDisks(cluster, truth);
   }
 
-  /** An idle cluster appends nothing. */
+  /** An idle cluster appends nothing. It is not idle while a slow disk is still writing. */
   private boolean staysQuiet() {
-    if (!cluster.isWhole() || !truth.isAllInSnapshot()) {
+    if (!cluster.isWhole() || !truth.isAllInSnapshot() || timeline.now() < cluster.disksLagUntil) {
       return false;
     }
     long appendCount = cluster.log.appendCount();

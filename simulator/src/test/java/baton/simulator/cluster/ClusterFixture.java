@@ -9,8 +9,16 @@ import baton.engine.cluster.port.Settings;
 import baton.steps.Program;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A simulated cluster with the default settings, for a test to do things to. */
+/**
+ * A simulated cluster with the default settings, for a test to do things to. Its batches are small
+ * enough to go inside their manifests, so each test runs again with the input streams in use.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 abstract class ClusterFixture {
   static final long LONG_FAULT = 60 * SECOND;
 
@@ -23,7 +31,12 @@ abstract class ClusterFixture {
   final Clients clients = new Clients(cluster, truth, workload.calls());
   final List<Notice> notices = new ArrayList<>();
 
+  @Parameter boolean enclosesBatches;
+
   void form(int workerCount) {
+    if (!enclosesBatches) {
+      settings.maxEnclosedBytes = 0;
+    }
     settings.expectedWorkers = workerCount;
     for (int i = 0; i < workerCount; i++) {
       cluster.addMachine().start();

@@ -118,13 +118,14 @@ class EvictionTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,1", "3,4"})
-  void aMinorityTakesOverFromAMajorityWithoutTheLog(int first, int second) {
+  @CsvSource({"0,1,0", "3,4,0", "0,1,0.4", "3,4,0.4", "0,1,1", "3,4,1"})
+  void aMinorityTakesOverFromAMajorityWithoutTheLog(
+      int first, int second, double lateLandingChance) {
     form(5);
     List<Integer> minority = List.of(first, second);
     List<Integer> majority = new ArrayList<>(List.of(0, 1, 2, 3, 4));
     majority.removeAll(minority);
-    cluster.log.lateLandingChance = 0; // A record from the other side would be a sign of its life.
+    cluster.log.lateLandingChance = lateLandingChance;
     majority.forEach(worker -> machineOf(worker).cutFromLogUntil = timeline.now() + LONG_FAULT);
     cut(minority, majority);
 
