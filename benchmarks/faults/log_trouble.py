@@ -53,6 +53,12 @@ def group_of(name):
     return (54_300 if role == "worker" else 54_400) + int(number)
 
 
+def prepare_network():
+    run("ip", "link", "set", "lo", "up")
+    # If connections were followed only during cuts, one that outlived a cut could slip through the next.
+    run("nft", "table inet follow { chain leaving { type filter hook output priority 0; ct state new accept; }; }")
+
+
 @contextmanager
 def firewall(connections, only=""):
     """Drops the packets of those connections as they arrive, so that the sender hears nothing."""
@@ -234,9 +240,7 @@ def main(flags, cleanup):
     folder.mkdir(exist_ok=True)
     if not flags.dir:
         cleanup.callback(shutil.rmtree, folder)
-    run("ip", "link", "set", "lo", "up")
-    # If connections were followed only during cuts, one that outlived a cut could slip through the next.
-    run("nft", "table inet follow { chain leaving { type filter hook output priority 0; ct state new accept; }; }")
+    prepare_network()
     cluster = Cluster(folder, flags.iops, cleanup)
     trials = [(fault, log) for fault in flags.faults.split(",") for log in range(3)]
     seconds = SPREAD_SECONDS + 5 + sum(flags.seconds + flags.rest + lead_in_seconds(fault) for fault, _ in trials)

@@ -17,11 +17,11 @@ from pathlib import Path
 import drive
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from log_trouble import BATON, BLKIO, WORKERS, Cluster, firewall, group_of, is_ready, run, say  # noqa: E402
+from log_trouble import BATON, BLKIO, WORKERS, Cluster, firewall, group_of, is_ready, prepare_network, run, say
 
-FAULTS = ("kill,kill-leader,pause,pause-leader,throttle,wipe,stale,isolate,isolate-leader,deafen,log-kill,log-pause,"
-          "log-wipe,log-stale,log-cut,log-slow,cut-from-log,wipe-all,blackout,blackout-wipe,blackout-stale,leave,"
-          "split")
+FAULTS = ("kill,kill-leader,pause,pause-leader,throttle,wipe,stale,isolate,isolate-leader,half-cut,log-kill,"
+          "log-pause,log-wipe,log-stale,log-cut,log-slow,cut-from-log,wipe-all,blackout,blackout-wipe,"
+          "blackout-stale,leave,split")
 
 
 class Town(Cluster):
@@ -35,7 +35,7 @@ class Town(Cluster):
             self.mount_disk(self.folder / f"log-{log}", cleanup)
         cleanup.callback(run, BATON, "cluster", "down", "--dir", self.folder)
         run(BATON, "cluster", "up", flags.dir / "edition-1.jar", "--workers", WORKERS, "--dir", self.folder,
-            "--worker-memory", 2000, "--", *flags.worker_flag)
+            "--worker-memory", flags.worker_memory, "--", *flags.worker_flag)
         self.restart()
         self.workers = [f"worker-{i}" for i in range(WORKERS)]
 
@@ -101,7 +101,6 @@ class Town(Cluster):
             kind, name = kind.removeprefix("log-"), f"log-{log}"
         say(f"{fault}, drawing {name} and log node {log}")
         port, group = int(self.nodes()[name]["address"].split(":")[1]), f"meta skgid {group_of(name)}"
-        peers = [f"{group} ct direction original", f"tcp dport {port}-{port + 1}"]
         if kind == "throttle":
             for _ in range(100):
                 with self.paused(name):
@@ -114,8 +113,8 @@ class Town(Cluster):
             "pause": (4, lambda: self.paused(name)),
             "wipe": (1, lambda: self.down([name], wiped=[name])),
             "stale": (1, lambda: self.down([name], stale=[name])),
-            "isolate": (6, lambda: firewall(peers)),
-            "deafen": (6, lambda: firewall(peers[1:])),
+            "isolate": (6, lambda: self.part([name], self.nodes().keys() - {name})),
+            "half-cut": (6, lambda: firewall([f"tcp dport {port}-{port + 1}"])),
             "cut": (12, lambda: self.cut(log)),
             "slow": (12, lambda: self.slow(log)),
             "cut-from-log": (8, lambda: firewall([f"{group} tcp dport {self.ports(each)}" for each in range(3)])),
@@ -153,7 +152,7 @@ def strike_all(town, flags):
 
 
 def main(flags, cleanup):
-    run("ip", "link", "set", "lo", "up")
+    prepare_network()
     flags.dir.mkdir(parents=True, exist_ok=True)
     drive.compile_editions(flags.dir, flags.editions)
     town = Town(flags, cleanup)
@@ -170,6 +169,7 @@ if __name__ == "__main__":
     drive.add_flags(parser)
     parser.add_argument("--faults", type=lambda text: text.split(","), default=FAULTS, help=FAULTS)
     parser.add_argument("--rest", type=int, default=4, help="seconds between faults")
+    parser.add_argument("--worker-memory", type=int, default=2000, help="in MB")
     parser.add_argument("--worker-flag", action="append", default=[])
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     if not parser.parse_args().isolated:
