@@ -111,3 +111,27 @@ With all 2,000 seeds the scheduler's campaign passed at `faf6098`, in 74 s on tw
 campaign and the differential tests, each run once. One gap is new: the simulator holds at most 1,024 submissions and
 makes batches of at most 128, so it never meets the bounds of three shares in a queue and two in a piece, which start at
 2,048. `AdmissionTest` covers them, but without faults.
+
+### A second reading
+
+Of every change from `8929541` to `67dd206`, again by someone who made none of them. What was undone is in `0c0e41b`.
+
+| change | verdict |
+| --- | --- |
+| `442368f`: the time of faults lasts until a slow write ends, after seed 1299 failed | **Weaker, and replaced.** The audit was indeed wrong to read a standby in the middle of a write. But the remedy also gave those seeds up to 12 s more to answer. The 45 s start at the last fault again, and only the audit waits for the disk |
+| Small batches now go inside their manifests, under the defaults that `BehaviourTest` and `EvictionTest` use | **Weaker by accident, and restored.** Their cuts and replays no longer touched the input streams. Each case now runs both ways |
+| `EvictionTest`: a minority takes over, with the log's late appends switched off after it first failed | **Weaker, and restored.** It now also runs with the usual 40% landing late, and with all, within the same 5 s |
+| `EvictionTest`: a slow disk, under calls of its own | Sound. With the fixture's sparse calls, a slow disk among five workers is not dismissed in 30 s, but no call waits over 28 ms either. The first versions of these two cases were never committed, so we judged only what stands |
+| `EvictionTest`: the cases from `BehaviourTest`, and a path that stands still | Stricter. A one-way cut may cost one claim, where it could cost 16. A wait under 900 ms for each call sent in the first second implies the old "all answered at 1.9 s" |
+| The simulator's ailments, and small bounds on a queue and a piece | Stricter, and they close the gap above. No check changed, and the campaign requires ten more rare paths |
+| `9cc2854`: two more settings, drawn from the seed's main generator | As strict, but every seed now has other faults than before, so seed numbers in older pages no longer repeat their findings |
+| `maxEnclosedBytes` in the simulator and in `ClusterTest` | As strict. Four seeds in seven use only the input streams, and the rest mix both ways. `ClusterTest` runs as it did, and the tutorial and `RealClusterTest` have the default |
+| `SchedulerTest`: `prefixBytes` halved with `BYTES_PER_HUDDLED` | As strict, at the same ratio. With that constant set to zero the test fails, as it should |
+| `RoutingTest`: two routes lose two hops | As strict: still the exact route. `calls/missing-arguments` has the meaning that those hops had checked |
+| The history checker ignores an error's `trace` | As strict on type and message, and a retry must still repeat the trace. It would miss a cluster that gave traces, which `TracingTest` checks |
+| The sharing grammar's four new rules | Wider, with the same checks. They change all 20 programs, so we ran the former 20 once more, and they passed |
+| `HashDiskTest`'s damaged offset, `ControlLogTest`'s checksums, `OldCallsTest`'s order | As strict. Each follows a changed format or order, with the same assertions |
+| `ExchangeTest` | Stricter: two more sizes, and 27 neighbours at most where 63 were allowed |
+| `DecoderFuzzTest` | As strict, but it had no sample of the new frames. It now has a million inputs for those too |
+
+With these changes the simulator's tests and the 2,000 fault seeds passed, each run once. Nothing in the system had to change.

@@ -71,4 +71,5 @@ a second generator, so each seed kept its kinds of fault and its settings. In 2,
 3,477 queues filled. A slow disk led to a dismissal only once, so `EvictionTest` covers that one.
 
 Seed 1299 failed its audit of the standbys, through a mistake in the new ailment: a write of 12 s was still under way
-after the time of faults had been declared over. That time now lasts until the write ends.
+after the time of faults had been declared over. We first made that time last until the write ends. Since
+[a review](independent-check-faults.md#a-second-reading) only the audit waits for it.

@@ -9,7 +9,7 @@ design named RocksDB, and we assumed that it would take 10 or 15 of them.
 `StoreTrial` (in `benchmarks/`) plays one worker's share: 8 million keys loaded, then 750,000 sales
 in deltas of 12,500, with no write-ahead log. It counts CPU time, not waiting.
 
-    java -cp 'target/lib/*' baton.benchmarks.store.StoreTrial /tmp/empty sorted leveled
+    java -cp 'target/lib/*' baton.benchmarks.store.StoreTrial EMPTY_FOLDER sorted leveled
 
 ## What we measured
 
