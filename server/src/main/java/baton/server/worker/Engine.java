@@ -40,7 +40,6 @@ final class Engine {
   private final Watchdog watchdog;
   private final Delays delays;
   private final Pacer pacer = new Pacer();
-  private volatile boolean busy;
   private volatile Status status;
   private volatile long statusNanos;
 
@@ -73,11 +72,6 @@ final class Engine {
   /** Only on the engine thread: how long the frame at hand may have waited for it. */
   long awayMillis() {
     return watchdog.awayMillis();
-  }
-
-  /** Whether it is handling events, and not waiting at its sockets. */
-  boolean isBusy() {
-    return busy;
   }
 
   EventLoop sockets() {
@@ -121,14 +115,12 @@ final class Engine {
       // Read before the events run, so that a tick never passes over frames that came before it.
       long polledNanos = System.nanoTime();
       watchdog.leftSockets();
-      busy = true;
       drainInbox(worker);
       if (polledNanos - tickDueNanos >= 0) {
         tick(worker);
         tickDueNanos = polledNanos + TICK_NANOS;
       }
       worker.flush();
-      busy = false;
       watchdog.backAtSockets();
     }
   }

@@ -35,8 +35,8 @@ public final class RunningWorker {
     ProcessEffects effects = new ProcessEffects(engine, sender, releases);
     Admin admin = new WorkerAdmin(engine, self, survey, effects.events());
     backend = new WorkerBackend(engine, releases, admin);
-    Disk disk = new CourteousDisk(parts.disk(), engine::isBusy);
-    Ports ports = new Ports(effects, new TimedLog(parts.log(), engine.delays()), disk, programs);
+    Ports ports =
+        new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
   }
 
