@@ -30,3 +30,7 @@ is so dear. The wait was mostly the log's two appends, and no gap shortens those
   100 requests in the last batch, and 12 ms at most. So one worker still answers within a millisecond or two, and a full
   batch, which runs for longer than that, never waits. A lone request leaves no gap, for the sake of a client that waits
   for each reply.
+
+With both, the same run had a p50 of 17.2 ms, and the log took 8.7 ms for a batch and 1.1 cores instead of 1.9. **The whole
+cluster still used 6.5 cores,** so that aim is missed. The JIT had 1.6 of them, and the engine threads 2.9: five rounds
+among 12 workers are about 660 packets, and most of an engine's time at that rate is in the kernel, waking and being woken.
