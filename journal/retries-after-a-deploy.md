@@ -20,7 +20,9 @@ None was timed. A misfit or a conflict is looked up, its position names the code
 again. Only a taken ID is then submitted, so nothing runs. The two releases before that one are tried too, since a call
 can wait in a queue through a deploy.
 
-A cluster that has never had a deploy skips all this, and drops each body as early as before. A worker that is not
-serving, or whose engine has been silent for 250 ms, cannot know that, so it looks the ID up or says 503.
+At first a worker that knew of no deploy skipped all this, unless it was not serving or its engine had been silent for
+250 ms. The independent check froze a worker through the first deploy, and it then said 404 to a retry that had
+committed elsewhere. That is a wrong answer, and no timer can rule it out. So a misfit is now always looked up, and if
+the worker's code has changed by the time of the answer, it says 503. A malformed call therefore costs a place in a batch.
 
 The control log's format went from 1 to 2. `DevTest` has both cases, on a process started two deploys later.

@@ -10,8 +10,8 @@ public interface Backend {
   /** The deployed application, or null until it is known. */
   Program program();
 
-  /** False only if this worker is sure that the cluster has never run anything else. */
-  boolean mayHaveRunOtherCode();
+  /** Whether it knows of earlier code. Like the program, that is current only after an answer. */
+  boolean hasRunOtherCode();
 
   /** The workflows that may have read the calls at those positions. Fails if the log is away. */
   CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions);

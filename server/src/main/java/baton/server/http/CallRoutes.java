@@ -7,6 +7,7 @@ import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.JsonWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiFunction;
@@ -75,13 +76,14 @@ final class CallRoutes {
       Exchange exchange,
       Function<Catalogue, List<Entry>> reader,
       BiFunction<Entry[], Reply[], Response> responder) {
-    if (backend.mayHaveRunOtherCode()) {
+    Program program = program();
+    Entry[] entries = reader.apply(program.catalogue()).toArray(Entry[]::new);
+    if (backend.hasRunOtherCode() || Arrays.stream(entries).anyMatch(Entry::isMisfit)) {
       exchange.keepBody();
     }
-    Entry[] entries = reader.apply(program().catalogue()).toArray(Entry[]::new);
     Reply[] replies = new Reply[entries.length];
     Runnable respond = () -> exchange.respond(responder.apply(entries, replies));
-    OldCalls oldCalls = new OldCalls(backend, exchange, entries, replies, respond);
+    OldCalls oldCalls = new OldCalls(backend, program, exchange, entries, replies, respond);
     List<Submission> calls = new ArrayList<>(entries.length);
     for (Entry entry : entries) {
       if (entry.call() != null) {

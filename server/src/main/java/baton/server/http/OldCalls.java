@@ -2,6 +2,7 @@ package baton.server.http;
 
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
+import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.function.Function;
  *
  * <p>Each such ID is looked up. If it is taken, the call is read again by the code of that time and
  * submitted, to be told its reply or a conflict. So nothing here runs, or uses up a free ID.
+ *
+ * <p>A misfit is looked up even if this worker knows of no deploy, since it may have missed one.
+ * Only an answer from a batch shows that its code is the cluster's.
  */
 final class OldCalls {
   private static final Refusal IN_DOUBT =
@@ -22,14 +26,22 @@ final class OldCalls {
   private record Rereading(int index, Submission.Call call) {}
 
   private final Backend backend;
+  private final Program readWith;
   private final Exchange exchange;
   private final Entry[] entries;
   private final Reply[] replies;
   private final Runnable done;
 
   /** It corrects the two arrays, which have a place for each entry, and then runs {@code done}. */
-  OldCalls(Backend backend, Exchange exchange, Entry[] entries, Reply[] replies, Runnable done) {
+  OldCalls(
+      Backend backend,
+      Program readWith,
+      Exchange exchange,
+      Entry[] entries,
+      Reply[] replies,
+      Runnable done) {
     this.backend = backend;
+    this.readWith = readWith;
     this.exchange = exchange;
     this.entries = entries;
     this.replies = replies;
@@ -44,7 +56,7 @@ final class OldCalls {
         doubts.add(i);
       }
     }
-    if (doubts.isEmpty() || !backend.mayHaveRunOtherCode()) {
+    if (doubts.stream().noneMatch(i -> entries[i].isMisfit() || backend.hasRunOtherCode())) {
       done.run();
     } else if (!exchange.hasKeptBody()) {
       giveUp(doubts); // The first deploy came while it waited.
@@ -62,6 +74,10 @@ final class OldCalls {
 
   private void lookedUp(
       List<Integer> doubts, List<Reply> found, Function<Catalogue, List<Entry>> reader) {
+    if (backend.program() != readWith) {
+      giveUp(doubts); // A retry will be read by the new code.
+      return;
+    }
     List<Integer> taken = new ArrayList<>();
     List<Long> positions = new ArrayList<>();
     for (int i = 0; i < doubts.size(); i++) {
@@ -71,6 +87,10 @@ final class OldCalls {
         taken.add(doubts.get(i));
         positions.add(found.get(i).position());
       }
+    }
+    if (!backend.hasRunOtherCode()) {
+      done.run();
+      return;
     }
     var _ =
         backend

@@ -24,7 +24,6 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  */
 final class Engine {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.TICK_MILLIS);
-  private static final long OLD_STATUS_NANOS = 10 * TICK_NANOS;
   private static final int MAX_EVENTS_BETWEEN_FLUSHES = 1_024;
 
   private final Queue<Consumer<Worker>> inbox = new MpscUnboundedAtomicArrayQueue<>(1_024);
@@ -41,7 +40,6 @@ final class Engine {
   private final Delays delays;
   private final Pacer pacer = new Pacer();
   private volatile Status status;
-  private volatile long statusNanos;
 
   Engine(Settings settings) {
     delays = new Delays(settings.delayMillis);
@@ -86,11 +84,6 @@ final class Engine {
   /** At most a tick old, and null before the first. */
   Status status() {
     return status;
-  }
-
-  /** After a freeze or a long transaction, the cluster may have moved on without this worker. */
-  boolean isStatusOld() {
-    return System.nanoTime() - statusNanos > OLD_STATUS_NANOS;
   }
 
   /** Completes when the worker has left, or with the reason why it cannot go on. */
@@ -138,6 +131,5 @@ final class Engine {
   private void tick(Worker worker) {
     worker.tick();
     status = worker.status();
-    statusNanos = System.nanoTime();
   }
 }

@@ -30,8 +30,8 @@ final class WorkerBackend implements Backend {
   }
 
   @Override
-  public boolean mayHaveRunOtherCode() {
-    return releases.hasEarlier() || !isReady() || engine.isStatusOld();
+  public boolean hasRunOtherCode() {
+    return releases.hasEarlier();
   }
 
   @Override

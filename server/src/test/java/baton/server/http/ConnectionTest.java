@@ -24,7 +24,9 @@ class ConnectionTest extends ServerFixture {
     client.send(post(SAY, "[\"first\"]") + post(SAY, "[bad]") + post(SAY, "[\"third\"]"));
     client.socket.shutdownOutput();
     Parcel first = backend.kept.take();
+    Parcel lookUpOfTheBad = backend.kept.take();
     EchoBackend.answer(backend.kept.take());
+    EchoBackend.answer(lookUpOfTheBad);
     EchoBackend.answer(first);
 
     assertThat(client.read().body()).contains("first");

@@ -84,11 +84,14 @@ class EchoBackend implements Backend, Admin, Program {
   private static final Catalogue CATALOGUE =
       Catalogue.of(List.of(EchoBackend.class.getNestMembers()), TYPES);
 
+  /** Calls only, since nothing else can change the state. */
   final AtomicLong submitted = new AtomicLong();
+
   final BlockingQueue<Parcel> kept = new LinkedBlockingQueue<>();
   volatile List<Catalogue> earlierCatalogues = List.of();
   volatile boolean keepsParcels;
   volatile boolean isReady = true;
+  private volatile Program program = this;
 
   @Override
   public boolean hasRoom() {
@@ -100,7 +103,8 @@ class EchoBackend implements Backend, Admin, Program {
     if (!isReady) {
       return false;
     }
-    submitted.addAndGet(parcel.submissions().size());
+    submitted.addAndGet(
+        parcel.submissions().stream().filter(Submission.Call.class::isInstance).count());
     if (keepsParcels) {
       kept.add(parcel);
     } else {
@@ -140,11 +144,15 @@ class EchoBackend implements Backend, Admin, Program {
 
   @Override
   public Program program() {
-    return this;
+    return program;
+  }
+
+  void redeploy() {
+    program = new EchoBackend();
   }
 
   @Override
-  public boolean mayHaveRunOtherCode() {
+  public boolean hasRunOtherCode() {
     return !earlierCatalogues.isEmpty();
   }
 

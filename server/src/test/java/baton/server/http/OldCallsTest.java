@@ -83,6 +83,25 @@ class OldCallsTest extends ServerFixture {
     assertThat(answer.get().status()).isEqualTo(503);
   }
 
+  @Test
+  void aWorkerThatMayHaveMissedTheFirstDeployRejectsNothing() throws Exception {
+    backend.earlierCatalogues = List.of();
+    var answer = send("/v1/call/Gone/pay", "[5]");
+    next(1).retryRest();
+
+    assertThat(answer.get().status()).isEqualTo(503);
+  }
+
+  @Test
+  void aCallIsNotRejectedByCodeThatWasReplacedMeanwhile() throws Exception {
+    var answer = send("/v1/call/Gone/pay", "[5]");
+    Parcel lookup = next(1);
+    backend.redeploy();
+    lookup.answer(0, NONE);
+
+    assertThat(answer.get().status()).isEqualTo(503);
+  }
+
   private CompletableFuture<RawClient.Answer> send(String path, String body) throws Exception {
     RawClient client = connect();
     var answer = new CompletableFuture<RawClient.Answer>();
