@@ -114,7 +114,7 @@ makes batches of at most 128, so it never meets the bounds of three shares in a 
 
 ### A second reading
 
-Of every change from `8929541` to `67dd206`, again by someone who made none of them. What was undone is in `0c0e41b`.
+Of every change from `8929541` to `8c6ad06`, again by someone who made none of them.
 
 | change | verdict |
 | --- | --- |
@@ -133,5 +133,11 @@ Of every change from `8929541` to `67dd206`, again by someone who made none of t
 | `HashDiskTest`'s damaged offset, `ControlLogTest`'s checksums, `OldCallsTest`'s order | As strict. Each follows a changed format or order, with the same assertions |
 | `ExchangeTest` | Stricter: two more sizes, and 27 neighbours at most where 63 were allowed |
 | `DecoderFuzzTest` | As strict, but it had no sample of the new frames. It now has a million inputs for those too |
+| `8c6ad06`: `EchoBackend` counts only calls, since a misfit is now looked up | **Weaker, and restored.** `SecurityTest` would no longer have seen a stranger's look-up reach the worker. Only the three checks that send misfits leave look-ups out now. `ConnectionTest`'s extra parcel keeps its order and its assertions |
 
-With these changes the simulator's tests and the 2,000 fault seeds passed, each run once. Nothing in the system had to change.
+With these changes the simulator's tests and the 2,000 fault seeds passed, each run once. The whole suite took 11 min 8 s at
+`67dd206`, in a fresh clone on two cores, with Maven's downloads already there.
+
+**Of the next 8,000 seeds, 3940 failed,** and it fails at `67dd206` too. Every answer was right, but a worker was still outside 45 s
+after the last fault. It had been dismissed as slow, and twice a new leader called it back while it still was. Each
+dismissal made its wait four times as long, so it came to 64 s.

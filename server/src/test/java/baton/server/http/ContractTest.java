@@ -55,13 +55,13 @@ class ContractTest extends ServerFixture {
           /v1/batch                 | {}     | 400
           /v1/batch | [{"id":"1","class":"Echo","method":"say","args":["a"]}, | 400
           """)
-  void refusalsNeverReachTheWorker(String path, String body, int status) throws IOException {
+  void refusedCallsNeverReachTheWorker(String path, String body, int status) throws IOException {
     RawClient client = connect();
     Answer answer = client.ask(post(path, body));
 
     assertThat(answer.status()).isEqualTo(status);
     assertThat(answer.json().get("status").asText()).isEqualTo("rejected");
-    assertThat(backend.submitted).hasValue(0);
+    assertThat(backend.called).hasValue(0);
     assertThat(client.ask(get("/healthz")).status()).isEqualTo(200);
   }
 
@@ -100,7 +100,7 @@ class ContractTest extends ServerFixture {
             "aborted");
     assertThat(replies.findValuesAsText("id")).containsExactly("1", "2", "3", "4", "5", "8");
     assertThat(replies.findValuesAsText("result")).containsExactly("a", "late", "late key");
-    assertThat(backend.submitted).hasValue(4);
+    assertThat(backend.called).hasValue(4);
     assertThat(connect().ask(post("/v1/batch", "[]")).body()).isEqualTo("[]");
   }
 

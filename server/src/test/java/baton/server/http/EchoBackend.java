@@ -84,8 +84,10 @@ class EchoBackend implements Backend, Admin, Program {
   private static final Catalogue CATALOGUE =
       Catalogue.of(List.of(EchoBackend.class.getNestMembers()), TYPES);
 
-  /** Calls only, since nothing else can change the state. */
   final AtomicLong submitted = new AtomicLong();
+
+  /** Leaves out the look-ups, which a call that fits no workflow causes too. */
+  final AtomicLong called = new AtomicLong();
 
   final BlockingQueue<Parcel> kept = new LinkedBlockingQueue<>();
   volatile List<Catalogue> earlierCatalogues = List.of();
@@ -103,7 +105,8 @@ class EchoBackend implements Backend, Admin, Program {
     if (!isReady) {
       return false;
     }
-    submitted.addAndGet(
+    submitted.addAndGet(parcel.submissions().size());
+    called.addAndGet(
         parcel.submissions().stream().filter(Submission.Call.class::isInstance).count());
     if (keepsParcels) {
       kept.add(parcel);

@@ -85,9 +85,9 @@ class FuzzTest {
     for (int i = 0; i < Integer.getInteger("fuzz.inputs", 30_000); i++) {
       World.reset();
       String input = nextInput();
-      long before = backend.submitted.get();
+      long before = backend.called.get();
       int answered = countAnswered(exchange(new EmbeddedChannel(pipeline), input), input);
-      assertThat(backend.submitted.get() - before).as(input).isEqualTo(answered);
+      assertThat(backend.called.get() - before).as(input).isEqualTo(answered);
       assertThat(registry.get("baton.http.held").gauge().value()).as(input).isZero();
     }
     System.out.println("Responses by status: " + statusCounts);
