@@ -140,4 +140,5 @@ With these changes the simulator's tests and the 2,000 fault seeds passed, each 
 
 **Of the next 8,000 seeds, 3940 failed,** and it fails at `67dd206` too. Every answer was right, but a worker was still outside 45 s
 after the last fault. It had been dismissed as slow, and twice a new leader called it back while it still was. Each
-dismissal made its wait four times as long, so it came to 64 s.
+dismissal made its wait four times as long, so it came to 64 s. Now only a return after the full wait counts towards
+the next. The first 10,000 seeds then passed, and the build runs that one too. The reviewer made this fix.

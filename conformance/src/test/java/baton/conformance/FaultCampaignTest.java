@@ -25,6 +25,11 @@ class FaultCampaignTest {
       """;
 
   @Test
+  void aSlowWorkerThatIsCalledBackEarlyDoesNotStayOutLongerForIt() {
+    assertThat(new FaultCampaign().run(Seeds.only(3940)).failures()).isEmpty();
+  }
+
+  @Test
   void thePromisesHoldUnderEveryFault() {
     Findings<String> report = new FaultCampaign().run(Seeds.first(2_000));
 

@@ -28,6 +28,12 @@ public final class Seeds {
     return seeds;
   }
 
+  public static Seeds only(long seed) {
+    Seeds seeds = new Seeds();
+    seeds.first = seed;
+    return seeds;
+  }
+
   /** The simulation returns its counters, or throws. This stops early after a few failures. */
   public <K extends Comparable<K>> Findings<K> run(LongFunction<Map<K, Long>> simulation) {
     Findings<K> findings =

@@ -29,6 +29,7 @@ public final class Standing {
   private long latestKnown = History.NO_GENERATION;
   private long latestUsed = History.NO_GENERATION;
   private long admittedAt;
+  private long exitedAt;
   private int recentExits;
   private int recentSlowExits;
   private Notice dismissal;
@@ -74,11 +75,15 @@ public final class Standing {
 
   public void admitted() {
     admittedAt = environment.now();
+    if (wasDismissed() && recentSlowExits > 0 && admittedAt - exitedAt < penaltyMillis()) {
+      recentSlowExits--; // A new leader called it back early, so this is no trial of its own.
+    }
     dismissal = null;
   }
 
   /** This worker was a member, and is one no more. */
   public void exited() {
+    exitedAt = environment.now();
     if (environment.now() - admittedAt >= FORGIVEN_AFTER_MILLIS) {
       recentExits = 0;
       recentSlowExits = 0;
