@@ -123,3 +123,21 @@ We never built that planner. The slow batches' own lines showed three other thin
 
 With rounds this dear only a huge batch is quick, and a huge batch needs one worker with room for its huddle. So the
 rate and the 256 MB pull against each other.
+
+At 018ab6e, on crowded hosts, they sold 19,227 a second in 200 MB each and survived the leader's death, audited. 128
+workers sold 135,588 there, so it is still a miss.
+
+## The last runs, at 018ab6e
+
+We started 224 machines for every measurement at once, and got crowded ones. A median of 20% of a worker's busy time
+was stolen by its host, where an hour earlier it was 1%. We do not know how much of that was our own doing.
+
+- **Ten minutes** sold 200,975 a second without a stall, a retry or an eviction. But a light round took 20 ms and not 6, and the
+  median second had a p99 of 987 ms. So we have no clean measurement at 128 workers of the choice of a huddle's host. Five
+  workers had hosted it by the end.
+- **Its audit did not finish.** We had allowed three minutes, and at its pace it needed about nine. The driver writes its result only after
+  the audit, so we have each second's figures but no overall percentiles. There was no time left to repeat the failovers.
+- **There were 49,716 detours,** far more than stalls can explain. Probably a machine that was descheduled answers a probe
+  and a ping in either order. Each copies one link's traffic for 0.4 s, which makes under 1% of the links at a time.
+- **The fault simulator failed 2 seeds,** both with a worker that stayed out for too long after it was dismissed as slow. With
+  the cure (e6c822b), all 100,000 pass.

@@ -52,7 +52,7 @@ It now goes by the receipts on the connection that carries the rounds.
 three log nodes. Workers now take turns at that. Kafka had also put most of the snapshots' replicas on the same three
 of six nodes, and `Topic` now spreads them.
 
-The next run (2d980d9, default flags, audited) had no stall. Its three minutes had a p99 of 832, 522 and 729 ms, and its
+The next run (2d980d9, default timeouts and heap, audited) had no stall. Its three minutes had a p99 of 832, 522 and 729 ms, and its
 worst second sold 139,000. We made the three changes together, so their gains are not separated.
 
 ## Then the machine that hosts the huddle
