@@ -142,3 +142,6 @@ With these changes the simulator's tests and the 2,000 fault seeds passed, each 
 after the last fault. It had been dismissed as slow, and twice a new leader called it back while it still was. Each
 dismissal made its wait four times as long, so it came to 64 s. Now only a return after the full wait counts towards
 the next. The first 10,000 seeds then passed, and the build runs that one too. The reviewer made this fix.
+
+The suite also passed at `8c6ad06` in 12 min 38 s, and at `e6c822b` in 12 min 5 s, with other work on the host's other cores.
+At `e6c822b` the five slow cases on real log nodes (`-Dbaton.long=true`) passed too.
