@@ -42,6 +42,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [What the fault simulator found](simulator-findings.md)
 - [An independent check of the promises under faults](independent-check-faults.md)
 - [A second independent check, on the finished code](independent-check-final.md)
+- [A third independent check, after the speed work](independent-check-again.md)
 - [A deploy, a join and a leave under load](changes-under-load.md)
 - [A retry after a deploy](retries-after-a-deploy.md)
 
