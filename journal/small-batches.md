@@ -33,4 +33,4 @@ is so dear. The wait was mostly the log's two appends, and no gap shortens those
 
 With both, the same run had a p50 of 17.2 ms, and the log took 8.7 ms for a batch and 1.1 cores instead of 1.9. **The whole
 cluster still used 6.5 cores,** so that aim is missed. The JIT had 1.6 of them, and the engine threads 2.9: five rounds
-among 12 workers are about 660 packets, and most of an engine's time at that rate is in the kernel, waking and being woken.
+among 12 workers are about 660 packets, and half of an engine's time at that rate is in the kernel, waking and being woken.
