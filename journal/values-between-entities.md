@@ -86,8 +86,15 @@ deploy they are computed afresh at the first look-up, inside a transaction.
 - A deploy that changed what a stored comparator means went unnoticed. Sorting again at the first use, as hashes are computed again, was
   dropped on paper: keys that become equal would be lost, and every read would need the check. Instead the compiler keeps a digest of the
   code and constants behind each comparator and `compareTo` (`SortOrders`), and a deploy that changes one for a collection that may be
-  stored is refused, even for a harmless rewrite. Still missed: a comparator that changes two deploys after the code that made its
-  collection was removed, and a view of a sorted collection that is stored without the collection itself being passed anywhere.
+  stored is refused, even for a harmless rewrite. At first that missed two cases:
+  - *A comparator that changed two deploys after the code that made its collection was removed.* The check compared neighbouring
+    versions only, but an object stays as its last writer stored it. Reading on showed the same gap for a field that is removed and
+    comes back with another type, which cannot be decoded, and for a `@Renamed` that is taken off, which silently drops values. Two
+    remedies were dropped on paper: refusing to remove the code that makes a sorted collection would refuse harmless deploys, and carrying
+    the old digests forward in the jar would change its hash and cover orders only. The log keeps all earlier code anyway, for
+    [late retries](retries-after-a-deploy.md), so a deploy is now checked against each of them. It takes longer with every version.
+  - *A stored view.* `Escapes` now follows views, copies and fields, and a collection that escapes guards every field that could hold it
+    or a view of it. That errs towards refusing.
 - A stored lambda is known by its method and its place in that method. A deploy that adds or removes one
   there is refused, but one that swaps two of the same shape is not. Lambdas held as `Object`, or given to a
   sorted collection from outside its holder's constructor, are not checked.

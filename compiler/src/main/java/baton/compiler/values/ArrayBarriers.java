@@ -6,6 +6,7 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.Origins;
 import baton.steps.journal.Barriers;
 import java.util.List;
 import java.util.Map;

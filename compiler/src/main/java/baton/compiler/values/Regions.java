@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.*;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Flow;
+import baton.compiler.code.Origins;
 import baton.compiler.code.Slot;
 import baton.compiler.code.Types;
 import baton.compiler.liveness.Liveness;

@@ -6,7 +6,10 @@ import baton.steps.Program;
 import baton.steps.run.Compatibility;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UpgradeTest {
   private static final String FIRST =
@@ -140,6 +143,83 @@ class UpgradeTest {
             "The class Day in Book.days",
             "The class Size in Book.sizes",
             "A lambda in Book.add in Book.medals");
+  }
+
+  private static final String VIEWS =
+      """
+      public class Main {
+        static final Comparator<Integer> UP = (a, b) -> a - b;
+        static final SortedSet<Integer> NONE = new TreeSet<>(UP);
+        static final Comparator<Integer> DOWN = (a, b) -> b - a;
+        @Workflow public static void open() { new Book("b").fill(true); }
+      }
+      record Day(int number) implements Comparable<Day> {
+        public int compareTo(Day other) { return number - other.number; }
+      }
+      class Index { TreeMap<Integer, String> map = new TreeMap<>(Main.DOWN); }
+      class Box<T> { T content; }
+      class Book extends Entity {
+        Set<Integer> keys;
+        Queue<Integer> copy;
+        Collection<String> values;
+        Set<Map.Entry<Day, String>> entries;
+        Book(String key) { super(key); }
+        void fill(boolean flag) { FILL }
+      }
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Book.keys    | var all = new TreeSet<>(Main.DOWN); keys = all.headSet(5).reversed();
+          Book.keys    | keys = new Index().map.keySet();
+          Book.keys    | var box = new Box<Set<Integer>>(); box.content = new TreeSet<>(Main.DOWN); keys = box.content;
+          Book.copy    | copy = new PriorityQueue<>(Main.NONE);
+          Book.values  | values = new TreeMap<Day, String>().headMap(new Day(5)).values();
+          Book.entries | entries = new TreeMap<Day, String>().entrySet();
+          """)
+  void anOrderIsGuardedWhereverAViewOrACopyTakesIt(String holder, String fill) {
+    String source = VIEWS.replace("FILL", fill);
+    String changed =
+        source
+            .replace("a - b", "a / 2 - b / 2")
+            .replace("b - a", "a - b")
+            .replace("number - other.number", "other.number - number");
+    assertThat(Compatibility.check(OneWorker.compile(source), OneWorker.compile(changed)))
+        .anyMatch(reason -> reason.contains("how it compares, but " + holder + " may be stored"));
+  }
+
+  @Test
+  void aViewThatIsOnlyReadGuardsNothing() {
+    String source = VIEWS.replace("FILL", "keys = new HashSet<>(new Index().map.keySet());");
+    Program changed = OneWorker.compile(source.replace("b - a", "a - b"));
+    assertThat(Compatibility.check(OneWorker.compile(source), changed)).isEmpty();
+  }
+
+  /** Each step passes by itself, which is why a deploy is checked against every earlier version. */
+  @Test
+  void someChangesShowOnlyAgainstTheVersionThatStoredTheObject() {
+    String first = VIEWS.replace("FILL", "keys = new TreeSet<>(Main.DOWN);");
+    String second = VIEWS.replace("FILL", "").replace("Queue<Integer> copy;", "");
+    String third = second.replace("b - a", "a - b").replace("keys;", "keys; String copy;");
+    List<Program> versions = Stream.of(first, second, third).map(OneWorker::compile).toList();
+
+    assertThat(Compatibility.check(versions.get(0), versions.get(1))).isEmpty();
+    assertThat(Compatibility.check(versions.get(1), versions.get(2))).isEmpty();
+    assertThat(Compatibility.check(versions.get(0), versions.get(2)))
+        .anyMatch(reason -> reason.contains("DOWN has changed how it compares, but Book.keys"))
+        .anyMatch(reason -> reason.contains("Book.copy was Queue<Integer> and is now String"));
+  }
+
+  @Test
+  void aFieldCannotForgetItsOldName() {
+    Program forgetful = OneWorker.compile(SECOND.replace("@Renamed(\"owner\")", ""));
+    assertThat(Compatibility.check(OneWorker.compile(SECOND), forgetful))
+        .singleElement()
+        .asString()
+        .startsWith("Cart.customer may still be stored as owner");
   }
 
   @Test

@@ -15,8 +15,8 @@ final class LoadedPrograms implements Programs {
   }
 
   @Override
-  public Optional<String> refusal(byte[] presentCode, byte[] nextCode) {
-    var reasons = Compatibility.check(presentCode, nextCode);
+  public Optional<String> refusal(byte[] earlierCode, byte[] nextCode) {
+    var reasons = Compatibility.check(earlierCode, nextCode);
     return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", reasons));
   }
 }

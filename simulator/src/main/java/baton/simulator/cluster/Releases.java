@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.Programs;
 import baton.steps.Program;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -13,13 +14,20 @@ record Releases(List<Program> programs) implements Programs {
     return new byte[] {(byte) release};
   }
 
+  /** Code that can read what any release stored but that one. */
+  static byte[] stranding(int release) {
+    return new byte[] {0, 1, (byte) release};
+  }
+
   @Override
   public Program load(byte[] code) {
     return programs.get(code[0]);
   }
 
   @Override
-  public Optional<String> refusal(byte[] presentCode, byte[] nextCode) {
-    return nextCode.length == 1 ? Optional.empty() : Optional.of("It would strand stored data.");
+  public Optional<String> refusal(byte[] earlierCode, byte[] nextCode) {
+    boolean strands =
+        Arrays.equals(nextCode, INCOMPATIBLE) || Arrays.equals(nextCode, stranding(earlierCode[0]));
+    return strands ? Optional.of("It would strand stored data.") : Optional.empty();
   }
 }

@@ -96,6 +96,19 @@ class BehaviourTest extends ClusterFixture {
   }
 
   @Test
+  void aDeployMustReadWhatEveryEarlierReleaseStored() {
+    form(2);
+    List<Optional<String>> verdicts = new ArrayList<>();
+    for (byte[] code : List.of(Releases.codeOf(1), Releases.stranding(0), Releases.codeOf(0))) {
+      machineOf(1).process().orElseThrow().post(worker -> worker.deploy(code, verdicts::add));
+      timeline.runFor(3 * SECOND);
+    }
+
+    assertThat(verdicts).map(Optional::isPresent).containsExactly(false, true, false);
+    assertThat(verdicts.get(1).orElseThrow()).contains("2 versions before");
+  }
+
+  @Test
   void startingWithOtherCodeReplaysWithTheOldFirst() {
     settings.snapshotMillis = Integer.MAX_VALUE;
     form(3);

@@ -2,10 +2,14 @@ package baton.steps.codec;
 
 import baton.steps.codec.Orders.Meaning;
 import baton.steps.codec.Orders.Source;
+import baton.steps.util.PriorityQueue;
+import baton.steps.util.TreeMap;
+import baton.steps.util.TreeSet;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -17,27 +21,41 @@ record OrderChanges(
     Orders nextOrders,
     UnaryOperator<Class<?>> successor) {
 
+  /** A view or a copy of each may have the type of any after it. */
+  static final List<Class<?>> SORTED = List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
+
   /** The names of what has changed, for a collection of this type and key in that field. */
   List<String> within(Class<?> declared, Class<?> key, Field field) {
     return oldOrders.sources().stream()
         .filter(source -> mayFill(source, declared, field))
-        .flatMap(
-            source ->
-                Stream.concat(
-                    source.parts().stream().flatMap(part -> changesOf(part, part)),
-                    source.mayBeNatural() ? naturalChanges(key) : Stream.empty()))
+        .flatMap(source -> changesOf(source, hidesKey(source, declared) ? Object.class : key))
         .distinct()
         .toList();
   }
 
   private boolean mayFill(Source source, Class<?> declared, Field field) {
-    boolean fits = declared.isAssignableFrom(old.classNamed(source.className()));
-    return fits
-        && (source.field().isEmpty()
-            || (field != null
-                && source
-                    .field()
-                    .equals(field.getDeclaringClass().getName() + "." + field.getName())));
+    Class<?> made = old.classNamed(source.className());
+    if (!source.field().isEmpty()) {
+      return declared.isAssignableFrom(made)
+          && field != null
+          && source.field().equals(field.getDeclaringClass().getName() + "." + field.getName());
+    }
+    return declared.isAssignableFrom(made)
+        || SORTED.stream()
+            .dropWhile(sorted -> !sorted.isAssignableFrom(made))
+            .anyMatch(declared::isAssignableFrom);
+  }
+
+  /** The type of a map's values says nothing of the keys that order them. */
+  private boolean hidesKey(Source source, Class<?> declared) {
+    return TreeMap.class.isAssignableFrom(old.classNamed(source.className()))
+        && declared.isAssignableFrom(SequencedCollection.class);
+  }
+
+  private Stream<String> changesOf(Source source, Class<?> key) {
+    return Stream.concat(
+        source.parts().stream().flatMap(part -> changesOf(part, part)),
+        source.mayBeNatural() ? naturalChanges(key) : Stream.empty());
   }
 
   private Stream<String> naturalChanges(Class<?> key) {

@@ -19,7 +19,7 @@ public record Orders(List<Source> sources, Map<String, Meaning> meanings) {
   /**
    * A place that makes a sorted collection which may be stored.
    *
-   * @param field the class and name of the field that it goes straight into, or else empty
+   * @param field the class and name of the field that alone holds it, or else empty
    * @param parts the names of the meanings that its comparator is made of
    */
   public record Source(String className, String field, boolean mayBeNatural, List<String> parts) {}

@@ -1,11 +1,9 @@
 package baton.steps.codec;
 
 import baton.Entity;
+import baton.Renamed;
 import baton.steps.Lambda;
 import baton.steps.codec.Description.Sort;
-import baton.steps.util.PriorityQueue;
-import baton.steps.util.TreeMap;
-import baton.steps.util.TreeSet;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
@@ -39,8 +37,6 @@ public final class Upgrade {
           List.of(char.class, int.class, double.class),
           List.of(byte.class, short.class, float.class, double.class));
 
-  private static final List<Class<?>> SORTED =
-      List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
   private static final List<Class<?>> ORDERING =
       List.of(
           Comparator.class,
@@ -133,11 +129,31 @@ public final class Upgrade {
                 checkContents(field.getGenericType(), newField.getGenericType(), field, holder);
               }
             });
+    checkOldNames(type, newFields);
     if (type.getGenericSuperclass() instanceof ParameterizedType base
         && BuiltIns.baseTagOf(type) != 0) {
       Arrays.stream(base.getActualTypeArguments())
           .forEach(argument -> checkContents(argument, argument, null, nameOf(type)));
     }
+  }
+
+  /** An object is stored under the names of its last write, which may be many deploys ago. */
+  private void checkOldNames(Class<?> type, Map<String, Field> newFields) {
+    Map<String, Field> byAnyName = Migration.fieldsByAnyName(type);
+    Layout.fieldsOf(type)
+        .forEach(
+            (name, field) -> {
+              Field newField = newFields.get(name);
+              for (String oldName : Migration.oldNames(field.getAnnotation(Renamed.class))) {
+                if (newField != null
+                    && field.equals(byAnyName.get(oldName))
+                    && !newField.equals(newFields.get(oldName))) {
+                  obstacles.add(
+                      "%s.%s may still be stored as %s. Keep that name in its @Renamed, and give it to no other field."
+                          .formatted(nameOf(type), name, oldName));
+                }
+              }
+            });
   }
 
   /** Checks every class and constant that a field of this type may hold. */
@@ -165,16 +181,21 @@ public final class Upgrade {
       }
     }
     checkConstants(raw, holder);
-    checkOrder(raw, arguments, field, holder);
+    checkOrder(was, field, holder);
   }
 
-  private void checkOrder(Class<?> declared, List<Type> arguments, Field field, String holder) {
-    Class<?> key = arguments.isEmpty() ? Object.class : erase(arguments.getFirst());
-    for (String name : orderChanges.within(declared, key, field)) {
+  private void checkOrder(Type declared, Field field, String holder) {
+    for (String name : orderChanges.within(erase(declared), keyOf(declared), field)) {
       obstacles.add(
           "%s has changed how it compares, but %s may be stored in its old order. Leave it as it was, and fill a new field that has the new order."
               .formatted(describe(name), holder));
     }
+  }
+
+  /** What a collection of this type would be sorted by. A set of entries is a view of a map. */
+  private static Class<?> keyOf(Type collection) {
+    Type first = argumentsOf(collection).stream().findFirst().orElse(Object.class);
+    return erase(first) == Map.Entry.class ? keyOf(first) : erase(first);
   }
 
   private String describe(String className) {
@@ -198,7 +219,7 @@ public final class Upgrade {
               || (Coded.class.isAssignableFrom(type) || type.isEnum()) && !isNumbered(type));
     }
     boolean isSorted =
-        SORTED.stream()
+        OrderChanges.SORTED.stream()
                 .anyMatch(sorted -> declared != Object.class && declared.isAssignableFrom(sorted))
             && ORDERING.stream().anyMatch(each -> each.isAssignableFrom(type));
     return (declared != Object.class && declared.isAssignableFrom(type))

@@ -97,19 +97,38 @@ public final class Deployment {
     if (hash.equals(present.hash())) {
       return new Accepted(present);
     }
-    try {
-      environment.programs.load(bytes);
-      Optional<String> refusal = environment.programs.refusal(presentBytes, bytes);
-      if (refusal.isPresent()) {
-        return new Refused(refusal.get());
-      }
-    } catch (RuntimeException e) {
-      return new Refused("The code cannot be loaded: " + e.getMessage());
+    Optional<String> refusal =
+        refusalAfter(presentBytes).or(() -> refusalAfterAncestorsOf(present));
+    if (refusal.isPresent()) {
+      return new Refused(refusal.get());
     }
     return new Accepted(
         new Code(
             Blobs.write(environment.log, Streams.CODE, bytes),
             hash,
             isStart ? hash : present.startHash()));
+  }
+
+  /** An object stays as its last writer stored it, however many deploys have come since. */
+  private Optional<String> refusalAfterAncestorsOf(Code present) {
+    int versionsBack = 1;
+    for (Code.Ancestor ancestor : present.ancestors().reversed()) {
+      versionsBack++;
+      Optional<String> refusal = refusalAfter(Blobs.read(environment.log, ancestor.receipt()));
+      if (refusal.isPresent()) {
+        return Optional.of(
+            "Objects may still be stored as the code of %d versions before this one left them:\n%s"
+                .formatted(versionsBack, refusal.get()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> refusalAfter(byte[] earlierBytes) {
+    try {
+      return environment.programs.refusal(earlierBytes, bytes);
+    } catch (RuntimeException e) {
+      return Optional.of("The code cannot be loaded: " + e.getMessage());
+    }
   }
 }

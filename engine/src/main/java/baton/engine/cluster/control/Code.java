@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  *
  * @param startHash the code that the cluster was last started with. Starting with that again is no
  *     deploy, so a power cut does not take back what was deployed since.
- * @param ancestors all that deploys have replaced, oldest first. Only they can read a late retry.
+ * @param ancestors all that deploys have replaced, oldest first. Only they can read a late retry,
+ *     and new code must be able to read what any of them stored.
  */
 public record Code(Receipt receipt, String hash, String startHash, List<Ancestor> ancestors) {
   /** Code that ran up to that position. */

@@ -8,6 +8,9 @@ public interface Programs {
   /** Throws, with a message for the operator, if this process cannot run that code. */
   Program load(byte[] code);
 
-  /** Why the next code must not replace the present code, if it would strand stored data. */
-  Optional<String> refusal(byte[] presentCode, byte[] nextCode);
+  /**
+   * Why the next code must not run, if it would strand what the earlier code stored. Throws as
+   * {@link #load} does.
+   */
+  Optional<String> refusal(byte[] earlierCode, byte[] nextCode);
 }

@@ -1,4 +1,4 @@
-package baton.compiler.values;
+package baton.compiler.orders;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.objectweb.asm.Opcodes.*;

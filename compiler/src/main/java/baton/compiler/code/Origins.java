@@ -1,4 +1,4 @@
-package baton.compiler.values;
+package baton.compiler.code;
 
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.ASTORE;
@@ -10,7 +10,6 @@ import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.NOP;
 
 import baton.compiler.application.Method;
-import baton.compiler.code.LeanAnalyzer;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -26,15 +25,15 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /** The instructions that may have made each value of a method. */
-final class Origins {
+public final class Origins {
   /** Stands for the origin of every caught exception. */
-  final AbstractInsnNode caught = new InsnNode(NOP);
+  public final AbstractInsnNode caught = new InsnNode(NOP);
 
   private final Map<Integer, AbstractInsnNode> parameters = new HashMap<>();
   private final Map<AbstractInsnNode, Frame<SourceValue>> frames = new IdentityHashMap<>();
 
   /** Without {@code throughLocals}, loading a variable counts as making its value. */
-  Origins(Method method, boolean throughLocals) {
+  public Origins(Method method, boolean throughLocals) {
     try {
       Frame<SourceValue>[] found =
           new LeanAnalyzer<>(new Tracer(throughLocals))
@@ -49,17 +48,17 @@ final class Origins {
   }
 
   /** The stand-in origin of each parameter, by its slot. */
-  Map<Integer, AbstractInsnNode> parameters() {
+  public Map<Integer, AbstractInsnNode> parameters() {
     return parameters;
   }
 
   /** Of the operand with {@code depth} others above it. Empty in dead code. */
-  Set<AbstractInsnNode> ofOperand(AbstractInsnNode instruction, int depth) {
+  public Set<AbstractInsnNode> ofOperand(AbstractInsnNode instruction, int depth) {
     Frame<SourceValue> frame = frames.get(instruction);
     return frame == null ? Set.of() : frame.getStack(frame.getStackSize() - 1 - depth).insns;
   }
 
-  Set<AbstractInsnNode> ofLocal(AbstractInsnNode instruction, int slot) {
+  public Set<AbstractInsnNode> ofLocal(AbstractInsnNode instruction, int slot) {
     return frames.get(instruction).getLocal(slot).insns;
   }
 

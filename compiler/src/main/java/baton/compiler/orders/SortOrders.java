@@ -1,10 +1,12 @@
-package baton.compiler.values;
+package baton.compiler.orders;
 
 import static org.objectweb.asm.Opcodes.*;
 
 import baton.compiler.application.Application;
+import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.code.Code;
 import baton.compiler.code.Flow;
 import baton.compiler.code.Instructions;
 import baton.steps.codec.Orders;
@@ -17,11 +19,12 @@ import org.objectweb.asm.tree.*;
 /** Finds the code that orders sorted collections, so that a deploy which changes it is noticed. */
 public final class SortOrders {
   private static final String COMPARATOR = "java/util/Comparator";
-  private static final Set<String> SORTED =
+  static final Set<String> SORTED =
       Set.of("java/util/TreeMap", "java/util/TreeSet", "java/util/PriorityQueue");
 
   private final Application application;
   private final Hierarchy hierarchy;
+  private final Escapes escapes;
   private final Map<String, Meaning> meanings = new TreeMap<>();
 
   /** The names of the meanings that are not natural orders. */
@@ -30,6 +33,7 @@ public final class SortOrders {
   private SortOrders(Application application) {
     this.application = application;
     hierarchy = application.hierarchy();
+    escapes = new Escapes(application);
   }
 
   /** Lambdas must be classes by now, and nothing else may have been changed. */
@@ -85,67 +89,49 @@ public final class SortOrders {
   }
 
   private List<Source> sourcesIn(Method method) {
-    List<Source> sources = new ArrayList<>();
-    for (MethodInsnNode call : Instructions.calls(method.node())) {
-      if (call.name.equals("<init>") && SORTED.contains(call.owner)) {
-        AbstractInsnNode allocation = new Flow(method, hierarchy).receiver(call).allocation();
-        if (allocation == null) {
-          sources.add(
-              sourceOf(
-                  nameOf(method.owner().name),
-                  method,
-                  method.node().instructions.getFirst(),
-                  call));
-        } else if (mayOutlast(method, allocation)) {
-          sources.add(
-              sourceOf(
-                  call.owner.replace("java/util/", "baton.steps.util."), method, allocation, call));
-        }
-      }
-    }
-    return sources;
+    return Instructions.calls(method.node()).stream()
+        .filter(call -> call.name.equals("<init>") && SORTED.contains(call.owner))
+        .flatMap(call -> sourceAt(method, call).stream())
+        .toList();
   }
 
-  /**
-   * False if the method only calls the collection, has the JDK read it, or gives it to a client.
-   */
-  private boolean mayOutlast(Method method, AbstractInsnNode allocation) {
-    Origins origins = new Origins(method, true);
-    for (AbstractInsnNode each : method.node().instructions) {
-      int heldCount =
-          switch (each) {
-            case MethodInsnNode call -> onlyReads(call) ? 0 : Type.getArgumentCount(call.desc);
-            case InsnNode exit when exit.getOpcode() == ARETURN -> method.isWorkflow() ? 0 : 1;
-            default -> each.getOpcode() == PUTFIELD || each.getOpcode() == AASTORE ? 1 : 0;
-          };
-      for (int depth = 0; depth < heldCount; depth++) {
-        if (origins.ofOperand(each, depth).contains(allocation)) {
-          return true;
-        }
-      }
+  /** Empty if nothing that has the new collection's order can be stored. */
+  private Optional<Source> sourceAt(Method method, MethodInsnNode call) {
+    AbstractInsnNode allocation = new Flow(method, hierarchy).receiver(call).allocation();
+    if (allocation == null) { // It is the call of super(...) in a subclass.
+      AbstractInsnNode first = method.node().instructions.getFirst();
+      return Optional.of(sourceOf(nameOf(method.owner().name), "", method, first, call));
     }
-    return false;
+    String standIn = call.owner.replace("java/util/", "baton.steps.util.");
+    if (onlyHolderOf(call) instanceof Field holder) {
+      String name = nameOf(holder.owner().name) + "." + holder.node().name;
+      return holder.is(ACC_STATIC)
+          ? Optional.empty()
+          : Optional.of(sourceOf(standIn, name, method, allocation, call));
+    }
+    return escapes.from(method, allocation)
+        ? Optional.of(sourceOf(standIn, "", method, allocation, call))
+        : Optional.empty();
   }
 
-  private static boolean onlyReads(MethodInsnNode call) {
-    return call.owner.startsWith("java/")
-        && !SORTED.contains(call.owner)
-        && call.name.matches("<init>|copyOf|valueOf|join|(add|put|remove|retain|contains)All");
+  /** The field that the new collection goes straight into and never leaves, or null. */
+  private Field onlyHolderOf(MethodInsnNode call) {
+    if (!(call.getNext() instanceof FieldInsnNode store)
+        || (store.getOpcode() != PUTFIELD && store.getOpcode() != PUTSTATIC)) {
+      return null;
+    }
+    Field field = hierarchy.resolveField(store.owner, store.name, store.desc);
+    // The check meets the contents of a type variable at whichever field fills that variable in.
+    boolean isOfTypeVariable = String.valueOf(field.node().signature).startsWith("T");
+    return isOfTypeVariable || escapes.from(field) ? null : field;
   }
 
   private Source sourceOf(
-      String className, Method method, AbstractInsnNode first, MethodInsnNode call) {
+      String className, String field, Method method, AbstractInsnNode first, MethodInsnNode call) {
     Set<String> parts = new TreeSet<>();
     boolean isGiven = call.desc.contains(COMPARATOR);
     boolean mayBeNatural =
         !isGiven || addParts(method, first, call, parts, new HashSet<>()) || parts.isEmpty();
-    AbstractInsnNode next = call.getNext();
-    String field =
-        next instanceof FieldInsnNode store && store.getOpcode() == PUTFIELD
-            ? nameOf(hierarchy.resolveField(store.owner, store.name, store.desc).owner().name)
-                + "."
-                + store.name
-            : "";
     return new Source(className, field, mayBeNatural, List.copyOf(parts));
   }
 
@@ -162,8 +148,7 @@ public final class SortOrders {
     Flow flow = new Flow(method, hierarchy);
     boolean mayBeNatural = false;
     for (AbstractInsnNode at = first; at != end; at = at.getNext()) {
-      boolean loads = at.getOpcode() == ALOAD || at.getOpcode() == GETFIELD;
-      if (loads && mayCompare(flow.operand(at.getNext(), 0).type())) {
+      if (mayFetchComparator(at, flow)) {
         parts.addAll(comparators);
         mayBeNatural = true;
       } else if (at instanceof FieldInsnNode constant && constant.getOpcode() == GETSTATIC) {
@@ -179,6 +164,18 @@ public final class SortOrders {
       }
     }
     return mayBeNatural;
+  }
+
+  /** Whether the instruction may give a comparator that was made somewhere else. */
+  private boolean mayFetchComparator(AbstractInsnNode instruction, Flow flow) {
+    return switch (instruction.getOpcode()) {
+      case ALOAD, AALOAD, GETFIELD, CHECKCAST -> {
+        Type type = flow.operand(instruction.getNext(), 0).type();
+        // A variable that holds either of two lambdas is known only as an Object.
+        yield mayCompare(type) || type.equals(Code.OBJECT);
+      }
+      default -> instruction instanceof MethodInsnNode call && call.name.equals("comparator");
+    };
   }
 
   private List<Method> helpersOf(MethodInsnNode call) {
