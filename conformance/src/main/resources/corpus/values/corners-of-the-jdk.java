@@ -59,4 +59,47 @@ public class Main extends Boxes {
       return "refused";
     }
   }
+
+  @Workflow
+  public static String localesWithNoLanguageTag() {
+    return b().echo(List.of(Locale.of("en_US"), Locale.of("en", "USA"), Locale.of("no", "NO", "NY")))
+        + " " + a().echo(Locale.CANADA_FRENCH);
+  }
+
+  // > shares
+  @Workflow
+  public static boolean patternWhoseFlagsChangeHalfWay() {
+    return a().echo(java.util.regex.Pattern.compile("a(?i)b")).matcher("AB").matches();
+  }
+
+  @Workflow
+  public static boolean patternWithFlagsAtItsStart() {
+    return a().echo(java.util.regex.Pattern.compile("(?i)(?s)a.(?-i:b)")).matcher("A\nb").matches();
+  }
+
+  @Workflow
+  public static String ownMessageThatSoundsLikeTheJvms() {
+    try {
+      return Objects.requireNonNull(a().<String>echo(null), "Cannot pay because the cart is null");
+    } catch (NullPointerException e) {
+      return e.getMessage();
+    }
+  }
+
+  static class Stubborn implements Predicate<Integer> {
+    @Override
+    public boolean test(Integer number) {
+      return true;
+    }
+
+    @Override
+    public Predicate<Integer> negate() {
+      return number -> number > 0;
+    }
+  }
+
+  @Workflow
+  public static boolean notUsesAnOwnNegate() {
+    return Predicate.not(new Stubborn()).test(a().tick());
+  }
 }

@@ -62,4 +62,17 @@ public class Main extends Boxes {
   public static String varargsAndClasses() {
     return table().total(1, a().tick()) + " " + table().total() + table().has(Box.class, "a");
   }
+
+  @Workflow
+  public static String nullsNeverReachTheNextComparator() {
+    Comparator<String> byLength = Comparator.comparing(String::length);
+    List<String> words = new ArrayList<>(Arrays.asList("bb", null, "a", null, "ab"));
+    words.sort(Comparator.nullsFirst(byLength).thenComparing(Comparator.naturalOrder()));
+    TreeSet<String> set =
+        new TreeSet<>(Comparator.nullsLast(byLength).reversed().thenComparing(w -> w.charAt(0)));
+    set.addAll(words);
+    List<String> again = new ArrayList<>(words);
+    again.sort(Comparator.<String>nullsLast(null).thenComparingInt(String::length));
+    return "" + words + b().echo(a().echo(set)) + again;
+  }
 }

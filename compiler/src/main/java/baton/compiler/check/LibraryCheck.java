@@ -43,6 +43,12 @@ final class LibraryCheck {
           "java/lang/runtime/ObjectMethods",
           "java/lang/runtime/SwitchBootstraps");
 
+  /**
+   * The classes that pass between entities unexamined, although the JDK has not made them final.
+   */
+  private static final Set<String> ALWAYS_VALUES =
+      Set.of("java/math/BigDecimal", "java/math/BigInteger");
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final Findings findings;
@@ -78,6 +84,13 @@ final class LibraryCheck {
     } else if (!method.is(ACC_STATIC)
         && (method.node().name + method.node().desc).equals("finalize()V")) {
       findings.code(Rule.THREADS, site, method + " would be run by the garbage collector");
+    } else if (method.node().name.equals("<init>")
+        && ALWAYS_VALUES.contains(method.owner().superName)) {
+      String what =
+          "Baton passes every BigDecimal and BigInteger as a plain number, but %s is more";
+      String name = Names.simple(method.owner().name);
+      findings.code(
+          Rule.UNSUPPORTED_LIBRARY, List.of(site), what.formatted(name), "Hold one in a field.");
     }
   }
 

@@ -18,6 +18,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
@@ -50,6 +51,9 @@ public final class Scalars {
           MonthDay.class,
           ZoneOffset.class);
 
+  private static final Pattern LATE_FLAGS =
+      Pattern.compile("(?s)(?:\\(\\?[-a-zA-Z]+\\))*+.+?\\(\\?[-a-zA-Z]+\\)");
+
   private Scalars() {}
 
   /** {@link Sizes#UNKNOWN} for anything but the common scalars. */
@@ -73,19 +77,9 @@ public final class Scalars {
     addText(kinds, 36, ZoneId.of("UTC").getClass(), ZoneId::of);
     addText(kinds, 37, MathContext.class, MathContext::new);
     addText(kinds, 38, Currency.class, Currency::getInstance);
-    kinds.<Locale>add(
-        39,
-        Locale.class,
-        (out, locale) -> out.writeString(locale.toLanguageTag()),
-        in -> Locale.forLanguageTag(in.read()));
+    kinds.<Locale>add(39, Locale.class, Scalars::writeLocale, Scalars::readLocale);
     kinds.<Pattern>add(
-        40,
-        Pattern.class,
-        (out, pattern) -> {
-          out.writeString(pattern.pattern());
-          out.writeInt(pattern.flags());
-        },
-        in -> Pattern.compile(in.read(), in.readInt()));
+        40, Pattern.class, Scalars::writePattern, in -> Pattern.compile(in.read(), in.readInt()));
     kinds.<Object>add(
         41, Class.class, (out, type) -> out.writeClass((Class<?>) type), ValueReader::readClass);
     kinds.<UUID>add(
@@ -157,6 +151,31 @@ public final class Scalars {
       BuiltIns kinds, int tag, Class<?> type, Function<String, Object> parse) {
     kinds.add(
         tag, type, (out, value) -> out.writeString(value.toString()), in -> parse.apply(in.read()));
+  }
+
+  /** {@code Locale.of} takes any text, so an empty tag says that its three arguments follow. */
+  private static void writeLocale(ValueWriter out, Locale locale) {
+    String tag = locale.toLanguageTag();
+    if (Locale.forLanguageTag(tag).equals(locale)) {
+      out.writeString(tag);
+    } else {
+      List.of("", locale.getLanguage(), locale.getCountry(), locale.getVariant())
+          .forEach(out::writeString);
+    }
+  }
+
+  private static Locale readLocale(ValueReader in) {
+    String tag = in.read();
+    return tag.isEmpty() ? Locale.of(in.read(), in.read(), in.read()) : Locale.forLanguageTag(tag);
+  }
+
+  /** A pattern tells only the flags in force at its end, and not those that it began with. */
+  private static void writePattern(ValueWriter out, Pattern pattern) {
+    if (LATE_FLAGS.matcher(pattern.pattern()).lookingAt()) {
+      out.refuse(pattern, "pattern that changes its flags after its start");
+    }
+    out.writeString(pattern.pattern());
+    out.writeInt(pattern.flags());
   }
 
   private static void writePair(ValueWriter out, long first, long second) {

@@ -18,6 +18,9 @@ import java.util.function.ToLongFunction;
 
 /** The JDK's methods that make one function from others, made to give a {@link Composed}. */
 public final class Composing {
+  private static final MethodTest INHERITS_NEGATE =
+      new MethodTest("negate", method -> method.getDeclaringClass() == Predicate.class);
+
   private Composing() {}
 
   @Replaces(Comparator.class)
@@ -57,7 +60,7 @@ public final class Composing {
 
   @Replaces(Comparator.class)
   public static Comparator<?> reversed(Comparator<?> order) {
-    return Composed.reversed(requireNonNull(order));
+    return Composed.inverseOf(requireNonNull(order));
   }
 
   @Replaces(Collections.class)
@@ -67,7 +70,7 @@ public final class Composing {
 
   @Replaces(Comparator.class)
   public static Comparator<?> thenComparing(Comparator<?> order, Comparator<?> next) {
-    return ordering(How.THEN, requireNonNull(order), requireNonNull(next));
+    return Composed.then(requireNonNull(order), requireNonNull(next));
   }
 
   @Replaces(Comparator.class)
@@ -148,7 +151,7 @@ public final class Composing {
 
   @Replaces(Predicate.class)
   public static Predicate<?> not(Predicate<?> test) {
-    return negate(test);
+    return INHERITS_NEGATE.get(test.getClass()) ? negate(test) : test.negate();
   }
 
   @Replaces(Predicate.class)

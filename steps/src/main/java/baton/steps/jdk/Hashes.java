@@ -4,6 +4,8 @@ import baton.Entity;
 import baton.steps.codec.Coded;
 import baton.steps.journal.Tracked;
 import baton.steps.values.Identity;
+import java.math.MathContext;
+import java.time.chrono.Chronology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,17 +18,8 @@ import java.util.Set;
  * that is equal only to itself hashes to zero.
  */
 public final class Hashes {
-  private static final ClassValue<Boolean> HAS_OWN_HASH =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          try {
-            return type.getMethod("hashCode").getDeclaringClass() != Object.class;
-          } catch (NoSuchMethodException e) {
-            throw new IllegalStateException(e);
-          }
-        }
-      };
+  private static final MethodTest HAS_OWN_HASH =
+      new MethodTest("hashCode", method -> method.getDeclaringClass() != Object.class);
 
   private Hashes() {}
 
@@ -46,6 +39,8 @@ public final class Hashes {
       case Map.Entry<?, ?> entry -> of(entry.getKey()) ^ of(entry.getValue());
       case Optional<?> optional -> of(optional.orElse(null));
       case Class<?> type -> type.getName().hashCode();
+      // The JDK builds these three from the address of an enum constant, a class or the object.
+      case MathContext _, Chronology _, Character.Subset _ -> value.toString().hashCode();
       default -> HAS_OWN_HASH.get(value.getClass()) ? value.hashCode() : 0;
     };
   }

@@ -1,6 +1,7 @@
 package baton.steps.meter;
 
 import baton.Entity;
+import baton.steps.jdk.MethodTest;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -24,8 +25,8 @@ public final class Nesting {
   private static final int TICKS_PER_ELEMENT = 2;
   private static final int TICKS_PER_OBJECT = Meter.TICKS_PER_TURN;
 
-  private static final ClassValue<Boolean> HASHES_IDENTITY = inheritsFromObject("hashCode");
-  private static final ClassValue<Boolean> PRINTS_HASH = inheritsFromObject("toString");
+  private static final MethodTest HASHES_IDENTITY = new MethodTest("hashCode", Nesting::isDefault);
+  private static final MethodTest PRINTS_HASH = new MethodTest("toString", Nesting::isDefault);
 
   private final Meter meter;
   private final Purpose purpose;
@@ -145,18 +146,8 @@ public final class Nesting {
     }
   }
 
-  private static ClassValue<Boolean> inheritsFromObject(String method) {
-    return new ClassValue<>() {
-      @Override
-      protected Boolean computeValue(Class<?> type) {
-        try {
-          // The compiler gives such classes a synthetic hashCode, which only tables may see.
-          Method found = type.getMethod(method);
-          return found.getDeclaringClass() == Object.class || found.isSynthetic();
-        } catch (NoSuchMethodException e) {
-          throw new IllegalStateException("every class has " + method, e);
-        }
-      }
-    };
+  /** The compiler gives a class without a hashCode a synthetic one, which only tables may see. */
+  private static boolean isDefault(Method method) {
+    return method.getDeclaringClass() == Object.class || method.isSynthetic();
   }
 }

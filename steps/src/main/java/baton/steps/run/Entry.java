@@ -59,7 +59,7 @@ final class Entry extends Frame implements OpenCall.Resolver {
     try {
       arguments = open.arguments(this);
     } catch (Throwable thrown) {
-      if (execution.meter.verdict(thrown) != null || thrown instanceof VirtualMachineError) {
+      if (execution.mustRethrow(thrown)) {
         throw thrown;
       }
       failure = thrown;

@@ -202,7 +202,7 @@ public final class Execution extends Context {
 
   /** Ends a call into another entity that threw, and returns what the caller is to see. */
   public Throwable leaveThrowing(Throwable exception, Cell caller) {
-    if (exception instanceof Abort || exception instanceof VirtualMachineError) {
+    if (JvmExceptions.passesEveryHandler(exception)) {
       return exception;
     }
     Throwable crossed = (Throwable) crossResult(exception);
@@ -227,6 +227,11 @@ public final class Execution extends Context {
   Abort failed(Throwable failure) {
     hostFailure = failure;
     return meter.unsupported("the worker failed");
+  }
+
+  /** Whether Baton's own handlers must let it pass, as the application's do. */
+  boolean mustRethrow(Throwable thrown) {
+    return meter.pending() != null || JvmExceptions.passesEveryHandler(thrown);
   }
 
   Entity sender() {

@@ -40,8 +40,7 @@ final class Finish extends Frame {
     try {
       json = Errors.json(thrown);
     } catch (Throwable fromGetMessage) {
-      if (execution.meter.verdict(fromGetMessage) != null
-          || fromGetMessage instanceof VirtualMachineError) {
+      if (execution.mustRethrow(fromGetMessage)) {
         throw fromGetMessage;
       }
       json = Errors.json(thrown.getClass().getName(), null);

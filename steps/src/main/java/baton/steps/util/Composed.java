@@ -66,6 +66,25 @@ public abstract class Composed implements Tracked, Coded {
         : ordering(How.REVERSED, order, null);
   }
 
+  /** What {@code order.reversed()} gives. One that allows null goes on doing so. */
+  public static Comparator<?> inverseOf(Comparator<?> order) {
+    if (order instanceof Ordering own && own.allowsNull()) {
+      How opposite = own.how == How.NULLS_FIRST ? How.NULLS_LAST : How.NULLS_FIRST;
+      return ordering(
+          opposite, own.first == null ? null : reversed((Comparator<?>) own.first), null);
+    }
+    return reversed(order);
+  }
+
+  /** As in the JDK, one that allows null keeps nulls from the next as well. */
+  public static Comparator<?> then(Comparator<?> order, Comparator<?> next) {
+    if (order instanceof Ordering own && own.allowsNull()) {
+      return ordering(
+          own.how, own.first == null ? next : ordering(How.THEN, own.first, next), null);
+    }
+    return ordering(How.THEN, order, next);
+  }
+
   public static Object operation(How how, Object first, Object second) {
     return new Operation().of(how, first, second);
   }
@@ -162,6 +181,10 @@ public abstract class Composed implements Tracked, Coded {
         }
         default -> compareAllowingNull(left, right);
       };
+    }
+
+    private boolean allowsNull() {
+      return how == How.NULLS_FIRST || how == How.NULLS_LAST;
     }
 
     private int compareAllowingNull(Object left, Object right) {

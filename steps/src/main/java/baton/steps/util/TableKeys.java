@@ -3,8 +3,10 @@ package baton.steps.util;
 import baton.Entity;
 import baton.steps.Context;
 import baton.steps.jdk.Hashes;
+import baton.steps.jdk.MethodTest;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
+import java.lang.reflect.Method;
 import java.util.UUID;
 
 /** How a hash table files its keys. The application never sees these hashes. */
@@ -13,17 +15,8 @@ final class TableKeys {
    * The compiler gives a class with no {@code hashCode} a synthetic one. The JDK would file such a
    * key by its address, whatever its {@code equals} says.
    */
-  private static final ClassValue<Boolean> HAS_DEFAULT_HASH =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          try {
-            return type.getMethod("hashCode").isSynthetic();
-          } catch (NoSuchMethodException e) {
-            throw new IllegalStateException(e);
-          }
-        }
-      };
+  private static final MethodTest HAS_DEFAULT_HASH =
+      new MethodTest("hashCode", Method::isSynthetic);
 
   private TableKeys() {}
 

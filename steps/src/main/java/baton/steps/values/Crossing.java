@@ -96,7 +96,7 @@ final class Crossing implements Walk {
     if (Marks.isFrozen(mark)) {
       return true;
     }
-    boolean moved = holder == null ? canMove(value, mark) : !Marks.isFrozen(Marks.of(holder));
+    boolean moved = holder == null ? canMove(value, mark) : canMoveWith(holder, mark);
     if (value instanceof Node<?, ?> node && node.owner() != null) {
       // The copy of a map's entry has no map, so neither of them may change.
       requireUnmoved(node);
@@ -117,6 +117,11 @@ final class Crossing implements Walk {
     }
     return value.getClass().isArray()
         && !heldArrays.isHeld(value, sender, context.meter.limits().valueBytes());
+  }
+
+  /** A set's map goes with it, unless the sender has stored a view of the same map. */
+  private static boolean canMoveWith(Object holder, long partMark) {
+    return !Marks.isFrozen(Marks.of(holder)) && !Marks.isKept(partMark);
   }
 
   private void requireUnmoved(Node<?, ?> node) {
