@@ -6,19 +6,28 @@ import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.state.Change;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** Brings some partitions of a disk up to a snapshot, from the log. It blocks. */
+/**
+ * Brings some partitions of a disk up to a snapshot, from the log, a few megabytes in each job.
+ * Nothing else may write those partitions from its first step to its last.
+ */
 final class Restore {
   /** A part, and the partitions that need it. */
-  private record Step(Receipt receipt, BitSet partitions) {}
+  private record Need(Receipt receipt, BitSet partitions) {}
 
-  private final Snapshot target;
-  private final BitSet partitions;
+  final Snapshot target;
+  final BitSet partitions;
   private final BitSet fromBase = new BitSet();
   private final long[] startNumbers;
+
+  /** Null until the indexes have been read. */
+  private ArrayDeque<List<Need>> groupsLeft;
+
+  private long readBytes;
 
   Restore(Snapshot target, BitSet partitions, long[] stamps) {
     this.target = target;
@@ -37,35 +46,57 @@ final class Restore {
     return !fromBase.isEmpty();
   }
 
-  /** Returns the number of bytes read. */
-  long run(Log log, Disk disk) {
-    List<Step> steps = new ArrayList<>();
-    if (usesBase()) {
-      steps.addAll(stepsOf(Index.CODEC.decode(Blobs.read(log, target.base().index())), fromBase));
-    }
-    deltaStepsNewestFirst(log).reversed().forEach(steps::addAll);
-    for (List<Step> group : Groups.of(steps, step -> step.receipt().length())) {
-      List<byte[]> chunks = Blobs.read(log, group.stream().map(Step::receipt).toList());
-      for (int i = 0; i < chunks.size(); i++) {
-        BitSet wanted = group.get(i).partitions();
-        List<Change> changes = Chunk.decode(chunks.get(i));
-        changes.removeIf(change -> !wanted.get(change.partition()));
-        disk.write(changes);
-      }
-    }
-    return steps.stream().mapToLong(step -> step.receipt().length()).sum();
+  long readBytes() {
+    return readBytes;
   }
 
-  private List<List<Step>> deltaStepsNewestFirst(Log log) {
+  /** Whether the log keeps all that it reads, now that this later snapshot counts. */
+  boolean isKeptAt(Snapshot latest) {
+    return latest.spare().number() == target.spare().number();
+  }
+
+  /** Blocks, and returns whether it was the last. A step that the log fails can be taken again. */
+  boolean step(Log log, Disk disk) {
+    if (groupsLeft == null) {
+      groupsLeft = new ArrayDeque<>(Groups.of(allNeeds(log), need -> need.receipt().length()));
+    }
+    if (!groupsLeft.isEmpty()) {
+      apply(groupsLeft.getFirst(), log, disk);
+      groupsLeft.removeFirst();
+    }
+    return groupsLeft.isEmpty();
+  }
+
+  private void apply(List<Need> group, Log log, Disk disk) {
+    List<byte[]> chunks = Blobs.read(log, group.stream().map(Need::receipt).toList());
+    for (int i = 0; i < chunks.size(); i++) {
+      BitSet wanted = group.get(i).partitions();
+      List<Change> changes = Chunk.decode(chunks.get(i));
+      changes.removeIf(change -> !wanted.get(change.partition()));
+      disk.write(changes);
+      readBytes += chunks.get(i).length;
+    }
+  }
+
+  private List<Need> allNeeds(Log log) {
+    List<Need> needs = new ArrayList<>();
+    if (usesBase()) {
+      needs.addAll(needsOf(Index.CODEC.decode(Blobs.read(log, target.base().index())), fromBase));
+    }
+    deltaNeedsNewestFirst(log).reversed().forEach(needs::addAll);
+    return needs;
+  }
+
+  private List<List<Need>> deltaNeedsNewestFirst(Log log) {
     long oldest =
         partitions.stream().mapToLong(partition -> startNumbers[partition]).min().orElseThrow();
-    List<List<Step>> deltas = new ArrayList<>();
+    List<List<Need>> deltas = new ArrayList<>();
     List<Receipt> reachable = target.recentIndexes();
     for (long left = target.number() - oldest; left > 0; left -= Index.REACH) {
       for (byte[] bytes :
           Blobs.read(log, reachable.subList(0, (int) Math.min(left, Index.REACH)))) {
         Index index = Index.CODEC.decode(bytes);
-        deltas.add(stepsOf(index, lacking(index.number())));
+        deltas.add(needsOf(index, lacking(index.number())));
         reachable = index.earlier();
       }
     }
@@ -84,10 +115,10 @@ final class Restore {
     return lacking;
   }
 
-  private static List<Step> stepsOf(Index index, BitSet wanted) {
+  private static List<Need> needsOf(Index index, BitSet wanted) {
     return index.parts().stream()
         .filter(part -> part.partitions().intersects(wanted))
-        .map(part -> new Step(part.receipt(), wanted))
+        .map(part -> new Need(part.receipt(), wanted))
         .toList();
   }
 }

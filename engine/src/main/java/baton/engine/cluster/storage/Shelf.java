@@ -1,5 +1,7 @@
 package baton.engine.cluster.storage;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Halt;
@@ -31,28 +33,22 @@ public final class Shelf {
 
   private static final long BREATHER_MILLIS = 1_000;
 
-  /** One job at a time. */
-  private static final class Lane {
-    boolean busy;
-    long failingSince = Long.MAX_VALUE;
-  }
-
   private final Environment environment;
   private final Jobs jobs;
   private final Runnable progressed;
   private final List<HeldDelta> held = new ArrayList<>();
   private final TreeMap<Long, Long> generationOfCounted = new TreeMap<>();
   private final BitSet inUse = new BitSet();
-  private final Lane applying = new Lane();
-  private final Lane restoringOwned = new Lane();
-  private final Lane restoringOthers = new Lane();
-  private final Lane stamping = new Lane();
+  private final RestoreLane restoringOwned;
+  private final RestoreLane restoringOthers;
   private BitSet owned = new BitSet();
   private BitSet wanted = new BitSet();
   private Snapshot target;
   private long targetSince;
   private Stamps stamps;
   private boolean stampsChanged;
+  private boolean isApplying;
+  private boolean isStamping;
   private boolean mayHaveWork;
   private long othersResumeAt;
 
@@ -60,6 +56,8 @@ public final class Shelf {
     this.environment = environment;
     this.progressed = progressed;
     jobs = new Jobs(environment);
+    restoringOwned = new RestoreLane(environment, jobs, this::restored, this::dropped);
+    restoringOthers = new RestoreLane(environment, jobs, this::restored, this::dropped);
   }
 
   /** Owned partitions are restored first, since the cluster waits for them. */
@@ -68,15 +66,15 @@ public final class Shelf {
     wanted = (BitSet) owned.clone();
     wanted.or(others);
     if (wanted.isEmpty()) {
-      restoringOwned.failingSince = Long.MAX_VALUE;
-      restoringOthers.failingSince = Long.MAX_VALUE;
+      restoringOwned.forgetTrouble();
+      restoringOthers.forgetTrouble();
     }
     mayHaveWork = true;
   }
 
   /** A recovery, and the backlog after it, need the CPU more than new standbys do. */
   public void suspendOthers() {
-    othersResumeAt = Long.MAX_VALUE;
+    othersResumeAt = NEVER;
   }
 
   public boolean areOthersSuspended() {
@@ -136,15 +134,17 @@ public final class Shelf {
   }
 
   public long troubleMillis() {
-    long since = Math.min(restoringOwned.failingSince, restoringOthers.failingSince);
-    return Math.max(0, environment.now() - since);
+    return Math.max(restoringOwned.troubleMillis(), restoringOthers.troubleMillis());
   }
 
   public long ownedTroubleMillis() {
-    return Math.max(0, environment.now() - restoringOwned.failingSince);
+    return restoringOwned.troubleMillis();
   }
 
   public void tick() {
+    restoringOwned.tick(restore -> isWorthResuming(restore, owned));
+    restoringOthers.tick(
+        restore -> !areOthersSuspended() && isWorthResuming(restore, without(wanted, owned)));
     if (mayHaveWork) {
       advance();
     }
@@ -177,7 +177,7 @@ public final class Shelf {
       return;
     }
     held.removeIf(delta -> stamps.lowestOf(delta.partitions()) >= delta.number());
-    if (!applying.busy) {
+    if (!isApplying) {
       applyHeld();
     }
     BitSet behind = free(stamps.between(0, target.number()));
@@ -191,7 +191,7 @@ public final class Shelf {
       behind.and(stamps.between(0, target.number() - 1));
     }
     restore(restoringOthers, areOthersSuspended() ? new BitSet() : behind);
-    if (stampsChanged && !stamping.busy) {
+    if (stampsChanged && !isStamping) {
       stampAndTidy();
     }
   }
@@ -225,7 +225,7 @@ public final class Shelf {
     if (applications.isEmpty()) {
       return;
     }
-    applying.busy = true;
+    isApplying = true;
     jobs.insist(
         _ -> {
           applications.forEach(each -> write(each.delta().changes().get(), each.partitions()));
@@ -233,7 +233,8 @@ public final class Shelf {
         },
         applied -> {
           applied.forEach(each -> reached(each.partitions(), each.delta().number()));
-          finished(applying);
+          isApplying = false;
+ finished();
         });
   }
 
@@ -245,40 +246,38 @@ public final class Shelf {
         .forEach(environment.disk::write);
   }
 
-  private void restore(Lane lane, BitSet partitions) {
-    if (lane.busy) {
+  private void restore(RestoreLane lane, BitSet partitions) {
+    if (lane.isBusy()) {
       return;
     }
     if (partitions.isEmpty()) {
-      lane.failingSince = Long.MAX_VALUE;
+      lane.forgetTrouble();
       return;
     }
-    Snapshot goal = target;
-    Restore restore = new Restore(goal, partitions, stamps.toArray());
-    boolean isNews =
-        restore.usesBase() || stamps.lowestOf(partitions) < goal.number() - HELD_SNAPSHOTS;
-    lane.busy = true;
     inUse.or(partitions);
-    jobs.attempt(
-        () -> restore.run(environment.log, environment.disk),
-        bytes -> {
-          environment.count("restored_bytes", bytes);
-          if (isNews) {
-            environment.notice(
-                restore.usesBase() ? Notice.RESTORED_FROM_BASE : Notice.RESTORED_FROM_DELTAS,
-                "%d partitions to snapshot %d, from %d bytes"
-                    .formatted(partitions.cardinality(), goal.number(), bytes));
-          }
-          lane.failingSince = Long.MAX_VALUE;
-          reached(partitions, goal.number());
-          finished(lane);
-        },
-        () -> {
-          lane.busy = false;
-          lane.failingSince = Math.min(lane.failingSince, environment.now());
-          inUse.andNot(partitions);
-          mayHaveWork = true;
-        });
+    lane.start(new Restore(target, partitions, stamps.toArray()));
+  }
+
+  private boolean isWorthResuming(Restore restore, BitSet lanePartitions) {
+    return restore.isKeptAt(target) && without(restore.partitions, lanePartitions).isEmpty();
+  }
+
+  private void dropped(Restore restore) {
+    inUse.andNot(restore.partitions);
+    mayHaveWork = true;
+  }
+
+  private void restored(Restore restore) {
+    long number = restore.target.number();
+    environment.count("restored_bytes", restore.readBytes());
+    if (restore.usesBase() || stamps.lowestOf(restore.partitions) < number - HELD_SNAPSHOTS) {
+      environment.notice(
+          restore.usesBase() ? Notice.RESTORED_FROM_BASE : Notice.RESTORED_FROM_DELTAS,
+          "%d partitions to snapshot %d, from %d bytes"
+              .formatted(restore.partitions.cardinality(), number, restore.readBytes()));
+    }
+    reached(restore.partitions, number);
+    finished();
   }
 
   /** A partition that is no longer wanted stays for as long as deltas could bring it back. */
@@ -290,7 +289,7 @@ public final class Shelf {
     inUse.or(useless);
     Label label = stamps.toLabel();
     stampsChanged = false;
-    stamping.busy = true;
+    isStamping = true;
     jobs.insist(
         _ -> {
           label.writeTo(environment.disk);
@@ -299,7 +298,8 @@ public final class Shelf {
         },
         erased -> {
           inUse.andNot(erased);
-          finished(stamping);
+          isStamping = false;
+ finished();
         });
   }
 
@@ -309,9 +309,14 @@ public final class Shelf {
     inUse.andNot(partitions);
   }
 
-  private void finished(Lane lane) {
-    lane.busy = false;
+  private void finished() {
     advance();
     progressed.run();
+  }
+
+  private static BitSet without(BitSet all, BitSet some) {
+    BitSet rest = (BitSet) all.clone();
+    rest.andNot(some);
+    return rest;
   }
 }

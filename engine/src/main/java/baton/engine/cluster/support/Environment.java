@@ -17,6 +17,9 @@ import java.util.function.Supplier;
 
 /** One worker's surroundings. Jobs may use the final fields, and nothing else. */
 public final class Environment {
+  /** For a time that has not come, and is not due. */
+  public static final long NEVER = Long.MAX_VALUE;
+
   /** No tick counts for more, so a worker that was itself stalled blames nobody for the silence. */
   private static final long MAX_TICK_MILLIS = 4L * Settings.TICK_MILLIS;
 

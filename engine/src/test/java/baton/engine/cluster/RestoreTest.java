@@ -1,0 +1,169 @@
+package baton.engine.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Effects;
+import baton.engine.cluster.port.Job;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Part;
+import baton.engine.cluster.storage.Shelf;
+import baton.engine.cluster.support.Environment;
+import baton.engine.state.Change;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore that takes several reads of the log, which no simulated seed is large enough for. */
+class RestoreTest {
+  private static final int VALUES = 40;
+  private static final int VALUE_BYTES = 750_000;
+  private static final int STATE = Streams.state(0);
+
+  private final MemoryLog log = new MemoryLog();
+  private final BitSet owned = BitSet.valueOf(new long[] {1});
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private final List<Change> written = new ArrayList<>();
+  private final Map<Byte, byte[]> latest = new HashMap<>();
+  private IntPredicate readFails;
+  private int readCount;
+  private long nanos;
+  private Environment environment;
+  private Shelf shelf;
+
+  @BeforeEach
+  void followALargeSnapshot() {
+    Ports ports = new Ports(effects(), new FlakyLog(), new EmptyDisk(), null);
+    environment = new Environment(null, new Settings(), ports);
+    shelf = new Shelf(environment, () -> {});
+    shelf.want(owned, new BitSet());
+    shelf.follow(writeSnapshot());
+  }
+
+  @Test
+  void aFailedReadCostsOnlyThatRead() {
+    readFails = read -> read == 2;
+    runFor(40);
+    assertThat(shelf.lowestStamp(owned)).isEqualTo(1);
+    assertThat(written).hasSize(VALUES);
+    Map<Byte, byte[]> restored = new HashMap<>();
+    written.forEach(change -> restored.put(change.key()[2], change.value()));
+    assertThat(restored).containsExactlyInAnyOrderEntriesOf(latest);
+  }
+
+  @Test
+  void theTroubleEndsWithTheFirstReadThatSucceeds() {
+    readFails = _ -> true;
+    runFor(10);
+    assertThat(shelf.ownedTroubleMillis()).isPositive();
+    readFails = _ -> false;
+    runFor(1);
+    assertThat(shelf.lowestStamp(owned)).isZero();
+    assertThat(shelf.ownedTroubleMillis()).isZero();
+  }
+
+  @Test
+  void aRestoreThatWasDroppedStartsFromTheBeginning() {
+    readFails = read -> read >= 1;
+    runFor(10);
+    int writtenBefore = written.size();
+    shelf.want(new BitSet(), new BitSet());
+    runFor(10);
+    assertThat(jobs).isEmpty();
+    readFails = _ -> false;
+    shelf.want(owned, new BitSet());
+    runFor(40);
+    assertThat(shelf.lowestStamp(owned)).isEqualTo(1);
+    assertThat(written).hasSize(writtenBefore + VALUES);
+  }
+
+  /** One job ends in each tick. */
+  private void runFor(int ticks) {
+    for (int i = 0; i < ticks; i++) {
+      if (!jobs.isEmpty()) {
+        jobs.remove().run().run();
+      }
+      nanos += Settings.TICK_MILLIS * 1_000_000L;
+      environment.tick();
+      shelf.tick();
+    }
+  }
+
+  /** Keys come more than once, so the order of the steps matters. */
+  private Snapshot writeSnapshot() {
+    SplittableRandom random = new SplittableRandom(1);
+    Chunk.Packer packer = new Chunk.Packer();
+    for (int i = 0; i < VALUES; i++) {
+      byte[] value = new byte[VALUE_BYTES];
+      random.nextBytes(value);
+      byte name = (byte) random.nextInt(VALUES / 2);
+      packer.add(new Change(new byte[] {0, 0, name}, value));
+      latest.put(name, value);
+    }
+    List<Part> parts = Chunk.appendAll(log, STATE, packer.take());
+    Receipt index =
+        Blobs.write(log, Streams.CATALOG, Index.CODEC.encode(new Index(1, List.of(), parts)));
+    Snapshot.Base none = Snapshot.Base.EMPTY;
+    return new Snapshot(7, 1, 0, 1, 0, 0, List.of(index), none.marks(), none, none, 0);
+  }
+
+  private Effects effects() {
+    return (Effects)
+        Proxy.newProxyInstance(
+            Effects.class.getClassLoader(),
+            new Class<?>[] {Effects.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("start")) {
+                jobs.add((Job) arguments[0]);
+              }
+              return nanos;
+            });
+  }
+
+  private final class FlakyLog extends MemoryLog {
+    @Override
+    public List<byte[]> read(int stream, long[] offsets) {
+      if (stream == STATE && readFails.test(readCount++)) {
+        throw new LogUnavailable("a log node has just died");
+      }
+      return log.read(stream, offsets);
+    }
+  }
+
+  /** Notes what is written to partition zero. */
+  private final class EmptyDisk implements Disk {
+    @Override
+    public byte[] read(byte[] key) {
+      return null;
+    }
+
+    @Override
+    public void write(List<Change> changes) {
+      changes.stream().filter(change -> change.partition() == 0).forEach(written::add);
+    }
+
+    @Override
+    public void scan(int partition, Consumer<Change> visitor) {}
+
+    @Override
+    public void erase(int fromPartition, int toPartition) {}
+  }
+}
