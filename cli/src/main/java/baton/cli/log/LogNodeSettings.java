@@ -86,6 +86,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("replica.fetch.backoff.ms", "50");
     kafka.put("leader.imbalance.check.interval.seconds", "60");
     kafka.put("log.retention.check.interval.ms", "5000");
+    // After a blackout, every worker reads all that was trimmed since this last ran.
+    kafka.put("log.flush.start.offset.checkpoint.interval.ms", "2000");
     kafka.put("log.initial.task.delay.ms", "5000");
     kafka.put("log.segment.delete.delay.ms", "1000");
     // A node may wait for the others for as long as it takes.
