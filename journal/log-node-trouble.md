@@ -16,7 +16,7 @@ needed other addresses for the workers than for the peers, and does not lose a c
 | **a worker asks each broker itself, and reorders the replicas** | Built. The node stays in sync, so every record keeps three copies. |
 
 A late append starts a roll call every 250 ms. A leader that misses four, while others answer, goes last in every stream, and
-Kafka elects the new first ones (`Detour`). The order of the replicas is the only shared state, so two workers with different cuts
+Kafka elects the new first ones (`Diversion`). The order of the replicas is the only shared state, so two workers with different cuts
 settle on the third node. Against flapping, a worker may move twice in a row and then once in 30 s. It hands the streams back
 after 30 s of answers, and that time doubles.
 

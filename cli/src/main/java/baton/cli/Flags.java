@@ -64,7 +64,7 @@ public final class Flags {
   }
 
   /** Settings with secrets come from a file, never from a flag. No file means no settings. */
-  static Properties properties(Path file) throws IOException {
+  public static Properties properties(Path file) throws IOException {
     Properties properties = new Properties();
     if (file != null) {
       try (Reader reader = Files.newBufferedReader(file)) {

@@ -1,11 +1,17 @@
 package baton.cli;
 
 import baton.cli.cluster.ClusterCommand;
+import baton.cli.compile.CompileCommand;
+import baton.cli.compile.ExplainCommand;
+import baton.cli.log.CondemnCommand;
+import baton.cli.log.LogCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.CallCommand;
 import baton.cli.remote.DeployCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
+import baton.cli.worker.DevCommand;
+import baton.cli.worker.WorkerCommand;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Halt;
 import baton.server.net.Address;
@@ -15,6 +21,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.Locale;
+import java.util.TimeZone;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -60,8 +68,8 @@ public final class Main {
 
   public static void main(String[] arguments) {
     // Applications may format with the default locale and zone, so every worker has the same ones.
-    java.util.Locale.setDefault(java.util.Locale.US);
-    java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("UTC"));
+    Locale.setDefault(Locale.US);
+    TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
     System.exit(commandLine().execute(arguments));
   }
 

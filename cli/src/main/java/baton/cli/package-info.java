@@ -1,2 +1,5 @@
-/** The {@code baton} command: one class for each subcommand, listed in {@link baton.cli.Main}. */
+/**
+ * The {@code baton} command. {@link baton.cli.Main} lists the subcommands, which are in the
+ * packages below. Only what they share is here.
+ */
 package baton.cli;

@@ -1,7 +1,7 @@
 package baton.cli.cluster;
 
-import baton.cli.DurableFiles;
 import baton.cli.Mistake;
+import baton.server.files.DurableFiles;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.Closeable;

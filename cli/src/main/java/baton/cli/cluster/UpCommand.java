@@ -1,8 +1,8 @@
 package baton.cli.cluster;
 
-import baton.cli.CompiledApplication;
 import baton.cli.Flags;
 import baton.cli.Mistake;
+import baton.cli.compile.CompiledApplication;
 import baton.cli.log.LogNodeSettings;
 import baton.server.net.Address;
 import baton.server.net.Identity;

@@ -1,20 +1,21 @@
 package baton.cli.log;
 
 import baton.cli.Mistake;
+import baton.cli.log.folder.KafkaFolder;
+import baton.cli.log.folder.Scrubber;
+import baton.cli.log.folder.SmallFiles;
+import baton.cli.log.folder.Trims;
+import baton.cli.log.peers.Admission;
+import baton.cli.log.peers.Health;
+import baton.cli.log.peers.Testimony;
+import baton.cli.log.peers.Witness;
 import baton.server.net.Address;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import kafka.server.KafkaConfig;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.metadata.storage.Formatter;
-import org.apache.kafka.raft.DynamicVoters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +46,7 @@ public final class LogNode {
 
   /** True once the node has a vote and its broker takes requests. */
   public static boolean isServing(Address node) {
-    return Witness.ask(node.plusPorts(2)).filter(Testimony::serving).isPresent();
+    return Witness.ask(LogNodeSettings.witnessOf(node)).filter(Testimony::serving).isPresent();
   }
 
   /**
@@ -150,9 +151,10 @@ public final class LogNode {
   private void awaitAdmission() throws Exception {
     List<Testimony> nodes = hearAll();
     Admission admission = Admission.after(settings.self(), nodes);
-    String clusterId = agreedClusterId(nodes);
+    Formatting formatting = new Formatting(settings, folder);
+    String clusterId = formatting.agreedClusterId(nodes);
     if (folder.clusterId().isEmpty()) {
-      format(clusterId, admission.isFirstStart());
+      formatting.format(clusterId, admission.isFirstStart());
       nodes = hearAll();
     }
     if (admission.isCurrent(nodes)) {
@@ -191,46 +193,6 @@ public final class LogNode {
       }
       Thread.sleep(POLL_MILLIS);
     }
-  }
-
-  private String agreedClusterId(List<Testimony> nodes) {
-    List<String> known =
-        nodes.stream().map(Testimony::clusterId).filter(id -> !id.isEmpty()).distinct().toList();
-    if (known.size() > 1) {
-      throw new Mistake("The log nodes " + settings.nodes() + " hold data of different clusters.");
-    }
-    return known.isEmpty() ? derivedId(-1).toString() : known.getFirst();
-  }
-
-  /** Every founder works out the same IDs, so that none has to be passed around. */
-  private Uuid derivedId(int node) {
-    return new Uuid(
-        0xBA70L << 32 | Integer.toUnsignedLong(settings.nodes().toString().hashCode()), node + 2L);
-  }
-
-  private void format(String clusterId, boolean founder) throws Exception {
-    Formatter formatter =
-        new Formatter()
-            .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
-            .setNodeId(settings.self())
-            .setClusterId(clusterId)
-            .addDirectory(settings.folder().toString())
-            .setMetadataLogDirectory(settings.folder().toString())
-            .setControllerListenerName(LogNodeSettings.CONTROLLER_LISTENER)
-            .setHasDynamicQuorum(true);
-    if (founder) {
-      formatter.setInitialControllers(DynamicVoters.parse(founders()));
-    } else {
-      LOG.info("This folder is empty; the node will catch up before it votes");
-      folder.markJoining();
-    }
-    formatter.run();
-  }
-
-  private String founders() {
-    return IntStream.range(0, settings.nodes().size())
-        .mapToObj(node -> node + "@" + settings.controller(node) + ":" + derivedId(node))
-        .collect(Collectors.joining(","));
   }
 
   private void awaitVote(RunningKafka kafka) throws IOException, InterruptedException {

@@ -1,10 +1,10 @@
 package baton.cli.log;
 
+import baton.cli.Flags;
 import baton.server.net.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -25,7 +25,11 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
   }
 
   Address witness(int node) {
-    return nodes.get(node).plusPorts(2);
+    return witnessOf(nodes.get(node));
+  }
+
+  static Address witnessOf(Address node) {
+    return node.plusPorts(2);
   }
 
   List<Integer> others() {
@@ -54,7 +58,7 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("controller.listener.names", CONTROLLER_LISTENER);
     kafka.put(
         "controller.quorum.bootstrap.servers",
-        nodes.stream().map(node -> node.plusPorts(1).toString()).collect(Collectors.joining(",")));
+        Flags.joined(IntStream.range(0, nodes.size()).mapToObj(this::controller).toList()));
     // A wiped node has a new directory ID. It follows without a vote, then replaces its old self.
     kafka.put("controller.quorum.auto.join.enable", "true");
   }

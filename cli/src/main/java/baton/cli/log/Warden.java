@@ -1,5 +1,6 @@
 package baton.cli.log;
 
+import baton.cli.log.peers.Health;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

@@ -1,6 +1,6 @@
 package baton.cli.remote;
 
-import baton.cli.CompiledApplication;
+import baton.cli.compile.CompiledApplication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -3,6 +3,7 @@ package baton.cli.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.cli.log.peers.Testimony;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaSettings;

@@ -2,6 +2,7 @@ package baton.cli.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.cli.log.peers.Health;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

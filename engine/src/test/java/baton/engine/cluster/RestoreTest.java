@@ -8,7 +8,6 @@ import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;

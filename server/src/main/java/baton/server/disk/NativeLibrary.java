@@ -1,12 +1,11 @@
 package baton.server.disk;
 
+import baton.server.files.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
@@ -48,10 +47,7 @@ final class NativeLibrary {
       }
       Path draft = Files.createTempFile(Files.createDirectories(folder), "draft", null);
       Files.copy(packed, draft, StandardCopyOption.REPLACE_EXISTING);
-      try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-        channel.force(true);
-      }
-      Files.move(draft, library, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.publish(draft, library);
     }
     return folder;
   }

@@ -8,6 +8,7 @@ import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.server.filelog.Index.Place;
+import baton.server.files.DurableFiles;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
@@ -59,7 +60,7 @@ public final class FileLog implements Log, Closeable {
       segments.put(number, FileChannel.open(pathOf(number), READ, WRITE));
     }
     if (segments.isEmpty()) {
-      sync(folder.toAbsolutePath().getParent());
+      DurableFiles.sync(folder.toAbsolutePath().getParent());
       beginSegment(0);
     } else {
       dropTornEnd();
@@ -154,7 +155,7 @@ public final class FileLog implements Log, Closeable {
       last.truncate(endPosition);
     }
     last.force(true); // A killed process may have left a whole record that is not synced yet.
-    sync(folder);
+    DurableFiles.sync(folder);
     if (endPosition == 0) {
       write(index.boundsRecord());
     }
@@ -164,7 +165,7 @@ public final class FileLog implements Log, Closeable {
     segments.put(number, FileChannel.open(pathOf(number), CREATE_NEW, READ, WRITE));
     endPosition = 0;
     write(index.boundsRecord());
-    sync(folder);
+    DurableFiles.sync(folder);
   }
 
   private void deleteTrimmedSegments() throws IOException {
@@ -203,11 +204,5 @@ public final class FileLog implements Log, Closeable {
   private Path pathOf(long number) {
     String digits = Long.toString(number);
     return folder.resolve("0".repeat(12 - digits.length()) + digits + ".log");
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
-    }
   }
 }

@@ -1,5 +1,8 @@
 package baton.server.http;
 
+import baton.server.http.exchange.Exchange;
+import baton.server.http.exchange.MemoryBudget;
+import baton.server.http.exchange.Refusal;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -98,7 +101,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void begin() {
     takesRequests = HttpUtil.isKeepAlive(arriving.head);
-    arriving.begin(router);
+    arriving.begin(router::admit);
     if (!HttpUtil.is100ContinueExpected(arriving.head)) {
       return;
     }

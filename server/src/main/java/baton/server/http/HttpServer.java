@@ -1,5 +1,8 @@
 package baton.server.http;
 
+import baton.server.http.backend.Backend;
+import baton.server.http.calls.HttpMetrics;
+import baton.server.http.exchange.MemoryBudget;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

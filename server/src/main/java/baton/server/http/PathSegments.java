@@ -1,5 +1,6 @@
 package baton.server.http;
 
+import baton.server.http.exchange.Refusal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,16 @@
 package baton.server.http;
 
-import baton.server.http.Tokens.Audience;
+import baton.server.http.admin.AdminRoutes;
+import baton.server.http.admin.ConsoleFiles;
+import baton.server.http.backend.Backend;
+import baton.server.http.calls.CallRoutes;
+import baton.server.http.calls.HttpMetrics;
+import baton.server.http.calls.RequestIds;
+import baton.server.http.exchange.Audience;
+import baton.server.http.exchange.Exchange;
+import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Response;
+import baton.server.http.exchange.Route;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;

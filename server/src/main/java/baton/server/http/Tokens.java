@@ -1,5 +1,7 @@
 package baton.server.http;
 
+import baton.server.http.exchange.Audience;
+import baton.server.http.exchange.Refusal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
@@ -12,14 +14,6 @@ public final class Tokens {
   public static final Tokens NONE = new Tokens(List.of(), List.of());
 
   private static final String SCHEME = "Bearer ";
-
-  /** Who may use a route. */
-  enum Audience {
-    ANYONE,
-    CALLERS,
-    OPERATORS,
-    CALLERS_AND_OPERATORS
-  }
 
   private final List<byte[]> callTokens;
   private final List<byte[]> adminTokens;

@@ -1,5 +1,6 @@
 /**
- * The HTTP API of a worker. It checks calls, hands them to a {@link baton.server.http.Backend} and
- * writes the replies. It decides nothing about their order or outcome.
+ * The HTTP API of a worker. {@code HttpServer} gives each client a {@code Connection}, and {@code
+ * Router} sends each request on to {@code calls} or {@code admin}. Nothing here decides anything
+ * about order or outcome.
  */
 package baton.server.http;

@@ -5,12 +5,12 @@ import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link Detour} on a thread of its own. It costs nothing while the log is prompt. */
+/** Runs the {@link Diversion} on a thread of its own. It costs nothing while the log is prompt. */
 final class Pathfinder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Pathfinder.class);
 
   private final KafkaSettings settings;
-  private final Detour detour = new Detour();
+  private final Diversion diversion = new Diversion();
   private final Semaphore alarms = new Semaphore(0);
   private final Thread thread;
 
@@ -33,7 +33,7 @@ final class Pathfinder implements AutoCloseable {
         try (Brokers brokers = new Brokers(settings)) {
           do {
             callTheRoll(brokers);
-          } while (alarms.drainPermits() > 0 || detour.isWatching());
+          } while (alarms.drainPermits() > 0 || diversion.isWatching());
         } catch (KafkaException failure) {
           LOG.warn("Cannot tell which log nodes answer: {}", failure.getMessage());
         }
@@ -44,15 +44,15 @@ final class Pathfinder implements AutoCloseable {
   }
 
   private void callTheRoll(Brokers brokers) throws InterruptedException {
-    Brokers.Roll roll = brokers.callTheRoll(Detour.ROLL_CALL_MILLIS);
+    Brokers.Roll roll = brokers.callTheRoll(Diversion.ROLL_CALL_MILLIS);
     if (roll.streams().isEmpty()) {
       return;
     }
-    Detour.Move move = detour.after(roll.answered(), roll.streams());
+    Diversion.Move move = diversion.after(roll.answered(), roll.streams());
     if (move.orders().isEmpty() || !brokers.reorder(move.orders())) {
       return;
     }
-    detour.made(move);
+    diversion.made(move);
     if (move.avoided().isEmpty()) {
       LOG.info("Every log node answers again, and is asked to lead its share");
     } else {

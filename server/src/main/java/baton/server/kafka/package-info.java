@@ -3,6 +3,6 @@
  *
  * <p>Kafka replaces a leader only if its own controller cannot reach it. When this worker alone
  * cannot, {@link baton.server.kafka.Pathfinder} asks the others to lead, as {@link
- * baton.server.kafka.Detour} decides.
+ * baton.server.kafka.Diversion} decides.
  */
 package baton.server.kafka;

@@ -2,7 +2,7 @@ package baton.server.worker;
 
 import baton.engine.cluster.Status;
 import baton.engine.cluster.port.Member;
-import baton.server.http.Admin;
+import baton.server.http.backend.Admin;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Locale;

@@ -2,9 +2,9 @@ package baton.server.worker;
 
 import baton.engine.batch.Reply;
 import baton.engine.cluster.Status;
-import baton.server.http.Admin;
-import baton.server.http.Backend;
-import baton.server.http.Parcel;
+import baton.server.http.backend.Admin;
+import baton.server.http.backend.Backend;
+import baton.server.http.backend.Parcel;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.List;

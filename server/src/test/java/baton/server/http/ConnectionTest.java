@@ -5,6 +5,7 @@ import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.server.http.backend.Parcel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,6 +1,8 @@
 package baton.server.http;
 
 import baton.engine.batch.Reply;
+import baton.server.http.backend.Backend;
+import baton.server.http.backend.Parcel;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.OpenCall;
 import com.sun.management.ThreadMXBean;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.Workflow;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
+import baton.server.http.backend.Parcel;
 import baton.steps.calls.Catalogue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

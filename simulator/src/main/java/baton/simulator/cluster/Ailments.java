@@ -23,7 +23,7 @@ final class Ailments {
   void maybeOverwork(long micros) {
     if (random.nextBoolean()) {
       cluster.timeline.count("overworked_workers", 1);
-      anyMachine().burden(Process::occupy, 0.9, micros);
+      anyMachine().burden(SimulatedProcess::occupy, 0.9, micros);
     }
   }
 
@@ -41,11 +41,11 @@ final class Ailments {
     int kind = random.nextInt(4);
     cluster.timeline.trace("fault", "ailment " + kind + " at " + victim.name());
     switch (kind) {
-      case 0 -> victim.burden(Process::freeze, share, micros);
-      case 1 -> victim.burden(Process::holdUp, share, micros);
+      case 0 -> victim.burden(SimulatedProcess::freeze, share, micros);
+      case 1 -> victim.burden(SimulatedProcess::holdUp, share, micros);
       case 2 -> {
         victim.drillNanos = 8 * Machine.USUAL_DRILL_NANOS;
-        victim.burden(Process::occupy, share, micros);
+        victim.burden(SimulatedProcess::occupy, share, micros);
       }
       default -> victim.diskLagMicros = random.nextLong(500 * MILLI, 12_000 * MILLI);
     }

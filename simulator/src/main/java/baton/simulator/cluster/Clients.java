@@ -125,7 +125,7 @@ final class Clients {
           }
         };
     List<Submission> submissions = open.stream().map(question -> question.submission).toList();
-    Process process = cluster.anyMachine().process().orElse(null);
+    SimulatedProcess process = cluster.anyMachine().process().orElse(null);
     timeline.after(process == null ? 200 * MILLI : timeline.span(TIMEOUT / 100, TIMEOUT), retry);
     if (process != null) {
       process.post(worker -> worker.submit(submissions, replies -> answered(open, replies)));

@@ -54,7 +54,7 @@ final class Cluster {
     return machines.get(timeline.random.nextInt(machines.size()));
   }
 
-  List<Process> processes() {
+  List<SimulatedProcess> processes() {
     return machines.stream().flatMap(machine -> machine.process().stream()).toList();
   }
 
@@ -66,7 +66,7 @@ final class Cluster {
 
   /** Whether every running worker serves, and all in one generation that has nobody else. */
   boolean isWhole() {
-    List<Process> running = processes();
+    List<SimulatedProcess> running = processes();
     if (running.isEmpty()
         || running.stream().anyMatch(process -> process.worker.phase() != Status.Phase.SERVING)) {
       return false;

@@ -27,7 +27,7 @@ final class Machine {
   boolean isPowered = true;
 
   private final Cluster cluster;
-  private Process process;
+  private SimulatedProcess process;
 
   Machine(Cluster cluster, int number) {
     this.cluster = cluster;
@@ -42,7 +42,7 @@ final class Machine {
     return "host-" + number;
   }
 
-  Optional<Process> process() {
+  Optional<SimulatedProcess> process() {
     return Optional.ofNullable(process);
   }
 
@@ -51,7 +51,7 @@ final class Machine {
       cluster.timeline.trace(name(), "starts");
       isPowered = true;
       disk.full = false;
-      process = new Process(cluster, this);
+      process = new SimulatedProcess(cluster, this);
     }
   }
 
@@ -64,7 +64,7 @@ final class Machine {
   }
 
   /** Does that to whichever process runs here, for that share of every tenth of a second. */
-  void burden(ObjLongConsumer<Process> burden, double share, long micros) {
+  void burden(ObjLongConsumer<SimulatedProcess> burden, double share, long micros) {
     for (long at = 0; at + DUTY_CYCLE <= micros; at += DUTY_CYCLE) {
       cluster.timeline.after(
           at, () -> process().ifPresent(each -> burden.accept(each, (long) (share * DUTY_CYCLE))));

@@ -159,7 +159,7 @@ final class Saboteur {
                     worker -> worker.leave(() -> timeline.after(0, () -> left(machine, process)))));
   }
 
-  private void left(Machine machine, Process process) {
+  private void left(Machine machine, SimulatedProcess process) {
     if (machine.process().orElse(null) == process) {
       timeline.count("leaves_finished", 1);
       machine.stop();

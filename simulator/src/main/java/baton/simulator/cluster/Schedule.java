@@ -75,7 +75,7 @@ final class Schedule {
     victim.process().ifPresent(process -> awaitHuddle(victim, process, huddlesOf(process)));
   }
 
-  private void awaitHuddle(Machine victim, Process process, long huddlesBefore) {
+  private void awaitHuddle(Machine victim, SimulatedProcess process, long huddlesBefore) {
     process.afterMessage =
         () -> {
           if (huddlesOf(process) > huddlesBefore) {
@@ -85,7 +85,7 @@ final class Schedule {
         };
   }
 
-  private static long huddlesOf(Process process) {
+  private static long huddlesOf(SimulatedProcess process) {
     return process.worker.status().counters().getOrDefault("huddles", 0L);
   }
 

@@ -61,8 +61,8 @@ class BehaviourTest extends ClusterFixture {
   @Test
   void joinsLeavesAndDeploysRefuseNothingAtTheOtherWorkers() {
     form(3);
-    Process entrance = machineOf(1).process().orElseThrow();
-    Process leader = machineOf(0).process().orElseThrow();
+    SimulatedProcess entrance = machineOf(1).process().orElseThrow();
+    SimulatedProcess leader = machineOf(0).process().orElseThrow();
     List<Reply> replies = new ArrayList<>();
     List<Optional<String>> verdicts = new ArrayList<>();
     cluster.addMachine().start();
@@ -141,7 +141,7 @@ class BehaviourTest extends ClusterFixture {
   void anOverloadedWorkerRefusesAtOnceAndHoldsABoundedNumber() {
     settings.maxHeldSubmissions = 10;
     form(2);
-    Process entrance = machineOf(1).process().orElseThrow();
+    SimulatedProcess entrance = machineOf(1).process().orElseThrow();
     List<Reply> replies = new ArrayList<>();
     workload
         .calls()

@@ -151,7 +151,8 @@ class EvictionTest extends ClusterFixture {
   void aThrottledWorkerGoesSoonAndStaysOutUntilItIsWell(int worker, boolean isWholeProcess) {
     form(5);
     Machine victim = machineOf(worker);
-    victim.burden(isWholeProcess ? Process::freeze : Process::holdUp, 0.8, 30 * SECOND);
+    victim.burden(
+        isWholeProcess ? SimulatedProcess::freeze : SimulatedProcess::holdUp, 0.8, 30 * SECOND);
 
     assertThat(timeline.runUntil(() -> memberNames().size() == 4, 6 * SECOND)).isTrue();
     assertThat(memberNames()).doesNotContain(victim.name());
@@ -168,7 +169,7 @@ class EvictionTest extends ClusterFixture {
     timeline.runFor(10 * SECOND);
     assertThat(memberNames()).hasSize(5);
 
-    victim.burden(Process::occupy, 0.9, LONG_FAULT);
+    victim.burden(SimulatedProcess::occupy, 0.9, LONG_FAULT);
     timeline.runFor(6 * SECOND);
     assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
   }
@@ -178,7 +179,7 @@ class EvictionTest extends ClusterFixture {
     form(3);
     Machine victim = machineOf(2);
     victim.diskLagMicros = 4 * SECOND;
-    Process entrance = machineOf(1).process().orElseThrow();
+    SimulatedProcess entrance = machineOf(1).process().orElseThrow();
     List<Submission.Call> calls = workload.calls();
     for (int i = 0; i < calls.size(); i++) {
       List<Submission> call = List.of(calls.get(i));
@@ -194,10 +195,10 @@ class EvictionTest extends ClusterFixture {
   @Test
   void aHotObjectLongTransactionsAndPausesCostNobodyItsPlace() {
     form(5);
-    machineOf(1).burden(Process::occupy, 0.95, LONG_FAULT);
+    machineOf(1).burden(SimulatedProcess::occupy, 0.95, LONG_FAULT);
     machineOf(1).drillNanos *= 2;
-    Process thinker = machineOf(2).process().orElseThrow();
-    Process collector = machineOf(3).process().orElseThrow();
+    SimulatedProcess thinker = machineOf(2).process().orElseThrow();
+    SimulatedProcess collector = machineOf(3).process().orElseThrow();
     for (long at = 0; at < LONG_FAULT; at += 5 * SECOND) {
       timeline.after(at, () -> thinker.occupy(4 * SECOND));
       timeline.after(at, () -> collector.freeze(500 * MILLI));
@@ -210,7 +211,7 @@ class EvictionTest extends ClusterFixture {
   @Test
   void aHostThatStarvesEveryWorkerCostsNobodyItsPlace() {
     form(5);
-    cluster.machines.forEach(machine -> machine.burden(Process::holdUp, 0.6, LONG_FAULT));
+    cluster.machines.forEach(machine -> machine.burden(SimulatedProcess::holdUp, 0.6, LONG_FAULT));
     serveFor(LONG_FAULT);
 
     assertThat(count(Notice.CLAIM_WON)).isZero();
@@ -221,7 +222,7 @@ class EvictionTest extends ClusterFixture {
     form(5);
     for (int second = 0; second < 120; second++) {
       int owner = truth.roster().orElseThrow().holders(Share::owned)[7];
-      machineOf(owner).burden(Process::holdUp, 0.8, SECOND);
+      machineOf(owner).burden(SimulatedProcess::holdUp, 0.8, SECOND);
       timeline.runFor(SECOND);
       assertThat(memberNames()).hasSizeGreaterThanOrEqualTo(4);
     }

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Runs one {@link Restore} at a time. A large one takes minutes, so a failed read costs it only that
- * step, and the next step that succeeds ends the trouble for which a worker would step aside.
+ * Runs one {@link Restore} at a time. A large one takes minutes, so a failed read costs it only
+ * that step, and the next step that succeeds ends the trouble for which a worker would step aside.
  */
 final class RestoreLane {
   private final Environment environment;

@@ -234,7 +234,7 @@ public final class Shelf {
         applied -> {
           applied.forEach(each -> reached(each.partitions(), each.delta().number()));
           isApplying = false;
- finished();
+          finished();
         });
   }
 
@@ -299,7 +299,7 @@ public final class Shelf {
         erased -> {
           inUse.andNot(erased);
           isStamping = false;
- finished();
+          finished();
         });
   }
 

@@ -1,0 +1,90 @@
+package baton.cli.compile;
+
+import baton.cli.Mistake;
+import baton.compiler.Compiler;
+import baton.server.files.DurableFiles;
+import baton.steps.run.Programs;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An application's compiled jar, kept beside the data so that a restart need not compile again.
+ *
+ * @param isNew whether it had to be compiled
+ */
+public record CompiledApplication(Path jar, boolean isNew) {
+  private static final String PREFIX = "application-";
+
+  public static CompiledApplication in(Path folder, Path application) throws IOException {
+    Path jar = folder.resolve(PREFIX + fingerprint(application) + ".jar");
+    if (Files.exists(jar)) {
+      return new CompiledApplication(jar, false);
+    }
+    byte[] code = compile(application);
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path old : files.filter(f -> f.getFileName().toString().startsWith(PREFIX)).toList()) {
+        Files.delete(old);
+      }
+    }
+    DurableFiles.publish(Files.write(folder.resolve(PREFIX + "draft"), code), jar);
+    return new CompiledApplication(jar, true);
+  }
+
+  /** Takes sources, classes, a plain jar, or a jar that is compiled already. */
+  public static byte[] compile(Path application) throws IOException {
+    byte[] jar =
+        isCompiled(application) ? Files.readAllBytes(application) : Compiler.compile(application);
+    try {
+      Programs.load(jar); // A static initialiser that throws should stop us here, not a worker.
+    } catch (IllegalArgumentException problem) {
+      throw new Mistake(problem.getMessage());
+    }
+    return jar;
+  }
+
+  static boolean isCompiled(Path application) throws IOException {
+    return Files.isRegularFile(application) && Programs.isCompiled(Files.readAllBytes(application));
+  }
+
+  /** Changes when the application's files do, or Baton itself. */
+  public static String fingerprint(Path application) throws IOException {
+    MessageDigest digest = sha256();
+    for (Path file : filesOf(application)) {
+      digest.update(application.relativize(file).toString().getBytes(StandardCharsets.UTF_8));
+      digest.update(sha256().digest(Files.readAllBytes(file)));
+    }
+    Path built = Path.of(System.getProperty("baton.home", ""), "target", "lib", "built");
+    String versions = built.toFile().lastModified() + " " + Runtime.version();
+    digest.update(versions.getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().formatHex(digest.digest(), 0, 12);
+  }
+
+  private static List<Path> filesOf(Path application) throws IOException {
+    if (Files.isRegularFile(application)) {
+      return List.of(application);
+    }
+    try (Stream<Path> files = Files.walk(application, FileVisitOption.FOLLOW_LINKS)) {
+      return files
+          .filter(file -> file.toString().endsWith(".java") || file.toString().endsWith(".class"))
+          .filter(Files::isRegularFile)
+          .sorted()
+          .toList();
+    }
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException("Every JDK has SHA-256", impossible);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package baton.cli.log;
+
+import baton.cli.Flags;
+import baton.cli.Mistake;
+import baton.server.net.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.apache.kafka.common.KafkaException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code baton log}. */
+@Command(name = "log", description = "Runs one node of the replicated log, in the foreground.")
+public final class LogCommand implements Callable<Integer> {
+  @Option(
+      names = "--address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "This node's address. It also uses the next two ports.")
+  Address address;
+
+  @Option(
+      names = "--log",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "All the log nodes, three or more, in the same order on each.")
+  List<Address> nodes;
+
+  @Option(names = "--dir", required = true, description = "This node's data folder.")
+  Path folder;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "Kafka broker properties that replace Baton's, such as those for TLS and SASL.")
+  Path overrides;
+
+  @Option(names = "--open", description = "Allow an address that other hosts can reach.")
+  boolean open;
+
+  @Option(
+      names = "--trust-disk",
+      description = "Start without hearing from every other node. On an old disk, this loses data.")
+  boolean trustDisk;
+
+  @Override
+  public Integer call() throws Exception {
+    if (nodes.size() < 3 || Set.copyOf(nodes).size() < nodes.size()) {
+      throw new Mistake("--log must list at least three different nodes.");
+    }
+    if (!nodes.contains(address)) {
+      throw new Mistake("--address " + address + " must be one of the nodes in --log.");
+    }
+    if (!open && !address.isLoopback()) {
+      throw new Mistake(address + " can be reached from other hosts; add --open if that is meant.");
+    }
+    Flags.requireFreePorts(address, LogNodeSettings.PORT_COUNT);
+    var settings =
+        new LogNodeSettings(
+            nodes, nodes.indexOf(address), folder.toAbsolutePath(), Flags.properties(overrides));
+    try {
+      new LogNode(settings).run(trustDisk);
+    } catch (KafkaException failure) {
+      throw new Mistake("Kafka cannot run in " + folder + ": " + failure.getMessage(), failure);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,116 @@
+package baton.cli.worker;
+
+import baton.cli.Flags;
+import baton.cli.Mistake;
+import baton.cli.compile.CompiledApplication;
+import baton.compiler.diagnostics.CompileFailed;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Settings;
+import baton.server.filelog.FileLog;
+import baton.server.files.FolderLock;
+import baton.server.http.HttpSettings;
+import baton.server.net.Address;
+import baton.server.worker.RunningWorker;
+import baton.server.worker.Sizes;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton dev}: the engine of a cluster, with one worker and the log in a file. */
+@Command(
+    name = "dev",
+    description = "Serves an application from one durable process, and reloads it when it changes.")
+public final class DevCommand implements Callable<Integer> {
+  private static final int POLL_MILLIS = 10;
+  private static final int RELOAD_MILLIS = 300;
+
+  @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
+  Path application;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "The data. Default: baton-data.")
+  Path folder = Path.of("baton-data");
+
+  @Mixin HttpOptions http = new HttpOptions();
+  @Mixin TuningOptions tuning = new TuningOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    HttpSettings httpSettings = http.settings();
+    Settings settings = tuning.applyTo(Sizes.settings());
+    Address address = HttpOptions.addressOf(httpSettings);
+    Flags.requireFreePorts(address, 1);
+    String fingerprint = CompiledApplication.fingerprint(application);
+    try (Closeable _ = FolderLock.take(folder)) {
+      FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
+      FutureTask<CompiledApplication> compiled =
+          new FutureTask<>(() -> CompiledApplication.in(folder, application));
+      Thread.ofPlatform().name("compile").daemon().start(compiled);
+      Disk disk = tuning.store.open(folder, Sizes.diskBytes());
+      RunningWorker worker =
+          RunningWorker.alone(
+              "dev", new RunningWorker.Parts(settings, codeOf(compiled), log, disk));
+      Serving.overHttp(worker, httpSettings);
+      while (!worker.backend().isReady() && !worker.end().isDone()) {
+        Thread.sleep(POLL_MILLIS);
+      }
+      if (!worker.end().isDone()) {
+        System.out.printf("Serving %s at %s://%s%n", application, httpSettings.scheme(), address);
+      }
+      reloadUntilEnd(worker, fingerprint);
+      Serving.awaitEnd(worker);
+    }
+    return 0;
+  }
+
+  private static byte[] codeOf(FutureTask<CompiledApplication> compiled) throws Exception {
+    try {
+      return Files.readAllBytes(compiled.get().jar());
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof Exception cause ? cause : failure;
+    }
+  }
+
+  private void reloadUntilEnd(RunningWorker worker, String firstFingerprint)
+      throws InterruptedException {
+    for (String seen = firstFingerprint; !worker.end().isDone(); Thread.sleep(RELOAD_MILLIS)) {
+      try {
+        String fingerprint = CompiledApplication.fingerprint(application);
+        if (!fingerprint.equals(seen)) {
+          seen = fingerprint;
+          reload(worker);
+        }
+      } catch (IOException | UncheckedIOException beingSaved) {
+        // An editor is replacing a file; the next look will find it.
+      }
+    }
+  }
+
+  private void reload(RunningWorker worker) {
+    try {
+      byte[] code = Files.readAllBytes(CompiledApplication.in(folder, application).jar());
+      worker
+          .deploy(code)
+          .thenAccept(
+              refusal ->
+                  refusal.ifPresentOrElse(
+                      DevCommand::keepOldCode,
+                      () -> System.out.println("Reloaded " + application)));
+    } catch (IOException | CompileFailed | Mistake failure) {
+      keepOldCode(failure.getMessage());
+    }
+  }
+
+  private static void keepOldCode(String reason) {
+    System.err.println(reason);
+    System.err.println("Still serving the previous code.");
+  }
+}

@@ -1,0 +1,87 @@
+package baton.cli.worker;
+
+import baton.cli.Flags;
+import baton.cli.Mistake;
+import baton.cli.TokenFiles;
+import baton.server.http.HttpLimits;
+import baton.server.http.HttpSettings;
+import baton.server.http.Tokens;
+import baton.server.net.Address;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The flags that say how a worker serves its clients. */
+final class HttpOptions {
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      converter = Flags.PortConverter.class,
+      description = "The port for HTTP. Default: 8080.")
+  int port = 8080;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description =
+          "Where to serve HTTP. Default: every interface with a call token or --open, and"
+              + " otherwise loopback.")
+  String listen;
+
+  @Option(names = "--open", description = "Serve other hosts without asking for a token.")
+  boolean isOpen;
+
+  @Option(
+      names = "--call-token-file",
+      paramLabel = "FILE",
+      description = "Tokens that may call workflows, one a line. Or set BATON_CALL_TOKEN.")
+  Path callTokenFile;
+
+  @Option(
+      names = "--admin-token-file",
+      paramLabel = "FILE",
+      description = "Tokens that may inspect and deploy, one a line. Or set BATON_ADMIN_TOKEN.")
+  Path adminTokenFile;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "Serve HTTPS, with this PEM certificate chain.")
+  Path certificates;
+
+  @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PEM key, in PKCS #8.")
+  Path key;
+
+  HttpSettings settings() {
+    if ((certificates == null) != (key == null)) {
+      throw new Mistake("Give both --tls-cert and --tls-key, or neither.");
+    }
+    Tokens tokens =
+        new Tokens(
+            TokenFiles.read(callTokenFile, TokenFiles.CALL_VARIABLE),
+            TokenFiles.read(adminTokenFile, TokenFiles.ADMIN_VARIABLE));
+    return new HttpSettings(
+        address(isOpen || tokens.guardsCalls()),
+        tokens,
+        Optional.ofNullable(key).map(_ -> new HttpSettings.Tls(certificates, key)),
+        HttpLimits.forThisMachine());
+  }
+
+  static Address addressOf(HttpSettings settings) {
+    return new Address(settings.address().getHostString(), settings.address().getPort());
+  }
+
+  private InetSocketAddress address(boolean mayServeOthers) {
+    String host = listen != null ? listen : mayServeOthers ? "0.0.0.0" : "127.0.0.1";
+    InetSocketAddress address = new InetSocketAddress(host, port);
+    if (address.isUnresolved()) {
+      throw new Mistake("There is no address called " + host + " to listen on.");
+    }
+    if (!mayServeOthers && !address.getAddress().isLoopbackAddress()) {
+      throw new Mistake(
+          "To listen on " + host + ", give --call-token-file, or --open to let anyone in.");
+    }
+    return address;
+  }
+}

@@ -1,0 +1,159 @@
+package baton.cli.worker;
+
+import baton.cli.Flags;
+import baton.cli.Mistake;
+import baton.cli.compile.CompiledApplication;
+import baton.cli.log.TopicOptions;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Settings;
+import baton.server.files.FolderLock;
+import baton.server.http.HttpServer;
+import baton.server.http.HttpSettings;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
+import baton.server.kafka.Topic;
+import baton.server.memory.HeapWarmer;
+import baton.server.net.Address;
+import baton.server.net.Identity;
+import baton.server.net.PeerTls;
+import baton.server.worker.RunningWorker;
+import baton.server.worker.Sizes;
+import com.github.luben.zstd.util.Native;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code baton worker}. */
+@Command(
+    name = "worker",
+    description = "Runs one worker, in the foreground. On SIGTERM it hands its work over first.")
+public final class WorkerCommand implements Callable<Integer> {
+  private static final int LEAVE_SECONDS = 20;
+
+  @Option(
+      names = "--name",
+      required = true,
+      description = "Unique in the cluster, and the same each time that it starts on this folder.")
+  String name;
+
+  @Option(
+      names = "--address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where other workers reach this one. It also uses the next port.")
+  Address address;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "For a cache of the state. Emptying it loses nothing.")
+  Path folder;
+
+  @Option(
+      names = {"--log", "--kafka"},
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The log nodes, or the bootstrap servers of a Kafka of your own.")
+  List<Address> logNodes;
+
+  @Mixin TopicOptions topic = new TopicOptions();
+
+  @Option(
+      names = "--app",
+      paramLabel = "APP",
+      description = "The application, if the log has none yet or a cold start is to replace it.")
+  Path application;
+
+  @ArgGroup(exclusive = false)
+  PeerTlsFiles peerTls;
+
+  @Mixin HttpOptions http = new HttpOptions();
+  @Mixin TuningOptions tuning = new TuningOptions();
+
+  @Option(
+      names = "--expect-workers",
+      paramLabel = "N",
+      description = "A cold start waits a little longer while there are fewer. Default: 1.")
+  int expectedWorkers = 1;
+
+  static final class PeerTlsFiles {
+    @Option(
+        names = "--peer-cert",
+        required = true,
+        paramLabel = "FILE",
+        description = "Use mutual TLS between workers, with this PEM certificate chain.")
+    Path certificate;
+
+    @Option(
+        names = "--peer-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "Its PEM key, in PKCS #8.")
+    Path key;
+
+    @Option(
+        names = "--peer-ca",
+        required = true,
+        paramLabel = "FILE",
+        description = "The PEM certificate of an authority that signs only workers.")
+    Path authority;
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    HttpSettings httpSettings = http.settings();
+    Optional<PeerTls> tls = loadPeerTls();
+    Settings settings = tuning.applyTo(Sizes.settings());
+    settings.expectedWorkers = expectedWorkers;
+    KafkaSettings kafka = topic.at(logNodes);
+    Flags.requireFreePorts(address, Identity.PORT_COUNT);
+    Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
+    try (Closeable _ = FolderLock.take(folder)) {
+      byte[] code = application == null ? null : CompiledApplication.compile(application);
+      Disk disk = tuning.store.open(folder, Sizes.diskBytes());
+      Identity identity = new Identity(address, Topic.prepare(kafka), tls);
+      KafkaLog log = new KafkaLog(kafka);
+      log.warmUp();
+      HeapWarmer.start();
+      Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
+      RunningWorker worker =
+          RunningWorker.inCluster(
+              name, identity, new RunningWorker.Parts(settings, code, log, disk));
+      HttpServer server = Serving.overHttp(worker, httpSettings);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "leave"));
+      Serving.awaitEnd(worker);
+      server.close();
+    }
+    return 0;
+  }
+
+  private Optional<PeerTls> loadPeerTls() throws IOException {
+    if (peerTls != null) {
+      return Optional.of(PeerTls.load(peerTls.certificate, peerTls.key, peerTls.authority));
+    }
+    if (!http.isOpen && !address.isLoopback()) {
+      throw new Mistake(
+          address + " can be reached from other hosts; give --peer-cert, or --open to go without.");
+    }
+    return Optional.empty();
+  }
+
+  private static void leave(RunningWorker worker) {
+    worker.leave();
+    worker
+        .end()
+        .exceptionally(reportedElsewhere -> null)
+        .completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+}

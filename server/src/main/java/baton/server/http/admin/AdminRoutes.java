@@ -1,0 +1,147 @@
+package baton.server.http.admin;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.server.http.backend.Admin;
+import baton.server.http.backend.Backend;
+import baton.server.http.calls.CallRoutes;
+import baton.server.http.calls.HttpMetrics;
+import baton.server.http.exchange.Exchange;
+import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Response;
+import baton.steps.EntityType;
+import baton.steps.Program;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.Endpoint;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** The routes for operators. */
+public final class AdminRoutes {
+  public static final int MAX_JAR_BYTES = 16 << 20;
+
+  private static final String STEPS_RESOURCE = "baton/steps.json";
+  private static final Refusal IN_DOUBT =
+      new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
+
+  record Inspection(String entity, int storedBytes, RawValue state) {}
+
+  /** In a class of its own, since loading it would add a tenth of a second to every start. */
+  private static final class Mapper {
+    static final ObjectMapper JSON = new ObjectMapper();
+  }
+
+  private final Backend backend;
+  private final HttpMetrics metrics;
+  private final CallRoutes calls;
+
+  public AdminRoutes(Backend backend, HttpMetrics metrics, CallRoutes calls) {
+    this.backend = backend;
+    this.metrics = metrics;
+    this.calls = calls;
+  }
+
+  public Response status() {
+    Map<String, Object> status = new LinkedHashMap<>(backend.admin().status());
+    status.put("ready", backend.isReady());
+    status.put("http", metrics.summary());
+    return json(status);
+  }
+
+  public void deploy(Exchange exchange) {
+    await(exchange, backend.admin().deploy(Arrays.copyOf(exchange.body(), exchange.bodyLength())));
+  }
+
+  public void leave(Exchange exchange) {
+    await(exchange, backend.admin().leave());
+  }
+
+  public Response openApi() {
+    return json(OpenApi.describe(calls.program().catalogue()));
+  }
+
+  /** The workflows, the entity classes, and the steps that the compiler made. */
+  public Response application() {
+    Program program = calls.program();
+    byte[] steps = program.resource(STEPS_RESOURCE);
+    return json(
+        Map.of(
+            "workflows",
+                program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
+            "entityClasses", program.entityTypes().stream().map(EntityType::name).toList(),
+            "steps",
+                new RawValue(steps == null ? "{}" : new String(steps, StandardCharsets.UTF_8))));
+  }
+
+  private static Map<String, String> describe(Endpoint workflow) {
+    String method = "." + workflow.method().getName();
+    return Map.of(
+        "name", workflow.owner().getSimpleName() + method,
+        "declaredAs", workflow.method().getDeclaringClass().getSimpleName() + method,
+        "signature", workflow.result() + " " + workflow);
+  }
+
+  /** It takes a place in a batch, so it sees whatever has been acknowledged. */
+  public void inspect(Exchange exchange, String className, String key) {
+    typeNamed(calls.program(), className);
+    calls.submit(
+        exchange,
+        List.of(new Submission.Inspect(className, key)),
+        parcel -> inspected(className, key, parcel.reply(0)));
+  }
+
+  private Response inspected(String className, String key, Reply reply) {
+    if (reply == null) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the cluster gave no answer; ask again");
+    } else if (reply.status() != Reply.Status.INSPECTED) {
+      throw new Refusal(
+          Refusal.Kind.UNKNOWN, "there is no " + BadCall.quote(className + "/" + key));
+    }
+    Program program = calls.program();
+    String state = program.stateJson(typeNamed(program, className), key, reply.body());
+    return json(new Inspection(className + "/" + key, reply.body().length, new RawValue(state)));
+  }
+
+  private static EntityType typeNamed(Program program, String className) {
+    return program.entityTypes().stream()
+        .filter(type -> type.name().equals(className))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    Refusal.Kind.UNKNOWN, "there is no entity class " + BadCall.quote(className)));
+  }
+
+  private static void await(Exchange exchange, CompletableFuture<String> change) {
+    exchange.onTimeout = () -> exchange.refuse(IN_DOUBT);
+    var _ = change.whenComplete((done, error) -> exchange.respondLater(() -> outcome(done, error)));
+  }
+
+  private static Response outcome(String message, Throwable error) {
+    if (error == null) {
+      return json(Map.of("status", "done", "message", message));
+    }
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause instanceof Admin.Refused) {
+      throw new Refusal(Refusal.Kind.CONFLICT, cause.getMessage());
+    }
+    throw new IllegalStateException(cause);
+  }
+
+  static Response json(Object value) {
+    try {
+      return Response.json(Mapper.JSON.writeValueAsBytes(value));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package baton.server.http.admin;
+
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.Endpoint;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Describes an application in OpenAPI 3.1, by adding its workflows to the routes that all have. */
+final class OpenApi {
+  private OpenApi() {}
+
+  static ObjectNode describe(Catalogue catalogue) {
+    ObjectNode document = commonPart();
+    Schemas schemas = new Schemas(document.withObject("/components/schemas"));
+    Map<String, List<Endpoint>> byPath =
+        catalogue.workflows().stream()
+            .collect(Collectors.groupingBy(OpenApi::path, TreeMap::new, Collectors.toList()));
+    byPath.forEach(
+        (path, overloads) ->
+            fill(
+                document.withObject("/paths").putObject(path).putObject("post"),
+                overloads,
+                schemas));
+    return document;
+  }
+
+  private static String path(Endpoint endpoint) {
+    String target = endpoint.isStatic() ? "/" : "/{key}/";
+    return "/v1/call/" + endpoint.owner().getSimpleName() + target + endpoint.method().getName();
+  }
+
+  private static void fill(ObjectNode operation, List<Endpoint> overloads, Schemas schemas) {
+    Endpoint first = overloads.getFirst();
+    String className = first.owner().getSimpleName();
+    String joint = first.isStatic() ? "_" : "_key_";
+    operation.put("operationId", className + joint + first.method().getName());
+    operation.put(
+        "summary", overloads.stream().map(Endpoint::toString).collect(Collectors.joining(" or ")));
+    operation.putArray("tags").add(className);
+    ArrayNode parameters = operation.putArray("parameters");
+    parameters.addObject().put("$ref", "#/components/parameters/id");
+    if (!first.isStatic()) {
+      parameters.addObject().put("$ref", "#/components/parameters/key");
+    }
+    setSchema(
+        operation.putObject("requestBody").put("required", true),
+        anyOf(overloads, each -> schemas.object(each.parameters(), each.parameters())));
+
+    ObjectNode committed = operation.objectNode();
+    ObjectNode result = committed.putArray("allOf").add(Schemas.reference("Committed")).addObject();
+    result
+        .putObject("properties")
+        .set("result", anyOf(overloads, each -> schemas.of(each.result())));
+    ObjectNode responses = operation.putObject("responses");
+    setSchema(responses.putObject("200").put("description", "Durable and visible"), committed);
+    responses.putObject("422").put("$ref", "#/components/responses/aborted");
+    responses.putObject("4XX").put("$ref", "#/components/responses/rejected");
+    responses.putObject("503").put("$ref", "#/components/responses/retry");
+  }
+
+  private static ObjectNode anyOf(List<Endpoint> overloads, Function<Endpoint, ObjectNode> schema) {
+    List<ObjectNode> choices = overloads.stream().map(schema).toList();
+    if (choices.size() == 1) {
+      return choices.getFirst();
+    }
+    ObjectNode either = choices.getFirst().objectNode();
+    either.putArray("anyOf").addAll(choices);
+    return either;
+  }
+
+  private static void setSchema(ObjectNode message, ObjectNode schema) {
+    message.putObject("content").putObject("application/json").set("schema", schema);
+  }
+
+  private static ObjectNode commonPart() {
+    try (InputStream json = OpenApi.class.getResourceAsStream("openapi.json")) {
+      return (ObjectNode) new ObjectMapper().readTree(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

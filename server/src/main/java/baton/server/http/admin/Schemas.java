@@ -1,0 +1,128 @@
+package baton.server.http.admin;
+
+import baton.steps.calls.Form;
+import baton.steps.calls.Member;
+import baton.steps.calls.Shape;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.lang.reflect.Modifier;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns declared types into JSON Schema. Records and plain classes become named components. */
+final class Schemas {
+  /** A generic class may mention ever larger types. */
+  private static final int MAX_NESTING = 40;
+
+  private final ObjectNode components;
+  private final Map<Shape, String> names = new HashMap<>();
+  private int nesting;
+
+  Schemas(ObjectNode components) {
+    this.components = components;
+  }
+
+  static ObjectNode reference(String name) {
+    return node().put("$ref", "#/components/schemas/" + name);
+  }
+
+  static ObjectNode typed(String type) {
+    return node().put("type", type);
+  }
+
+  /** Any reference may be null, as in Java. */
+  ObjectNode of(Shape shape) {
+    ObjectNode schema = ofNonNull(shape);
+    if (shape.raw().isPrimitive() || shape.form() == Form.VOID || schema.isEmpty()) {
+      return schema;
+    }
+    ObjectNode nullable = node();
+    nullable.putArray("anyOf").add(schema).add(typed("null"));
+    return nullable;
+  }
+
+  /** An object with exactly these members. */
+  ObjectNode object(List<Member> members, List<Member> required) {
+    ObjectNode schema = typed("object").put("additionalProperties", false);
+    ObjectNode properties = schema.putObject("properties");
+    members.forEach(member -> properties.set(member.name(), of(member.shape())));
+    ArrayNode requiredNames = schema.putArray("required");
+    required.forEach(member -> requiredNames.add(member.name()));
+    return schema;
+  }
+
+  private ObjectNode ofNonNull(Shape shape) {
+    return switch (shape.form()) {
+      case VOID -> typed("null");
+      case BOOLEAN -> typed("boolean");
+      case BYTE -> integer(Byte.MIN_VALUE, Byte.MAX_VALUE);
+      case SHORT -> integer(Short.MIN_VALUE, Short.MAX_VALUE);
+      case INT -> typed("integer").put("format", "int32");
+      case LONG -> typed("integer").put("format", "int64");
+      case BIG_INTEGER -> typed("integer");
+      case BIG_DECIMAL -> typed("number");
+      case FLOAT, DOUBLE -> fraction();
+      case CHAR -> typed("string").put("minLength", 1).put("maxLength", 1);
+      case STRING -> typed("string");
+      case UUID -> typed("string").put("format", "uuid");
+      case TIME -> typed("string").put("description", "An ISO-8601 " + shape);
+      case ENUM -> choice(shape.constants());
+      case OPTIONAL -> ofNonNull(shape.element());
+      case ARRAY, COLLECTION -> typed("array").set("items", of(shape.element()));
+      case MAP -> typed("object").set("additionalProperties", of(shape.element()));
+      case RECORD, PLAIN -> isAbstract(shape) ? node() : component(shape);
+      case ENTITY -> typed("string").put("description", "The key of an entity of class " + shape);
+      case SOME_ENTITY -> node().put("description", "Some " + shape + "; an entity is Class/key");
+      case OTHER -> node();
+    };
+  }
+
+  private static boolean isAbstract(Shape shape) {
+    return Modifier.isAbstract(shape.raw().getModifiers());
+  }
+
+  private ObjectNode component(Shape shape) {
+    if (!names.containsKey(shape) && nesting < MAX_NESTING) {
+      String wanted = shape.toString().replaceAll("\\W+", "_").replaceFirst("_$", "");
+      String name = wanted;
+      for (int suffix = 2; components.has(name); suffix++) {
+        name = wanted + suffix;
+      }
+      names.put(shape, name);
+      ObjectNode schema = components.putObject(name);
+      List<Member> required =
+          shape.fields().stream()
+              .filter(field -> shape.form() == Form.RECORD && field.shape().raw().isPrimitive())
+              .toList();
+      nesting++;
+      schema.setAll(object(shape.fields(), required));
+      nesting--;
+    }
+    return names.containsKey(shape) ? reference(names.get(shape)) : node();
+  }
+
+  private static ObjectNode integer(int minimum, int maximum) {
+    return typed("integer").put("minimum", minimum).put("maximum", maximum);
+  }
+
+  private static ObjectNode fraction() {
+    ObjectNode schema = node();
+    schema
+        .putArray("anyOf")
+        .add(typed("number"))
+        .add(choice(List.of("NaN", "Infinity", "-Infinity")));
+    return schema;
+  }
+
+  private static ObjectNode choice(List<String> constants) {
+    ObjectNode schema = typed("string");
+    constants.forEach(schema.putArray("enum")::add);
+    return schema;
+  }
+
+  private static ObjectNode node() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}

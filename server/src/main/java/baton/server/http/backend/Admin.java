@@ -1,0 +1,30 @@
+package baton.server.http.backend;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What operators may ask of a worker. A future completes once the change has taken effect, with a
+ * sentence that says so. It fails with {@link Refused} if the change will not be made.
+ */
+public interface Admin {
+  /** The change was not made, for the reason in the message. */
+  final class Refused extends RuntimeException {
+    public Refused(String reason) {
+      super(reason);
+    }
+  }
+
+  /** A recent picture of the cluster, made of values that Jackson can write. */
+  Map<String, Object> status();
+
+  /** Brings the worker's meters up to date, just before a scrape. */
+  void refresh(MeterRegistry registry);
+
+  /** Switches to this compiled application between two batches. */
+  CompletableFuture<String> deploy(byte[] jar);
+
+  /** Hands this worker's partitions to the others, after which its process ends. */
+  CompletableFuture<String> leave();
+}

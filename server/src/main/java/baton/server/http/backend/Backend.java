@@ -1,0 +1,29 @@
+package baton.server.http.backend;
+
+import baton.steps.Program;
+import baton.steps.calls.Catalogue;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API needs from its worker. Network threads call it, so nothing here may block. */
+public interface Backend {
+  /** The deployed application, or null until it is known. */
+  Program program();
+
+  /** Whether it knows of earlier code. Like the program, that is current only after an answer. */
+  boolean hasRunOtherCode();
+
+  /** The workflows that may have read the calls at those positions. Fails if the log is away. */
+  CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions);
+
+  /** Whether transactions are being served. */
+  boolean isReady();
+
+  /** False if a parcel would be refused now, and so is not worth parsing. */
+  boolean hasRoom();
+
+  /** Takes all of the parcel, or returns false and takes none of it. */
+  boolean submit(Parcel parcel);
+
+  Admin admin();
+}

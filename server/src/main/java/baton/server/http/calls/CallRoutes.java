@@ -1,0 +1,173 @@
+package baton.server.http.calls;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.server.http.backend.Backend;
+import baton.server.http.backend.Parcel;
+import baton.server.http.exchange.Exchange;
+import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.ReplyJson;
+import baton.server.http.exchange.Response;
+import baton.steps.Program;
+import baton.steps.calls.BadCall;
+import baton.steps.calls.Catalogue;
+import baton.steps.calls.JsonWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The routes that run workflows and look up their replies. */
+public final class CallRoutes {
+  public static final int MAX_CALL_BYTES = 1 << 20;
+  public static final int MAX_BATCH_BYTES = 16 << 20;
+
+  /** Replies past this size are left for a retry, so that a batch's response has a bound. */
+  private static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+  private final Backend backend;
+  private final HttpMetrics metrics;
+
+  public CallRoutes(Backend backend, HttpMetrics metrics) {
+    this.backend = backend;
+    this.metrics = metrics;
+  }
+
+  public void call(Exchange exchange, String className, String key, String method) {
+    if (exchange.id == null) {
+      exchange.id = UUID.randomUUID().toString();
+    }
+    run(
+        exchange,
+        catalogue -> List.of(read(catalogue, exchange, className, key, method)),
+        (entries, replies) ->
+            entries[0].call() == null
+                ? Response.refusing(exchange.id, entries[0].refusal())
+                : single(exchange.id, replies[0]));
+  }
+
+  public void lookUp(Exchange exchange, String id) {
+    if (!RequestIds.isValid(id)) {
+      throw RequestIds.INVALID;
+    }
+    exchange.id = id;
+    submit(exchange, List.of(new Submission.Lookup(id)), parcel -> single(id, parcel.reply(0)));
+  }
+
+  public void batch(Exchange exchange) {
+    exchange.id = null;
+    if (!backend.hasRoom()) {
+      throw turnAway(1); // Counting its entries would take the time that this saves.
+    }
+    run(exchange, catalogue -> BatchReader.read(catalogue, exchange), CallRoutes::array);
+  }
+
+  private static Entry read(
+      Catalogue catalogue, Exchange exchange, String className, String key, String method) {
+    try {
+      byte[] call =
+          catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
+      exchange.hold(call.length);
+      return Entry.of(new Submission.Call(exchange.id, call));
+    } catch (BadCall e) {
+      return Entry.misfit(exchange.id, e);
+    }
+  }
+
+  /** The responder gets a place for a reply beside each entry. */
+  private void run(
+      Exchange exchange,
+      Function<Catalogue, List<Entry>> reader,
+      BiFunction<Entry[], Reply[], Response> responder) {
+    Program program = program();
+    Entry[] entries = reader.apply(program.catalogue()).toArray(Entry[]::new);
+    if (backend.hasRunOtherCode() || Arrays.stream(entries).anyMatch(Entry::isMisfit)) {
+      exchange.keepBody();
+    }
+    Reply[] replies = new Reply[entries.length];
+    Runnable respond = () -> exchange.respond(responder.apply(entries, replies));
+    OldCalls oldCalls = new OldCalls(backend, program, exchange, entries, replies, respond);
+    List<Submission> calls = new ArrayList<>(entries.length);
+    for (Entry entry : entries) {
+      if (entry.call() != null) {
+        calls.add(entry.call());
+      }
+    }
+    metrics.rejected(entries.length - calls.size());
+    if (calls.isEmpty()) {
+      oldCalls.reconsider(reader);
+      return;
+    }
+    hand(
+        exchange,
+        calls,
+        parcel -> {
+          metrics.answered(parcel, exchange.arrivedNanos());
+          for (int i = 0, next = 0; i < entries.length; i++) {
+            replies[i] = entries[i].call() == null ? null : parcel.reply(next++);
+          }
+          oldCalls.reconsider(reader);
+        });
+  }
+
+  /** The deployed application, or a 503. */
+  public Program program() {
+    Program program = backend.program();
+    if (program == null) {
+      throw Refusal.unavailable("this worker is starting");
+    }
+    return program;
+  }
+
+  public void submit(
+      Exchange exchange, List<Submission> submissions, Function<Parcel, Response> responder) {
+    hand(exchange, submissions, parcel -> exchange.respond(responder.apply(parcel)));
+  }
+
+  private void hand(Exchange exchange, List<Submission> submissions, Consumer<Parcel> next) {
+    Parcel parcel = new Parcel(submissions, all -> exchange.continueLater(() -> next.accept(all)));
+    if (!exchange.hand(parcel, backend)) {
+      throw turnAway(submissions.size());
+    }
+  }
+
+  private Refusal turnAway(int count) {
+    metrics.turnedAway(count);
+    return Refusal.unavailable(
+        backend.isReady() ? "this worker is overloaded" : "this worker is not serving");
+  }
+
+  private static Response single(String id, Reply reply) {
+    JsonWriter json = new JsonWriter(sizeOf(id, reply), Integer.MAX_VALUE);
+    return Response.json(ReplyJson.reply(id, reply, json), json);
+  }
+
+  private static Response array(Entry[] entries, Reply[] replies) {
+    long expectedBytes = 2;
+    for (int i = 0; i < entries.length; i++) {
+      expectedBytes += entries[i].call() == null ? 0 : sizeOf(entries[i].id(), replies[i]);
+    }
+    JsonWriter json =
+        new JsonWriter((int) Math.min(expectedBytes, MAX_RESPONSE_BYTES), Integer.MAX_VALUE);
+    json.mark('[');
+    for (int i = 0; i < entries.length; i++) {
+      if (i > 0) {
+        json.mark(',');
+      }
+      if (entries[i].call() == null) {
+        ReplyJson.refusal(entries[i].id(), entries[i].refusal(), json);
+      } else {
+        ReplyJson.reply(
+            entries[i].id(), json.size() < MAX_RESPONSE_BYTES ? replies[i] : null, json);
+      }
+    }
+    return Response.json(200, json.mark(']'));
+  }
+
+  private static int sizeOf(String id, Reply reply) {
+    return ReplyJson.ENVELOPE_BYTES + id.length() + (reply == null ? 0 : reply.body().length);
+  }
+}

@@ -1,0 +1,25 @@
+package baton.server.http.calls;
+
+import baton.engine.batch.Submission;
+import baton.server.http.exchange.Refusal;
+import baton.steps.calls.BadCall;
+
+/**
+ * A single call or one of a batch, as one catalogue reads it: a call or else a refusal.
+ *
+ * @param id may be null if the entry is refused
+ * @param isMisfit whether it was the catalogue that refused, so that other code might not have
+ */
+record Entry(String id, Submission.Call call, Refusal refusal, boolean isMisfit) {
+  static Entry of(Submission.Call call) {
+    return new Entry(call.requestId(), call, null, false);
+  }
+
+  static Entry refused(String id, Refusal refusal) {
+    return new Entry(id, null, refusal, false);
+  }
+
+  static Entry misfit(String id, BadCall reason) {
+    return new Entry(id, null, Refusal.of(reason), true);
+  }
+}

@@ -1,0 +1,109 @@
+package baton.server.http.calls;
+
+import baton.engine.batch.Reply;
+import baton.server.http.backend.Admin;
+import baton.server.http.backend.Parcel;
+import baton.server.http.exchange.MemoryBudget;
+import baton.server.http.exchange.Response;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.ValueAtPercentile;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** What this worker's own clients see: how their calls end, and how long they wait. */
+public final class HttpMetrics {
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 350, 500, 750, 1_000, 2_000, 5_000, 10_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final PrometheusMeterRegistry registry;
+  private final Counter committed;
+  private final Counter aborted;
+  private final Counter retried;
+  private final Counter rejected;
+  private final Timer waits;
+
+  public HttpMetrics(
+      PrometheusMeterRegistry registry, MemoryBudget budget, Supplier<Number> connections) {
+    this.registry = registry;
+    committed = calls("committed");
+    aborted = calls("aborted");
+    retried = calls("retry");
+    rejected = calls("rejected");
+    waits =
+        Timer.builder("baton.http.wait")
+            .description("From the arrival of a call or of a batch to its reply")
+            .serviceLevelObjectives(BUCKETS)
+            .publishPercentiles(0.5, 0.99)
+            .percentilePrecision(2)
+            .distributionStatisticExpiry(Duration.ofSeconds(3))
+            .register(registry);
+    Gauge.builder("baton.http.held", budget::usedBytes)
+        .baseUnit("bytes")
+        .description("Memory held by requests and replies")
+        .register(registry);
+    Gauge.builder("baton.http.connections", connections).register(registry);
+  }
+
+  private Counter calls(String status) {
+    return Counter.builder("baton.calls")
+        .description("Replies to calls, by their status")
+        .tag("status", status)
+        .register(registry);
+  }
+
+  void answered(Parcel parcel, long arrivedNanos) {
+    int[] counts = new int[Reply.Status.values().length];
+    int inDoubt = 0;
+    for (int i = 0; i < parcel.submissions().size(); i++) {
+      if (parcel.reply(i) instanceof Reply reply) {
+        counts[reply.status().ordinal()]++;
+      } else {
+        inDoubt++;
+      }
+    }
+    add(committed, counts[Reply.Status.COMMITTED.ordinal()]);
+    add(aborted, counts[Reply.Status.ABORTED.ordinal()]);
+    add(rejected, counts[Reply.Status.CONFLICT.ordinal()]);
+    add(retried, inDoubt);
+    waits.record(System.nanoTime() - arrivedNanos, TimeUnit.NANOSECONDS);
+  }
+
+  void rejected(int calls) {
+    add(rejected, calls);
+  }
+
+  void turnedAway(int calls) {
+    add(retried, calls);
+  }
+
+  private static void add(Counter counter, int calls) {
+    if (calls > 0) {
+      counter.increment(calls);
+    }
+  }
+
+  public Response scrape(Admin worker) {
+    worker.refresh(registry);
+    return Response.text(200, "text/plain; version=0.0.4", registry.scrape());
+  }
+
+  /** Totals, and the waits of the last few seconds. */
+  public Map<String, Object> summary() {
+    ValueAtPercentile[] recent = waits.takeSnapshot().percentileValues();
+    return Map.of(
+        "committed", (long) committed.count(),
+        "aborted", (long) aborted.count(),
+        "retry", (long) retried.count(),
+        "rejected", (long) rejected.count(),
+        "waitMedianMillis", recent[0].value(TimeUnit.MILLISECONDS),
+        "waitP99Millis", recent[1].value(TimeUnit.MILLISECONDS));
+  }
+}

@@ -1,0 +1,9 @@
+package baton.server.http.exchange;
+
+/** Who may use a route. */
+public enum Audience {
+  ANYONE,
+  CALLERS,
+  OPERATORS,
+  CALLERS_AND_OPERATORS
+}

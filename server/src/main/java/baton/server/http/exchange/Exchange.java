@@ -1,0 +1,200 @@
+package baton.server.http.exchange;
+
+import baton.server.http.backend.Backend;
+import baton.server.http.backend.Parcel;
+import baton.steps.calls.BadCall;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request, from its first line to its response. It belongs to its connection's thread. */
+public final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final byte[] NO_BODY = {};
+
+  /** So that a client cannot tie up memory just by announcing a large body. */
+  private static final int MAX_FIRST_BUFFER_BYTES = 32 << 10;
+
+  /** About what the objects around a submission and its reply take while it is in flight. */
+  private static final int SUBMISSION_OVERHEAD_BYTES = 256;
+
+  public final HttpRequest head;
+
+  /** The request ID for a refusal to name, if there is one. */
+  public String id;
+
+  /** What to do if the worker takes too long to answer. */
+  public Runnable onTimeout = () -> {};
+
+  private final Executor thread;
+  private final MemoryBudget budget;
+  private final Consumer<Exchange> onResponse;
+  private Route route;
+  private byte[] body = NO_BODY;
+  private int bodyLength;
+  private boolean hasKeptBody;
+  private long heldBytes;
+  private long arrivedNanos;
+  private Response response;
+
+  public Exchange(
+      HttpRequest head, Executor thread, MemoryBudget budget, Consumer<Exchange> onResponse) {
+    this.head = head;
+    this.thread = thread;
+    this.budget = budget;
+    this.onResponse = onResponse;
+  }
+
+  /** The router throws a {@link Refusal} if it has no route for this client. */
+  public void begin(Function<Exchange, Route> router) {
+    try {
+      route = router.apply(this);
+      checkLength(HttpUtil.getContentLength(head, 0L));
+    } catch (RuntimeException e) {
+      refuse(e);
+    }
+  }
+
+  /** Once there is a response, the rest of the body is read only to be dropped. */
+  public void append(ByteBuf chunk) {
+    if (response != null) {
+      return;
+    }
+    try {
+      int length = bodyLength + chunk.readableBytes();
+      checkLength(length);
+      if (length > body.length) {
+        long announced = HttpUtil.getContentLength(head, (long) route.maxBodyBytes());
+        long roomy = Math.max(MAX_FIRST_BUFFER_BYTES, 2L * length);
+        int capacity = (int) Math.max(length, Math.min(announced, roomy));
+        hold(capacity - body.length);
+        body = Arrays.copyOf(body, capacity);
+      }
+      chunk.readBytes(body, bodyLength, chunk.readableBytes());
+      bodyLength = length;
+    } catch (Refusal e) {
+      refuse(e);
+    }
+  }
+
+  /** The body has all arrived. */
+  public void run() {
+    arrivedNanos = System.nanoTime();
+    try {
+      if (response == null) {
+        route.handler().accept(this);
+      }
+    } catch (RuntimeException e) {
+      refuse(e);
+    }
+    if (!hasKeptBody) {
+      body = NO_BODY;
+    }
+  }
+
+  /** Keeps the body until the response. */
+  public void keepBody() {
+    hasKeptBody = true;
+  }
+
+  public boolean hasKeptBody() {
+    return hasKeptBody;
+  }
+
+  /** Good up to {@link #bodyLength}, and unless it is kept, only until the handler returns. */
+  public byte[] body() {
+    return body;
+  }
+
+  public int bodyLength() {
+    return bodyLength;
+  }
+
+  public long arrivedNanos() {
+    return arrivedNanos;
+  }
+
+  /** Charges memory to this request until it is answered, or throws a {@link Refusal}. */
+  public void hold(long bytes) {
+    heldBytes += bytes;
+    if (!budget.take(bytes)) {
+      throw budget.couldEverHold(heldBytes)
+          ? Refusal.unavailable("this worker is overloaded")
+          : new Refusal(Refusal.Kind.TOO_LARGE, "this worker's heap needs smaller requests");
+    }
+  }
+
+  /** Returns whether the worker took the parcel, which a timeout then completes. */
+  public boolean hand(Parcel parcel, Backend backend) {
+    hold((long) SUBMISSION_OVERHEAD_BYTES * parcel.submissions().size());
+    onTimeout = parcel::retryRest;
+    return backend.submit(parcel);
+  }
+
+  /** Null until there is one. */
+  public Response response() {
+    return response;
+  }
+
+  /** Only the first response counts. */
+  public void respond(Response first) {
+    if (response == null) {
+      response = first;
+      body = NO_BODY;
+      budget.giveBack(heldBytes);
+      onResponse.accept(this);
+    }
+  }
+
+  /** Any thread may call this. The response is made on the connection's. */
+  public void respondLater(Supplier<Response> maker) {
+    continueLater(() -> respond(maker.get()));
+  }
+
+  /** Any thread may call this. The step runs on the connection's, unless there is a response. */
+  public void continueLater(Runnable step) {
+    try {
+      thread.execute(() -> continueWith(step));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("A reply came after the HTTP server had closed.");
+    }
+  }
+
+  private void continueWith(Runnable step) {
+    try {
+      if (response == null) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      refuse(e);
+    }
+  }
+
+  public void refuse(RuntimeException reason) {
+    Refusal refusal =
+        switch (reason) {
+          case Refusal known -> known;
+          case BadCall call -> Refusal.of(call);
+          default -> {
+            LOG.error("Failed to handle an HTTP request.", reason);
+            yield Refusal.unavailable("this worker failed");
+          }
+        };
+    respond(Response.refusing(id, refusal));
+  }
+
+  private void checkLength(long bytes) {
+    if (bytes > route.maxBodyBytes()) {
+      throw new Refusal(
+          Refusal.Kind.TOO_LARGE, "the body is over " + route.maxBodyBytes() + " bytes");
+    }
+  }
+}

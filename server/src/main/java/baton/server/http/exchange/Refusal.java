@@ -1,0 +1,42 @@
+package baton.server.http.exchange;
+
+import baton.steps.calls.BadCall;
+
+/** A request, or one entry of a batch, that gets no transaction's reply. */
+public final class Refusal extends RuntimeException {
+  public enum Kind {
+    MALFORMED(400),
+    UNAUTHORIZED(401),
+    FORBIDDEN(403),
+    UNKNOWN(404),
+    TOO_SLOW(408),
+    CONFLICT(409),
+    TOO_LARGE(413),
+    UNAVAILABLE(503);
+
+    final int httpStatus;
+
+    Kind(int httpStatus) {
+      this.httpStatus = httpStatus;
+    }
+  }
+
+  final Kind kind;
+
+  public Refusal(Kind kind, String message) {
+    super(message, null, false, false);
+    this.kind = kind;
+  }
+
+  public static Refusal of(BadCall call) {
+    return new Refusal(call.isUnknownWorkflow() ? Kind.UNKNOWN : Kind.MALFORMED, call.getMessage());
+  }
+
+  public static Refusal malformed(String message) {
+    return new Refusal(Kind.MALFORMED, message);
+  }
+
+  public static Refusal unavailable(String reason) {
+    return new Refusal(Kind.UNAVAILABLE, reason + "; send the same ID again, to any worker");
+  }
+}

@@ -1,0 +1,58 @@
+package baton.server.http.exchange;
+
+import baton.engine.batch.Reply;
+import baton.steps.calls.Errors;
+import baton.steps.calls.JsonWriter;
+import java.util.Locale;
+
+/**
+ * Writes the reply objects of the contract. Each method returns the HTTP status that goes with it.
+ */
+public final class ReplyJson {
+  /** About what a reply takes besides its ID and its result. */
+  public static final int ENVELOPE_BYTES = 96;
+
+  private static final Refusal IN_DOUBT = Refusal.unavailable("it may or may not have run");
+  private static final Refusal CONFLICT =
+      new Refusal(
+          Refusal.Kind.CONFLICT, "this ID was used with another target, method or arguments");
+  private static final Refusal UNKNOWN =
+      new Refusal(Refusal.Kind.UNKNOWN, "no request with this ID has a reply");
+
+  private ReplyJson() {}
+
+  /** A null reply tells the client to retry. */
+  public static int reply(String id, Reply reply, JsonWriter out) {
+    if (reply == null) {
+      return refusal(id, IN_DOUBT, out);
+    }
+    return switch (reply.status()) {
+      case COMMITTED -> verdict(id, reply, true, out);
+      case ABORTED -> verdict(id, reply, false, out);
+      case CONFLICT -> refusal(id, CONFLICT, out);
+      case UNKNOWN -> refusal(id, UNKNOWN, out);
+      case INSPECTED -> throw new IllegalStateException("a call was answered as an inspection");
+    };
+  }
+
+  public static int refusal(String id, Refusal refusal, JsonWriter out) {
+    out.mark('{');
+    if (id != null) {
+      out.ascii("\"id\":").string(id).mark(',');
+    }
+    boolean isRetry = refusal.kind == Refusal.Kind.UNAVAILABLE;
+    out.ascii(isRetry ? "\"status\":\"retry\"" : "\"status\":\"rejected\"").ascii(",\"error\":");
+    out.raw(Errors.json(refusal.kind.name().toLowerCase(Locale.ROOT), refusal.getMessage()));
+    out.mark('}');
+    return refusal.kind.httpStatus;
+  }
+
+  private static int verdict(String id, Reply reply, boolean isCommitted, JsonWriter out) {
+    out.ascii("{\"id\":").string(id);
+    out.ascii(isCommitted ? ",\"status\":\"committed\"" : ",\"status\":\"aborted\"");
+    out.ascii(",\"position\":").number(reply.position());
+    out.ascii(",\"time\":").number(reply.timeMillis());
+    out.ascii(isCommitted ? ",\"result\":" : ",\"error\":").raw(reply.body()).mark('}');
+    return isCommitted ? 200 : 422;
+  }
+}

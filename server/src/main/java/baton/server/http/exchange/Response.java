@@ -1,0 +1,56 @@
+package baton.server.http.exchange;
+
+import baton.steps.calls.JsonWriter;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
+
+/** A whole response. Its body is the first {@code length} bytes of the array. */
+public record Response(int status, CharSequence contentType, byte[] body, int length) {
+  private static final String PAGE_POLICY = "default-src 'self'; frame-ancestors 'none'";
+
+  public static Response json(int status, JsonWriter json) {
+    return new Response(status, HttpHeaderValues.APPLICATION_JSON, json.array(), json.size());
+  }
+
+  public static Response json(byte[] json) {
+    return new Response(200, HttpHeaderValues.APPLICATION_JSON, json, json.length);
+  }
+
+  public static Response text(int status, String contentType, String text) {
+    byte[] body = text.getBytes(StandardCharsets.UTF_8);
+    return new Response(status, contentType + "; charset=utf-8", body, body.length);
+  }
+
+  /** The ID may be null. */
+  public static Response refusing(String id, Refusal refusal) {
+    JsonWriter json = new JsonWriter();
+    ReplyJson.refusal(id, refusal, json);
+    return json(refusal.kind.httpStatus, json);
+  }
+
+  public FullHttpResponse toNetty(boolean withBody) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.wrappedBuffer(body, 0, withBody ? length : 0));
+    HttpHeaders headers = response.headers();
+    headers.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, length);
+    if (status == 503) {
+      headers.set(HttpHeaderNames.RETRY_AFTER, "1");
+    } else if (status == 401) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (contentType.toString().startsWith("text/html")) {
+      headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
+    }
+    return response;
+  }
+}

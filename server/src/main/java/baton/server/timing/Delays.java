@@ -1,0 +1,63 @@
+package baton.server.timing;
+
+import baton.engine.cluster.port.Delay;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Arrays;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds up what held batches back, and says so in the output, but not too often. For any thread. */
+public final class Delays {
+  private static final Logger LOG = LoggerFactory.getLogger("baton.Delay");
+  private static final int MOST_LINES_IN_A_BURST = 5;
+
+  private final long leastMillis;
+  private final long[] totalMillis = new long[Delay.values().length];
+
+  /** Each line of a kind moves its time on by {@link #leastMillis}. */
+  private final long[] quietUntilMillis = new long[Delay.values().length];
+
+  public Delays(long leastMillis) {
+    this.leastMillis = leastMillis;
+    Arrays.fill(quietUntilMillis, Long.MIN_VALUE);
+  }
+
+  boolean isLong(long millis) {
+    return millis >= leastMillis;
+  }
+
+  public void note(Delay delay, long millis, String detail) {
+    if (isLong(millis) && add(delay.ordinal(), millis)) {
+      LOG.info("{} took {} ms: {}", nameOf(delay), millis, detail);
+    }
+  }
+
+  public void publish(MeterRegistry registry) {
+    for (Delay delay : Delay.values()) {
+      FunctionCounter.builder("baton.delay_millis", this, delays -> delays.totalMillis(delay))
+          .tag("in", nameOf(delay))
+          .register(registry);
+    }
+  }
+
+  private synchronized long totalMillis(Delay delay) {
+    return totalMillis[delay.ordinal()];
+  }
+
+  /** Returns whether there is room for a line. */
+  private synchronized boolean add(int kind, long millis) {
+    totalMillis[kind] += millis;
+    long nowMillis = System.nanoTime() / 1_000_000;
+    if (quietUntilMillis[kind] > nowMillis + MOST_LINES_IN_A_BURST * leastMillis) {
+      return false;
+    }
+    quietUntilMillis[kind] = Math.max(quietUntilMillis[kind], nowMillis) + leastMillis;
+    return true;
+  }
+
+  private static String nameOf(Delay delay) {
+    return delay.name().toLowerCase(Locale.ROOT);
+  }
+}

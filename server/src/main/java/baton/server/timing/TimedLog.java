@@ -1,0 +1,37 @@
+package baton.server.timing;
+
+import baton.engine.cluster.port.Delay;
+import baton.engine.cluster.port.Log;
+import java.util.List;
+
+/** Reports slow appends, whether they succeed or not. */
+public record TimedLog(Log log, Delays delays) implements Log {
+  @Override
+  public long[] append(int stream, List<byte[]> records) {
+    long startNanos = System.nanoTime();
+    try {
+      return log.append(stream, records);
+    } finally {
+      long millis = (System.nanoTime() - startNanos) / 1_000_000;
+      if (delays.isLong(millis)) {
+        long bytes = records.stream().mapToLong(record -> record.length).sum();
+        delays.note(Delay.APPEND, millis, bytes + " bytes to stream " + stream);
+      }
+    }
+  }
+
+  @Override
+  public List<byte[]> read(int stream, long[] offsets) {
+    return log.read(stream, offsets);
+  }
+
+  @Override
+  public List<Entry> readFrom(int stream, long offset) {
+    return log.readFrom(stream, offset);
+  }
+
+  @Override
+  public void trim(int stream, long beforeOffset) {
+    log.trim(stream, beforeOffset);
+  }
+}

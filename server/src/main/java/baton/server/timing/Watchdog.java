@@ -1,0 +1,91 @@
+package baton.server.timing;
+
+import baton.engine.cluster.port.Delay;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports an engine thread that stays busy and a process that stands still, since all must wait.
+ */
+public final class Watchdog {
+  private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+  private static final int LOOKS_IN_A_DELAY = 2;
+  private static final int STUCK_LOOKS = 16;
+  private static final int FRAMES_SHOWN = 6;
+  private static final long IDLE = Long.MAX_VALUE;
+
+  private final Delays delays;
+  private final long lookMillis;
+  private volatile long busySinceMillis = IDLE;
+  private volatile String lastSeen = "";
+  private long lastBusyMillis;
+
+  public Watchdog(Delays delays, long delayMillis) {
+    this.delays = delays;
+    lookMillis = Math.max(1, delayMillis / LOOKS_IN_A_DELAY);
+  }
+
+  /** Only on the watched thread, as are the next two. */
+  public void leftSockets() {
+    busySinceMillis = nowMillis();
+  }
+
+  public void backAtSockets() {
+    lastBusyMillis = nowMillis() - busySinceMillis;
+    busySinceMillis = IDLE;
+    if (delays.isLong(lastBusyMillis)) {
+      delays.note(Delay.ENGINE, lastBusyMillis, lastSeen);
+      lastSeen = "";
+    }
+  }
+
+  /** How long a frame that is being handled now may have waited for this very thread. */
+  public long awayMillis() {
+    return lastBusyMillis + Math.max(0, nowMillis() - busySinceMillis);
+  }
+
+  public void watch(Thread engine) {
+    Thread.ofPlatform().name("watchdog").daemon().start(() -> look(engine));
+  }
+
+  private void look(Thread engine) {
+    try {
+      long collectedMillis = 0;
+      for (int busyLooks = 0; engine.isAlive(); ) {
+        long busySince = busySinceMillis;
+        long dueMillis = nowMillis() + lookMillis;
+        Thread.sleep(lookMillis);
+        long lateMillis = nowMillis() - dueMillis;
+        if (delays.isLong(lateMillis)) {
+          long before = collectedMillis;
+          collectedMillis = collectedMillis();
+          String detail = "the collector has had %d ms since the last such line";
+          delays.note(Delay.PROCESS, lateMillis, detail.formatted(collectedMillis - before));
+        }
+        busyLooks = busySince != IDLE && busySince == busySinceMillis ? busyLooks + 1 : 0;
+        if (Integer.bitCount(busyLooks) == 1) {
+          lastSeen =
+              "seen in " + Arrays.stream(engine.getStackTrace()).limit(FRAMES_SHOWN).toList();
+        }
+        if (Integer.bitCount(busyLooks) == 1 && busyLooks >= STUCK_LOOKS) {
+          LOG.warn("The engine is still busy after {} ms, {}", busyLooks * lookMillis, lastSeen);
+        }
+      }
+    } catch (InterruptedException ending) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static long collectedMillis() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+        .sum();
+  }
+
+  private static long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

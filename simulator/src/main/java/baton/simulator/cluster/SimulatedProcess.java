@@ -1,0 +1,199 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+
+import baton.engine.cluster.Worker;
+import baton.engine.cluster.control.Code;
+import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.port.Effects;
+import baton.engine.cluster.port.Job;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Pace;
+import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.wire.Frame;
+import baton.engine.cluster.wire.Pulse;
+import baton.steps.Program;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** One run of a real worker. Its thread, its pulse and its jobs can each be held up. */
+final class SimulatedProcess implements Effects {
+  final Member member;
+  final Worker worker;
+
+  /** Called after each message of its generation, so that a fault can wait for the right moment. */
+  Runnable afterMessage = () -> {};
+
+  private final Cluster cluster;
+  private final Timeline timeline;
+  private final Machine machine;
+  private final ArrayDeque<Consumer<Worker>> inbox = new ArrayDeque<>();
+  private final long clockOriginNanos;
+  private long frozenUntil;
+  private long busyUntil;
+  private long runningMicros;
+  private long heldUpMicros;
+  private boolean tickPending;
+  private boolean timedOut;
+  private boolean ended;
+
+  SimulatedProcess(Cluster cluster, Machine machine) {
+    this.cluster = cluster;
+    this.machine = machine;
+    timeline = cluster.timeline;
+    clockOriginNanos = timeline.random.nextLong() >> 4;
+    member = new Member(machine.name(), machine.address(), timeline.random.nextLong());
+    Log log =
+        cluster.log.connect(() -> timeline.now() < machine.cutFromLogUntil, () -> timedOut = true);
+    byte[] code = cluster.startsWithCode ? Releases.codeOf(cluster.startRelease) : null;
+    worker =
+        new Worker(
+            member, cluster.settings, code, new Ports(this, log, machine.disk, cluster.releases));
+    timeline.after(timeline.random.nextLong(Settings.TICK_MILLIS * MILLI), this::tick);
+  }
+
+  /** Stops every thread, as a signal or a collector does. */
+  void freeze(long micros) {
+    frozenUntil = Math.max(frozenUntil, timeline.now() + micros);
+    holdUp(micros);
+  }
+
+  /** Stops only the worker's own thread, as a starved processor or a slow read does. */
+  void holdUp(long micros) {
+    heldUpMicros += stopThread(micros);
+  }
+
+  /** Keeps the worker's own thread running, as a long transaction does. */
+  void occupy(long micros) {
+    runningMicros += stopThread(micros);
+  }
+
+  void end() {
+    ended = true;
+    worker.status().counters().forEach(timeline::count);
+  }
+
+  void post(Consumer<Worker> event) {
+    inbox.add(event);
+    drain();
+  }
+
+  void deliver(String from, byte[] frame, boolean reachesWorker) {
+    byte[] pong = Pulse.answer(member, frame);
+    if (pong != null) {
+      whenThawed(() -> send(from, pong));
+    }
+    if (reachesWorker) {
+      post(target -> target.receive(from, frame));
+      if (Codec.holds(frame, Frame.Numbered.class)) {
+        afterMessage.run();
+      }
+    }
+  }
+
+  @Override
+  public void send(String address, byte[] frame) {
+    cluster.network.send(machine, address, frame);
+  }
+
+  @Override
+  public void start(Job job) {
+    timeline.after(cluster.jobMicros(), () -> whenThawed(() -> run(job)));
+  }
+
+  @Override
+  public void after(long nanos, Runnable event) {
+    timeline.after(Math.ceilDiv(nanos, 1_000), () -> post(_ -> event.run()));
+  }
+
+  @Override
+  public long monotonicNanos() {
+    return clockOriginNanos + timeline.now() * 1_000;
+  }
+
+  @Override
+  public Pace pace() {
+    return new Pace(runningMicros * 1_000, heldUpMicros * 1_000, machine.drillNanos);
+  }
+
+  @Override
+  public long wallMillis() {
+    return 1_700_000_000_000L + timeline.now() / MILLI + machine.wallSkewMillis;
+  }
+
+  @Override
+  public long secretRandom() {
+    return timeline.random.nextLong();
+  }
+
+  @Override
+  public void programChanged(Program program, Code code) {}
+
+  @Override
+  public void notice(Notice notice, String detail) {
+    timeline.trace(machine.name(), notice + " " + detail);
+    cluster.noticeObserver.accept(notice);
+  }
+
+  /** Returns how much longer that makes it. */
+  private long stopThread(long micros) {
+    long from = Math.max(busyUntil, timeline.now());
+    busyUntil = Math.max(busyUntil, timeline.now() + micros);
+    timeline.at(busyUntil, this::drain);
+    return busyUntil - from;
+  }
+
+  private void run(Job job) {
+    timedOut = false;
+    int stepsBefore = machine.disk.stepCount();
+    try {
+      Runnable result = job.run();
+      long micros = timedOut ? timeline.span(10 * MILLI, 2 * SECOND) : cluster.jobMicros();
+      if (machine.diskLagMicros > 0 && machine.disk.stepCount() > stepsBefore) {
+        micros += machine.diskLagMicros;
+        cluster.disksLagUntil = Math.max(cluster.disksLagUntil, timeline.now() + micros);
+      }
+      timeline.after(micros, () -> post(_ -> result.run()));
+    } catch (SimulatedDisk.Full _) {
+      timeline.count("stopped_by_full_disk", 1);
+      machine.stop();
+    }
+  }
+
+  private void tick() {
+    if (ended) {
+      return;
+    }
+    if (!tickPending) {
+      tickPending = true;
+      post(
+          target -> {
+            tickPending = false;
+            target.tick();
+          });
+    }
+    timeline.after(Settings.TICK_MILLIS * MILLI, this::tick);
+  }
+
+  private void drain() {
+    if (ended || inbox.isEmpty() || timeline.now() < busyUntil) {
+      return;
+    }
+    while (!inbox.isEmpty()) {
+      inbox.remove().accept(worker);
+    }
+    worker.flush();
+  }
+
+  private void whenThawed(Runnable action) {
+    if (timeline.now() < frozenUntil) {
+      timeline.at(frozenUntil, () -> whenThawed(action));
+    } else if (!ended) {
+      action.run();
+    }
+  }
+}
