@@ -6,7 +6,7 @@ import static org.objectweb.asm.Opcodes.*;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
-import baton.steps.codec.Orders.Meaning;
+import baton.steps.upgrade.Orders.Meaning;
 import java.util.*;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;

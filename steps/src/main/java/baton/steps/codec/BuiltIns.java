@@ -23,17 +23,17 @@ final class BuiltIns {
   private final Map<Object, Kind> constants = new IdentityHashMap<>();
   private final Kind referenceArrays = add(8, new ArrayKinds.OfReferences());
   private final Kind primitiveArrays = add(9, new ArrayKinds.OfPrimitives());
-  private final Kind throwables = add(10, new Throwables());
-  private final Kind enums = add(11, new Simple<>(BuiltIns::writeEnum, BuiltIns::readEnum));
+  private final Kind throwables = add(10, new ThrowableKind());
+  private final Kind enums = add(11, new SimpleKind<>(BuiltIns::writeEnum, BuiltIns::readEnum));
   private final Kind charsets =
       add(
           12,
-          new Simple<Charset>(
+          new SimpleKind<Charset>(
               (out, charset) -> out.writeString(charset.name()), in -> Charset.forName(in.read())));
 
   private BuiltIns() {
-    Scalars.addTo(this);
-    Containers.addTo(this);
+    ScalarKinds.addTo(this);
+    ContainerKinds.addTo(this);
     addConstants(
         60,
         Collections.emptyList(),
@@ -88,7 +88,7 @@ final class BuiltIns {
       Class<? extends T> type,
       BiConsumer<ValueWriter, T> writer,
       Function<ValueReader, T> reader) {
-    byClass.put(type, add(tag, new Simple<>(writer, reader)));
+    byClass.put(type, add(tag, new SimpleKind<>(writer, reader)));
   }
 
   /** Writes another class as the kind that has this tag. */
@@ -98,7 +98,7 @@ final class BuiltIns {
 
   private void addConstants(int firstTag, Object... values) {
     for (int i = 0; i < values.length; i++) {
-      constants.put(values[i], add(firstTag + i, Simple.constant(values[i])));
+      constants.put(values[i], add(firstTag + i, SimpleKind.constant(values[i])));
     }
   }
 

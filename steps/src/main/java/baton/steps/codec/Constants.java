@@ -43,30 +43,30 @@ final class Constants implements Walk {
           LongSummaryStatistics.class,
           DoubleSummaryStatistics.class);
 
-  private final Catalog catalog;
+  private final KindTable kinds;
   private final ValueWriter writer;
   private final Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Object> found = new ArrayList<>();
   private Object declaredMutable;
 
-  private Constants(Catalog catalog) {
-    this.catalog = catalog;
-    writer = new ValueWriter(catalog);
+  private Constants(KindTable kinds) {
+    this.kinds = kinds;
+    writer = new ValueWriter(kinds);
   }
 
-  static void register(Catalog catalog, List<Class<?>> classes) {
-    Constants constants = new Constants(catalog);
+  static void register(KindTable kinds, List<Class<?>> classes) {
+    Constants constants = new Constants(kinds);
     List<Field> statics = classes.stream().flatMap(type -> staticsOf(type).stream()).toList();
     for (Field field : statics) {
       if (field.isEnumConstant()) {
-        catalog.addConstant(read(field, null), namesOf(field));
+        kinds.addConstant(StoredClasses.read(field, null), namesOf(field));
       }
     }
     statics.forEach(constants::add);
   }
 
   private void add(Field field) {
-    Object value = read(field, null);
+    Object value = StoredClasses.read(field, null);
     if (!field.isEnumConstant()) {
       // The compiler refuses a request that reads such a field, if its type gives it away.
       declaredMutable = changesUnseen(field.getType()) ? value : null;
@@ -74,16 +74,18 @@ final class Constants implements Walk {
       return;
     }
     Marks.set(value, nameOf(namesOf(field).getFirst()));
-    for (Map.Entry<String, Field> member : Layout.fieldsOf(value.getClass()).entrySet()) {
-      addBeneath(read(member.getValue(), value), suffixed(namesOf(field), "." + member.getKey()));
+    for (Map.Entry<String, Field> member : StoredClasses.fieldsOf(value.getClass()).entrySet()) {
+      addBeneath(
+          StoredClasses.read(member.getValue(), value),
+          suffixed(namesOf(field), "." + member.getKey()));
     }
   }
 
   private void addBeneath(Object root, List<String> names) {
     found.clear();
     writer.begin(new ByteWriter(), this, Long.MAX_VALUE).writeValue(root);
-    if (root != null && catalog.constantFor(root) != null && !found.contains(root)) {
-      catalog.addConstant(root, names);
+    if (root != null && kinds.constantFor(root) != null && !found.contains(root)) {
+      kinds.addConstant(root, names);
     }
     for (int i = 0; i < found.size(); i++) {
       if (found.get(i) != declaredMutable && changesUnseen(found.get(i).getClass())) {
@@ -93,7 +95,7 @@ final class Constants implements Walk {
       }
       List<String> own = i == 0 ? names : suffixed(names, "#" + i);
       Marks.set(found.get(i), nameOf(own.getFirst()));
-      catalog.addConstant(found.get(i), own);
+      kinds.addConstant(found.get(i), own);
     }
   }
 
@@ -133,9 +135,9 @@ final class Constants implements Walk {
 
   private static List<String> namesOf(Field field) {
     List<String> names = new ArrayList<>();
-    for (String owner : Catalog.namesOf(field.getDeclaringClass())) {
+    for (String owner : StoredClasses.namesOf(field.getDeclaringClass())) {
       names.add(owner + "." + field.getName());
-      Migration.oldNames(field.getAnnotation(Renamed.class))
+      StoredClasses.oldNames(field.getAnnotation(Renamed.class))
           .forEach(old -> names.add(owner + "." + old));
     }
     return names;
@@ -143,14 +145,5 @@ final class Constants implements Walk {
 
   private static List<String> suffixed(List<String> names, String suffix) {
     return names.stream().map(name -> name + suffix).toList();
-  }
-
-  static Object read(Field field, Object owner) {
-    try {
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }

@@ -3,13 +3,8 @@ package baton.steps.codec;
 import baton.steps.codec.Description.Member;
 import baton.steps.codec.Description.Sort;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** One of the application's classes as it is now, which its generated code writes and reads. */
 class Layout extends Kind {
@@ -47,30 +42,10 @@ class Layout extends Kind {
     return new Layout(type, Sort.STATE, null).describedAs(type.getSimpleName());
   }
 
-  /**
-   * The application's instance fields in the order they are written, by the names they are stored
-   * under. A field that hides another has its class's name in front.
-   */
-  static Map<String, Field> fieldsOf(Class<?> type) {
-    if (type == null || type.getModule().isNamed() || type.getName().startsWith("baton.steps.")) {
-      return new LinkedHashMap<>();
-    }
-    Map<String, Field> fields = fieldsOf(type.getSuperclass());
-    Field[] declared = type.getDeclaredFields();
-    Arrays.sort(declared, Comparator.comparing(Field::getName));
-    for (Field field : declared) {
-      if (!Modifier.isStatic(field.getModifiers()) && !field.getName().startsWith("baton$")) {
-        field.setAccessible(true);
-        String prefix = fields.containsKey(field.getName()) ? type.getSimpleName() + "." : "";
-        fields.put(prefix + field.getName(), field);
-      }
-    }
-    return fields;
-  }
-
   private Layout describedAs(String name) {
     List<Member> members = new ArrayList<>();
-    fieldsOf(type).forEach((key, field) -> members.add(new Member(letterOf(field), key)));
+    StoredClasses.fieldsOf(type)
+        .forEach((key, field) -> members.add(new Member(letterOf(field), key)));
     description = new Description(sort, name, BuiltIns.baseTagOf(type), members).toBytes();
     return this;
   }
@@ -110,7 +85,7 @@ class Layout extends Kind {
   void writeBody(ValueWriter out, Object value) {
     Coded coded = (Coded) value;
     if (sort == Sort.THROWABLE) {
-      Throwables.writeLinks(out, (Throwable) value);
+      ThrowableKind.writeLinks(out, (Throwable) value);
     } else if (sort == Sort.OBJECT) {
       coded.writeContents(out);
     }
@@ -125,7 +100,7 @@ class Layout extends Kind {
 
   final void readInherited(ValueReader in, Object value) {
     if (sort == Sort.THROWABLE) {
-      Throwables.readLinks(in, (Throwable) value);
+      ThrowableKind.readLinks(in, (Throwable) value);
     } else if (sort == Sort.OBJECT) {
       ((Coded) value).readContents(in);
     }

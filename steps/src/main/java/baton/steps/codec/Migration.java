@@ -1,12 +1,9 @@
 package baton.steps.codec;
 
-import baton.Renamed;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.codec.Description.Member;
 import baton.steps.codec.Description.Sort;
 import java.lang.reflect.Field;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -27,21 +24,7 @@ final class Migration extends Layout {
         stored.sort(),
         current == null ? null : current.prototype());
     this.stored = stored;
-    fields = fieldsByAnyName(type);
-  }
-
-  static Map<String, Field> fieldsByAnyName(Class<?> type) {
-    Map<String, Field> fields = new HashMap<>();
-    Map<String, Field> named = fieldsOf(type);
-    for (Field field : named.values()) {
-      oldNames(field.getAnnotation(Renamed.class)).forEach(name -> fields.put(name, field));
-    }
-    fields.putAll(named);
-    return fields;
-  }
-
-  static List<String> oldNames(Renamed annotation) {
-    return annotation == null ? List.of() : List.of(annotation.value());
+    fields = StoredClasses.fieldsByAnyName(type);
   }
 
   @Override
@@ -53,7 +36,7 @@ final class Migration extends Layout {
     }
     return stored.baseTag() == 0
         ? new Gone(stored.name())
-        : in.catalog.kindTagged(stored.baseTag()).readHead(in);
+        : in.kinds.kindTagged(stored.baseTag()).readHead(in);
   }
 
   @Override

@@ -32,7 +32,7 @@ public final class Sizes {
         || value instanceof Integer
         || value instanceof Long
         || value instanceof Enum
-        || Scalars.sizeBound(value) < UNKNOWN;
+        || ScalarKinds.sizeBound(value) < UNKNOWN;
   }
 
   /** Whether it came from {@code List.of}, {@code List.copyOf} or {@code Stream.toList}. */
@@ -69,6 +69,6 @@ public final class Sizes {
     } else if (value instanceof Optional<?> optional) {
       return SCALAR_BYTES + ofFree(optional.orElse(null), depth);
     }
-    return value instanceof Enum<?> ? SCALAR_BYTES : Scalars.sizeBound(value);
+    return value instanceof Enum<?> ? SCALAR_BYTES : ScalarKinds.sizeBound(value);
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 public final class ValueReader {
   private record Waiting(Kind kind, Object value) {}
 
-  final Catalog catalog;
+  final KindTable kinds;
   final Context context;
   ByteReader bytes;
 
@@ -32,8 +32,8 @@ public final class ValueReader {
   private String lastString;
   private int depth;
 
-  public ValueReader(Catalog catalog, Context context) {
-    this.catalog = catalog;
+  public ValueReader(KindTable kinds, Context context) {
+    this.kinds = kinds;
     this.context = context;
   }
 
@@ -118,11 +118,11 @@ public final class ValueReader {
   }
 
   public int build() {
-    return catalog.build();
+    return kinds.build();
   }
 
   Class<?> readClass() {
-    return catalog.classNamed((String) readValue());
+    return kinds.classNamed((String) readValue());
   }
 
   private int readTag() {
@@ -199,7 +199,7 @@ public final class ValueReader {
     if (kind == null
         || !Arrays.equals(
             kind.description, 0, kind.description.length, source, start, start + length)) {
-      kind = catalog.kindDescribed(Arrays.copyOfRange(source, start, start + length));
+      kind = kinds.kindDescribed(Arrays.copyOfRange(source, start, start + length));
       recent[place] = kind;
     }
     migrated |= kind instanceof Migration;
@@ -212,7 +212,7 @@ public final class ValueReader {
       return readDescription();
     }
     if (!stored || tag < Tags.FIRST_OWN) {
-      return catalog.kindTagged(tag);
+      return kinds.kindTagged(tag);
     }
     if (tag - Tags.FIRST_OWN >= described.size()) {
       throw new MalformedBytes("tag " + tag + " was never described");

@@ -22,7 +22,7 @@ public final class ValueWriter {
 
   private record Waiting(Kind kind, Object value) {}
 
-  final Catalog catalog;
+  final KindTable kinds;
   ByteWriter bytes;
 
   private final Seen seen = new Seen();
@@ -36,8 +36,8 @@ public final class ValueWriter {
   private long sizeBytes;
   private long limitBytes;
 
-  public ValueWriter(Catalog catalog) {
-    this.catalog = catalog;
+  public ValueWriter(KindTable kinds) {
+    this.kinds = kinds;
   }
 
   /** Begins a message. */
@@ -72,7 +72,7 @@ public final class ValueWriter {
   public void writeState(Entity entity) {
     stored = true;
     described.clear();
-    Kind kind = catalog.stateKind(((CompiledEntity) entity).batonTypeNumber);
+    Kind kind = kinds.stateKind(((CompiledEntity) entity).batonTypeNumber);
     writeTag(kind);
     writeBody(kind, entity);
     requireWithinLimit();
@@ -94,7 +94,7 @@ public final class ValueWriter {
       writeInt(number);
     } else if (value instanceof CompiledEntity entity && depth > 0 && depth < DEEPEST_HEAD) {
       count(Sizes.OBJECT_BYTES); // What writeWhole would do, without its calls through the kind.
-      writeTag(catalog.kindOf(entity));
+      writeTag(kinds.kindOf(entity));
       writeReference(entity);
     } else {
       writeObject(value, null);
@@ -142,7 +142,7 @@ public final class ValueWriter {
 
   /** Tells the code that computed a stored hash from any other version's. */
   public int build() {
-    return catalog.build();
+    return kinds.build();
   }
 
   public void writeBytes(byte[] source) {
@@ -188,7 +188,7 @@ public final class ValueWriter {
   }
 
   private void writeObject(Object value, Object holder) {
-    Kind kind = catalog.kindOf(value);
+    Kind kind = kinds.kindOf(value);
     if (kind == null) {
       writeUnknown(value);
     } else if (!kind.hasIdentity()) {
@@ -199,18 +199,18 @@ public final class ValueWriter {
   }
 
   private void writeUnknown(Object value) {
-    Kind constant = catalog.constantFor(value);
+    Kind constant = kinds.constantFor(value);
     if (constant != null) {
       writeTag(constant);
     } else if (!walk.tolerate(value)) {
-      throw new Unencodable(Catalog.nameForPeople(value.getClass()), false);
+      throw new Unencodable(KindTable.nameForPeople(value.getClass()), false);
     }
   }
 
   private void writeOnce(Kind kind, Object value) {
     long mark = Marks.of(value);
     boolean frozen = Marks.isFrozen(mark);
-    Kind constant = frozen ? catalog.constantFor(value) : null;
+    Kind constant = frozen ? kinds.constantFor(value) : null;
     if (constant != null) {
       writeTag(constant);
       return;

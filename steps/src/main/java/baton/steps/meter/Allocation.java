@@ -1,12 +1,12 @@
 package baton.steps.meter;
 
-import static baton.steps.meter.Sizes.ELEMENT_BYTES;
-import static baton.steps.meter.Sizes.ENTRY_BYTES;
-import static baton.steps.meter.Sizes.HEADER_BYTES;
-import static baton.steps.meter.Sizes.REFERENCE_BYTES;
-import static baton.steps.meter.Sizes.STRING_BYTES;
-import static baton.steps.meter.Sizes.count;
-import static baton.steps.meter.Sizes.times;
+import static baton.steps.meter.LibrarySizes.ELEMENT_BYTES;
+import static baton.steps.meter.LibrarySizes.ENTRY_BYTES;
+import static baton.steps.meter.LibrarySizes.HEADER_BYTES;
+import static baton.steps.meter.LibrarySizes.REFERENCE_BYTES;
+import static baton.steps.meter.LibrarySizes.STRING_BYTES;
+import static baton.steps.meter.LibrarySizes.count;
+import static baton.steps.meter.LibrarySizes.times;
 
 import java.util.BitSet;
 import java.util.Map;
@@ -45,7 +45,7 @@ public final class Allocation {
   /** A list or an array with the same elements. */
   public static void copy(Object source, Meter meter) {
     boolean isArray = source != null && source.getClass().isArray();
-    int each = isArray ? Sizes.bytesPerElement(source) : REFERENCE_BYTES;
+    int each = isArray ? LibrarySizes.bytesPerElement(source) : REFERENCE_BYTES;
     meter.allocate(HEADER_BYTES + count(source) * each);
   }
 
@@ -56,7 +56,7 @@ public final class Allocation {
 
   public static void resized(Object array, long length, Meter meter) {
     if (array != null) {
-      meter.allocate(HEADER_BYTES + times(length, Sizes.bytesPerElement(array)));
+      meter.allocate(HEADER_BYTES + times(length, LibrarySizes.bytesPerElement(array)));
     }
   }
 
@@ -81,7 +81,7 @@ public final class Allocation {
   }
 
   public static void grew(Object collection, long sizeBefore, Meter meter) {
-    long added = Sizes.isLibrary(collection) ? count(collection) - sizeBefore : 1;
+    long added = LibrarySizes.isLibrary(collection) ? count(collection) - sizeBefore : 1;
     if (added > 0) {
       boolean hasNodes = collection instanceof Set || collection instanceof Map;
       meter.allocate(added * (hasNodes ? ENTRY_BYTES : ELEMENT_BYTES));

@@ -31,7 +31,7 @@ public final class MeteredRegex {
   }
 
   public static void compiled(Object regex, Meter meter) {
-    meter.spendTicks(Sizes.count(regex) * TICKS_PER_COMPILED_CHARACTER);
+    meter.spendTicks(LibrarySizes.count(regex) * TICKS_PER_COMPILED_CHARACTER);
     if (regex instanceof String text) {
       EmptyMatches.requireFew(text, meter);
     }
@@ -92,7 +92,7 @@ public final class MeteredRegex {
   private static Function<MatchResult, String> paying(Function<MatchResult, String> replacer) {
     return match -> {
       String replacement = replacer.apply(match);
-      Context.current().meter.allocate(Sizes.count(replacement));
+      Context.current().meter.allocate(LibrarySizes.count(replacement));
       return replacement;
     };
   }
@@ -135,7 +135,7 @@ public final class MeteredRegex {
 
     @Override
     public CharSequence subSequence(int start, int end) {
-      Allocation.bytes(Sizes.STRING_BYTES + end - start, Context.current().meter);
+      Allocation.bytes(LibrarySizes.STRING_BYTES + end - start, Context.current().meter);
       return text.subSequence(start, end);
     }
 

@@ -51,10 +51,10 @@ public final class MeteredStreams {
 
   @SuppressWarnings("unchecked")
   public static Object joining(Object collector, Object delimiter) {
-    long delimiterLength = Sizes.count(delimiter);
+    long delimiterLength = LibrarySizes.count(delimiter);
     return Collectors.mapping(
         (CharSequence part) -> {
-          Context.current().meter.allocate(Sizes.count(part) + delimiterLength);
+          Context.current().meter.allocate(LibrarySizes.count(part) + delimiterLength);
           return part;
         },
         (Collector<CharSequence, ?, String>) collector);

@@ -92,7 +92,7 @@ public final class Nesting {
   private void walk(Object value, Object parent, int depth) {
     meter.spendTicks(TICKS_PER_ELEMENT);
     if (purpose == Purpose.PRINT) {
-      characters += value instanceof CharSequence ? Sizes.count(value) + 1 : 2;
+      characters += value instanceof CharSequence ? LibrarySizes.count(value) + 1 : 2;
       meter.requireRoom(characters);
     }
     // The JDK prints "(this Collection)" for an element that is its own container.
@@ -122,7 +122,7 @@ public final class Nesting {
   }
 
   private Iterable<?> parts(Object value) {
-    if (!Sizes.isLibrary(value)) {
+    if (!LibrarySizes.isLibrary(value)) {
       return List.of();
     }
     return switch (value) {

@@ -1,6 +1,6 @@
 package baton.steps.meter;
 
-import static baton.steps.meter.Sizes.times;
+import static baton.steps.meter.LibrarySizes.times;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;

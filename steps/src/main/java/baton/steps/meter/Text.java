@@ -1,7 +1,7 @@
 package baton.steps.meter;
 
-import static baton.steps.meter.Sizes.count;
-import static baton.steps.meter.Sizes.times;
+import static baton.steps.meter.LibrarySizes.count;
+import static baton.steps.meter.LibrarySizes.times;
 
 import java.util.BitSet;
 import java.util.StringJoiner;
@@ -58,7 +58,7 @@ public final class Text {
     meter.requireRoom(times(count(parts) - 1, count(delimiter)));
     if (parts instanceof Object[]) {
       Nesting.printedElements(parts, meter);
-    } else if (parts != null && Sizes.isLibrary(parts) && count(parts) > 0) {
+    } else if (parts != null && LibrarySizes.isLibrary(parts) && count(parts) > 0) {
       Nesting.printed(parts, meter);
     }
   }

@@ -1,7 +1,7 @@
 package baton.steps.meter;
 
-import static baton.steps.meter.Sizes.count;
-import static baton.steps.meter.Sizes.times;
+import static baton.steps.meter.LibrarySizes.count;
+import static baton.steps.meter.LibrarySizes.times;
 
 import baton.steps.Context;
 import java.util.Map;

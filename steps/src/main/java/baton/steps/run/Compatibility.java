@@ -1,8 +1,8 @@
 package baton.steps.run;
 
 import baton.steps.Program;
-import baton.steps.codec.Orders;
-import baton.steps.codec.Upgrade;
+import baton.steps.upgrade.Orders;
+import baton.steps.upgrade.Upgrade;
 import java.util.List;
 import java.util.Map;
 
@@ -19,9 +19,9 @@ public final class Compatibility {
 
   public static List<String> check(Program old, Program next) {
     return Upgrade.obstacles(
-        ((CompiledProgram) old).catalog(),
+        ((CompiledProgram) old).kinds(),
         ordersOf(old),
-        ((CompiledProgram) next).catalog(),
+        ((CompiledProgram) next).kinds(),
         ordersOf(next));
   }
 

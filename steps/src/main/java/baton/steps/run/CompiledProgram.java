@@ -10,7 +10,9 @@ import baton.steps.Program;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
-import baton.steps.codec.Catalog;
+import baton.steps.codec.KindTable;
+import baton.steps.jar.JarLoader;
+import baton.steps.jar.ProgramIndex;
 import baton.steps.meter.Meter;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -27,7 +29,7 @@ final class CompiledProgram implements Program {
   private final Steps steps;
   private final List<EntityType> entityTypes;
   private final Map<Class<?>, EntityType> typesByClass = new IdentityHashMap<>();
-  private final Catalog catalog;
+  private final KindTable kinds;
   private final Catalogue catalogue;
   private final Endpoint[] endpoints;
   private final int[] workflowOfEndpoint;
@@ -48,7 +50,7 @@ final class CompiledProgram implements Program {
     Context outer = Context.install(new Execution(this, null));
     try {
       List<Class<?>> classes = index.classes().stream().<Class<?>>map(this::initialise).toList();
-      catalog = new Catalog(classes, entityTypes);
+      kinds = new KindTable(classes, entityTypes);
       catalogue = Catalogue.of(classes, entityTypes);
     } finally {
       Context.install(outer);
@@ -151,8 +153,8 @@ final class CompiledProgram implements Program {
     return steps;
   }
 
-  Catalog catalog() {
-    return catalog;
+  KindTable kinds() {
+    return kinds;
   }
 
   /** Null unless it is a concrete entity class. */

@@ -1,5 +1,7 @@
 package baton.steps.run;
 
+import baton.steps.jar.ProgramIndex;
+
 /**
  * What is left to do of one method after a remote call: the values that it needs, and its next
  * step. The compiler makes a subclass for each site. A continuation is a chain of frames.

@@ -1,6 +1,8 @@
 package baton.steps.run;
 
 import baton.steps.Program;
+import baton.steps.jar.JarLoader;
+import baton.steps.jar.ProgramIndex;
 
 /** Loads what the compiler wrote. */
 public final class Programs {

@@ -9,6 +9,7 @@ import baton.steps.Host;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
+import baton.steps.calls.StateJson;
 import baton.steps.codec.Unencodable;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
@@ -27,7 +28,7 @@ final class StepRunner implements Runner {
 
   StepRunner(CompiledProgram program, Host host) {
     execution = new Execution(program, host);
-    execution.values.open(program.catalog());
+    execution.values.open(program.kinds());
     messages = new Messages(execution);
     showings = execution.values.showings;
     closing = new Closing(execution, messages);
@@ -251,7 +252,7 @@ final class StepRunner implements Runner {
   }
 
   String json(Entity entity) {
-    return asCurrent(() -> execution.values.json(entity));
+    return asCurrent(() -> StateJson.of(entity));
   }
 
   private <T> T asCurrent(Supplier<T> work) {

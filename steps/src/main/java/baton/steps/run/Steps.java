@@ -1,6 +1,7 @@
 package baton.steps.run;
 
 import baton.steps.Shells;
+import baton.steps.jar.ProgramIndex;
 
 /** The generated class through which the runtime reaches a program without reflection. */
 public interface Steps extends Shells {

@@ -2,6 +2,8 @@ package baton.steps.run;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.jar.JarLoader;
+import baton.steps.jar.ProgramIndex;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -66,22 +68,12 @@ final class Traces {
     extend(thrown, null);
     StackTraceElement[] lines = thrown.getStackTrace();
     out.writeUnsigned(lines.length);
-    Arrays.stream(lines).forEach(line -> write(out, line));
+    Arrays.stream(lines).forEach(line -> ProgramIndex.writePlace(out, line));
   }
 
   static void read(ByteReader in, Throwable thrown) {
     StackTraceElement[] lines = new StackTraceElement[(int) in.readUnsigned()];
-    Arrays.setAll(lines, _ -> readPlace(in));
+    Arrays.setAll(lines, _ -> ProgramIndex.readPlace(in));
     thrown.setStackTrace(lines);
-  }
-
-  static void write(ByteWriter out, StackTraceElement place) {
-    out.writeString(place.getClassName()).writeString(place.getMethodName());
-    out.writeString(String.valueOf(place.getFileName())).writeSigned(place.getLineNumber());
-  }
-
-  static StackTraceElement readPlace(ByteReader in) {
-    return new StackTraceElement(
-        in.readString(), in.readString(), in.readString(), (int) in.readSigned());
   }
 }

@@ -4,7 +4,7 @@ import baton.steps.CompiledEntity;
 import baton.steps.Context;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.Catalog;
+import baton.steps.codec.KindTable;
 import baton.steps.codec.Sizes;
 import baton.steps.codec.Unencodable;
 import baton.steps.codec.ValueReader;
@@ -38,14 +38,14 @@ final class Crossing implements Walk {
 
   private boolean framesLetGo;
 
-  Crossing(Context context, Catalog catalog, Keeper keeper, Moves moves) {
+  Crossing(Context context, KindTable kinds, Keeper keeper, Moves moves) {
     this.context = context;
     this.keeper = keeper;
     this.moves = moves;
     journal = context.journal;
-    heldArrays = new HeldArrays(context, catalog);
-    writer = new ValueWriter(catalog);
-    reader = new ValueReader(catalog, context);
+    heldArrays = new HeldArrays(context, kinds);
+    writer = new ValueWriter(kinds);
+    reader = new ValueReader(kinds, context);
   }
 
   void replaceByCopies(Object[] values, CompiledEntity sender, boolean isResult) {

@@ -3,7 +3,7 @@ package baton.steps.values;
 import baton.Entity;
 import baton.steps.Context;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.Catalog;
+import baton.steps.codec.KindTable;
 import baton.steps.codec.Unencodable;
 import baton.steps.codec.ValueWriter;
 import baton.steps.codec.Walk;
@@ -22,10 +22,10 @@ final class HeldArrays implements Walk {
   private Set<Object> reached;
   private boolean stateSearched;
 
-  HeldArrays(Context context, Catalog catalog) {
+  HeldArrays(Context context, KindTable kinds) {
     this.context = context;
     journal = context.journal;
-    writer = new ValueWriter(catalog);
+    writer = new ValueWriter(kinds);
   }
 
   boolean isHeld(Object array, Entity sender, long limitBytes) {

@@ -3,7 +3,7 @@ package baton.steps.values;
 import baton.steps.CompiledEntity;
 import baton.steps.Context;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.Catalog;
+import baton.steps.codec.KindTable;
 import baton.steps.codec.Sizes;
 import baton.steps.codec.Unencodable;
 import baton.steps.codec.ValueWriter;
@@ -46,11 +46,11 @@ final class Keeper implements Walk {
 
   private boolean isInArray;
 
-  Keeper(Context context, Catalog catalog) {
+  Keeper(Context context, KindTable kinds) {
     this.context = context;
     journal = context.journal;
     additions = journal.additions();
-    writer = new ValueWriter(catalog);
+    writer = new ValueWriter(kinds);
     additions.whenFull(this::keepAdditions);
   }
 

@@ -7,9 +7,8 @@ import baton.steps.Context;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.Catalog;
+import baton.steps.codec.KindTable;
 import baton.steps.codec.Sizes;
-import baton.steps.codec.StateJson;
 import baton.steps.codec.Unencodable;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
@@ -47,13 +46,13 @@ public final class Values {
   }
 
   /** Must come before anything else. */
-  public void open(Catalog catalog) {
-    messageWriter = new ValueWriter(catalog);
-    messageReader = new ValueReader(catalog, context);
-    stateWriter = new ValueWriter(catalog);
-    stateReader = new ValueReader(catalog, context);
-    keeper = new Keeper(context, catalog);
-    crossing = new Crossing(context, catalog, keeper, moves);
+  public void open(KindTable kinds) {
+    messageWriter = new ValueWriter(kinds);
+    messageReader = new ValueReader(kinds, context);
+    stateWriter = new ValueWriter(kinds);
+    stateReader = new ValueReader(kinds, context);
+    keeper = new Keeper(context, kinds);
+    crossing = new Crossing(context, kinds, keeper, moves);
   }
 
   public void beginVisit(Facts facts) {
@@ -163,11 +162,6 @@ public final class Values {
   /** Fills in a shell. It journals nothing and runs none of the application's code. */
   public void decode(Entity shell, byte[] state) {
     stateReader.readState(shell, state);
-  }
-
-  /** The entity's fields, for people to read. */
-  public String json(Entity entity) {
-    return StateJson.of(entity);
   }
 
   private boolean passesFree(Object value) {

@@ -3,7 +3,7 @@ package baton.steps.util;
 import baton.steps.Context;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.codec.Catalog;
+import baton.steps.codec.KindTable;
 import baton.steps.journal.Journal;
 import java.util.List;
 
@@ -15,7 +15,7 @@ final class Scratch implements AutoCloseable {
   final Journal journal = context.journal;
 
   Scratch() {
-    context.values.open(new Catalog(List.of(), List.of()));
+    context.values.open(new KindTable(List.of(), List.of()));
   }
 
   byte[] encode(Object value) {

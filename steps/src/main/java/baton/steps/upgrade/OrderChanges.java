@@ -1,7 +1,8 @@
-package baton.steps.codec;
+package baton.steps.upgrade;
 
-import baton.steps.codec.Orders.Meaning;
-import baton.steps.codec.Orders.Source;
+import baton.steps.codec.KindTable;
+import baton.steps.upgrade.Orders.Meaning;
+import baton.steps.upgrade.Orders.Source;
 import baton.steps.util.PriorityQueue;
 import baton.steps.util.TreeMap;
 import baton.steps.util.TreeSet;
@@ -15,9 +16,9 @@ import java.util.stream.Stream;
 
 /** Finds what a new version would compare differently in the sorted collections of the old. */
 record OrderChanges(
-    Catalog old,
+    KindTable old,
     Orders oldOrders,
-    Catalog next,
+    KindTable next,
     Orders nextOrders,
     UnaryOperator<Class<?>> successor) {
 

@@ -1,12 +1,12 @@
 package baton.steps.codec;
 
 import baton.Entity;
-import baton.Renamed;
 import baton.steps.CompiledEntity;
 import baton.steps.EntityType;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.codec.Description.Sort;
+import baton.steps.jdk.Defaults;
 import baton.steps.util.Node;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Every kind of value that one program can write: the built-in ones, its classes, references to its
  * entities, and its constants. Reflection is used here, once. Safe to share between threads.
  */
-public final class Catalog {
+public final class KindTable {
   private final List<Kind> byTag = new ArrayList<>(BuiltIns.byTag());
   private final Map<Class<?>, Kind> byClass = new IdentityHashMap<>(BuiltIns.byClass());
   private final Map<Object, Kind> constants = new IdentityHashMap<>(BuiltIns.constants());
@@ -38,14 +38,14 @@ public final class Catalog {
   private int build;
 
   /** The classes' static initialisers must have run. Whatever their statics hold is frozen. */
-  public Catalog(List<Class<?>> applicationClasses, List<EntityType> entityTypes) {
+  public KindTable(List<Class<?>> applicationClasses, List<EntityType> entityTypes) {
     stateKinds = new Kind[entityTypes.size()];
     referenceKinds = new Kind[entityTypes.size()];
     classes = new ArrayList<>(applicationClasses);
     classes.sort(Comparator.comparing(Class::getName));
     Map<String, Class<?>> entityClasses = new HashMap<>();
     for (Class<?> type : classes) {
-      namesOf(type).forEach(name -> classesByName.put(name, type));
+      StoredClasses.namesOf(type).forEach(name -> classesByName.put(name, type));
       if (Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers())) {
         entityClasses.put(type.getSimpleName(), type);
       }
@@ -55,15 +55,8 @@ public final class Catalog {
     Constants.register(this, classes);
   }
 
-  /** A class's name, and then those that it had before. */
-  static List<String> namesOf(Class<?> type) {
-    List<String> names = new ArrayList<>(List.of(type.getName()));
-    names.addAll(Migration.oldNames(type.getDeclaredAnnotation(Renamed.class)));
-    return names;
-  }
-
   static String nameForPeople(Class<?> type) {
-    return type.getName().replace("baton.steps.util.", "java.util.").replaceFirst("/0x.*", "");
+    return Defaults.getName(type).replaceFirst("/0x.*", "");
   }
 
   private void addEntity(EntityType type, Class<?> javaClass) {
@@ -72,7 +65,8 @@ public final class Catalog {
     stateKinds[type.number()] = Layout.ofEntity(javaClass);
     byName.put(new Description(Sort.STATE, type.name()), stateKinds[type.number()]);
     Kind reference =
-        new Simple<Entity>(ValueWriter::writeReference, in -> in.context.shell(type, in.read()));
+        new SimpleKind<Entity>(
+            ValueWriter::writeReference, in -> in.context.shell(type, in.read()));
     referenceKinds[type.number()] = reference;
     add(reference, Sort.REFERENCE, List.of(type.name()));
   }
@@ -82,13 +76,13 @@ public final class Catalog {
     Layout layout = concrete && Coded.class.isAssignableFrom(type) ? Layout.of(type) : null;
     if (layout != null) {
       byClass.put(type, layout);
-      add(layout, Sort.OBJECT, namesOf(type));
+      add(layout, Sort.OBJECT, StoredClasses.namesOf(type));
     }
   }
 
   /** The first name that an object is given is the one it is stored under. */
   void addConstant(Object value, List<String> names) {
-    Kind kind = Simple.constant(value);
+    Kind kind = SimpleKind.constant(value);
     add(kind, Sort.CONSTANT, names);
     if (constants.putIfAbsent(value, kind) == null) {
       constantNames.put(names.getFirst(), value);
@@ -104,21 +98,17 @@ public final class Catalog {
     }
   }
 
-  List<Class<?>> classes() {
+  public List<Class<?>> classes() {
     return classes;
   }
 
   /** The constants by the names that they are stored under. */
-  Map<String, Object> constantNames() {
+  public Map<String, Object> constantNames() {
     return constantNames;
   }
 
-  boolean has(Sort sort, String name) {
-    return byName.containsKey(new Description(sort, name));
-  }
-
   /** The constant that has or had this name, or null. */
-  Object constantNamed(String name) {
+  public Object constantNamed(String name) {
     Kind kind = byName.get(new Description(Sort.CONSTANT, name));
     return kind == null ? null : kind.readHead(null);
   }
@@ -177,8 +167,8 @@ public final class Catalog {
         byName.get(new Description(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
     Object gone = new Migration.Gone(stored.name());
     return switch (stored.sort()) {
-      case CONSTANT -> current != null ? current : Simple.constant(gone);
-      case REFERENCE -> current != null ? current : new Simple<>(null, in -> skipKey(in, gone));
+      case CONSTANT -> current != null ? current : SimpleKind.constant(gone);
+      case REFERENCE -> current != null ? current : new SimpleKind<>(null, in -> skipKey(in, gone));
       default ->
           current != null && Arrays.equals(bytes, current.description)
               ? current
@@ -192,7 +182,7 @@ public final class Catalog {
   }
 
   /** An application's class that is gone reads as Object, so that its arrays can be dropped. */
-  Class<?> classNamed(String name) {
+  public Class<?> classNamed(String name) {
     Class<?> known = classesByName.get(name);
     if (known == null) {
       known = load(name);
@@ -211,7 +201,7 @@ public final class Catalog {
       Class<?> primitive = Class.forPrimitiveName(name);
       return primitive != null
           ? primitive
-          : Class.forName(name, false, Catalog.class.getClassLoader());
+          : Class.forName(name, false, KindTable.class.getClassLoader());
     } catch (ClassNotFoundException e) {
       return Object.class;
     }

@@ -1,6 +1,7 @@
-package baton.steps.codec;
+package baton.steps.calls;
 
 import baton.Entity;
+import baton.steps.codec.StoredClasses;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
@@ -53,7 +54,8 @@ public final class StateJson {
       case Enum<?> constant -> json.writeString(constant.name());
       case Entity entity -> json.writeString(entity.toString());
       case Optional<?> optional -> write(optional.orElse(null));
-      case Number number when !isOwn(number) && Double.isFinite(number.doubleValue()) ->
+      case Number number
+          when !StoredClasses.isOwn(number.getClass()) && Double.isFinite(number.doubleValue()) ->
           json.writeNumber(number.toString());
       default -> {
         if (valuesLeft < 0 || path.size() > DEEPEST || !path.add(value)) {
@@ -67,7 +69,7 @@ public final class StateJson {
   }
 
   private void writeComposite(Object value) throws IOException {
-    if (isOwn(value)) {
+    if (StoredClasses.isOwn(value.getClass())) {
       writeFields(value);
     } else if (value.getClass().isArray()) {
       int length = Array.getLength(value);
@@ -88,9 +90,9 @@ public final class StateJson {
 
   private void writeFields(Object owner) throws IOException {
     json.writeStartObject();
-    for (Map.Entry<String, Field> field : Layout.fieldsOf(owner.getClass()).entrySet()) {
+    for (Map.Entry<String, Field> field : StoredClasses.fieldsOf(owner.getClass()).entrySet()) {
       json.writeFieldName(field.getKey());
-      write(Constants.read(field.getValue(), owner));
+      write(StoredClasses.read(field.getValue(), owner));
     }
     json.writeEndObject();
   }
@@ -125,13 +127,6 @@ public final class StateJson {
     return key instanceof String
         || key instanceof Enum
         || key instanceof Entity
-        || (key instanceof Number && !isOwn(key));
-  }
-
-  private static boolean isOwn(Object value) {
-    Class<?> type = value.getClass();
-    return !type.isArray()
-        && !type.getModule().isNamed()
-        && !type.getName().startsWith("baton.steps.");
+        || (key instanceof Number && !StoredClasses.isOwn(key.getClass()));
   }
 }

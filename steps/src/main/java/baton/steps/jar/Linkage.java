@@ -1,4 +1,4 @@
-package baton.steps.run;
+package baton.steps.jar;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.MemberRefEntry;

@@ -1,18 +1,23 @@
-package baton.steps.codec;
+package baton.steps.upgrade;
+
+import static baton.steps.upgrade.GenericTypes.argumentsOf;
+import static baton.steps.upgrade.GenericTypes.erase;
+import static baton.steps.upgrade.GenericTypes.keyOf;
+import static baton.steps.upgrade.GenericTypes.nameOf;
+import static baton.steps.upgrade.Succession.familyOf;
+import static baton.steps.upgrade.Succession.isNumbered;
 
 import baton.Entity;
 import baton.Renamed;
 import baton.steps.Lambda;
-import baton.steps.codec.Description.Sort;
-import java.lang.invoke.MethodType;
+import baton.steps.codec.Coded;
+import baton.steps.codec.KindTable;
+import baton.steps.codec.StoredClasses;
 import java.lang.reflect.Field;
-import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
-import java.lang.reflect.WildcardType;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,13 +35,6 @@ import java.util.function.ToLongFunction;
  * every entity class. It judges what could have been stored, without looking at what was.
  */
 public final class Upgrade {
-  /** Each may widen to any after it without losing a digit. */
-  private static final List<List<Class<?>>> WIDENINGS =
-      List.of(
-          List.of(byte.class, short.class, int.class, long.class),
-          List.of(char.class, int.class, double.class),
-          List.of(byte.class, short.class, float.class, double.class));
-
   private static final List<Class<?>> ORDERING =
       List.of(
           Comparator.class,
@@ -45,44 +43,27 @@ public final class Upgrade {
           ToLongFunction.class,
           ToDoubleFunction.class);
 
-  private final Catalog old;
-  private final Catalog next;
+  private final KindTable old;
+  private final KindTable next;
+  private final Succession succession;
   private final OrderChanges orderChanges;
   private final Set<Class<?>> checked = new HashSet<>();
   private final Set<String> obstacles = new LinkedHashSet<>();
 
-  private Upgrade(Catalog old, Orders oldOrders, Catalog next, Orders nextOrders) {
+  private Upgrade(KindTable old, Orders oldOrders, KindTable next, Orders nextOrders) {
     this.old = old;
     this.next = next;
-    orderChanges = new OrderChanges(old, oldOrders, next, nextOrders, this::successor);
+    succession = new Succession(old, next);
+    orderChanges = new OrderChanges(old, oldOrders, next, nextOrders, succession::successor);
   }
 
   public static List<String> obstacles(
-      Catalog old, Orders oldOrders, Catalog next, Orders nextOrders) {
+      KindTable old, Orders oldOrders, KindTable next, Orders nextOrders) {
     Upgrade upgrade = new Upgrade(old, oldOrders, next, nextOrders);
     old.classes().stream()
         .filter(Entity.class::isAssignableFrom)
         .forEach(type -> upgrade.checkClass(type, "the cluster"));
     return List.copyOf(upgrade.obstacles);
-  }
-
-  /** The same class in the new version, or null. */
-  private Class<?> successor(Class<?> type) {
-    if (type.isArray()) {
-      Class<?> component = successor(type.componentType());
-      return component == null ? null : component.arrayType();
-    } else if (!old.classes().contains(type)) {
-      return type;
-    }
-    boolean isEntity = Entity.class.isAssignableFrom(type);
-    return next.classes().stream()
-        .filter(
-            each ->
-                isEntity && Entity.class.isAssignableFrom(each)
-                    ? each.getSimpleName().equals(type.getSimpleName())
-                    : Catalog.namesOf(each).contains(type.getName()))
-        .findFirst()
-        .orElse(null);
   }
 
   private void checkClass(Class<?> type, String holder) {
@@ -91,7 +72,7 @@ public final class Upgrade {
     if (isAbstract || isConstantBody || !checked.add(type)) {
       return;
     }
-    Class<?> successor = successor(type);
+    Class<?> successor = succession.successor(type);
     if (successor == null || (Modifier.isAbstract(successor.getModifiers()) && !type.isEnum())) {
       String fix =
           Entity.class.isAssignableFrom(type) || isNumbered(type)
@@ -102,7 +83,7 @@ public final class Upgrade {
       obstacles.add(
           "%s was %s and is now %s, so the ones in %s cannot be read. Add a new class instead."
               .formatted(describe(type), familyOf(type), familyOf(successor), holder));
-    } else if (isNumbered(type) && !siblings(old, type).equals(siblings(next, successor))) {
+    } else if (isNumbered(type) && !succession.hasSameSiblings(type)) {
       obstacles.add(
           "%s may be in %s, and is known only by its place among its neighbours, which have changed. Leave them as they were."
               .formatted(describe(type), holder));
@@ -112,13 +93,14 @@ public final class Upgrade {
   }
 
   private void checkFields(Class<?> type, Class<?> successor) {
-    Map<String, Field> newFields = Migration.fieldsByAnyName(successor);
-    Layout.fieldsOf(type)
+    Map<String, Field> newFields = StoredClasses.fieldsByAnyName(successor);
+    StoredClasses.fieldsOf(type)
         .forEach(
             (name, field) -> {
               Field newField = newFields.get(name);
               String holder = nameOf(type) + "." + name;
-              if (newField != null && !fits(field.getGenericType(), newField.getGenericType())) {
+              if (newField != null
+                  && !succession.fits(field.getGenericType(), newField.getGenericType())) {
                 obstacles.add(
                     "The type of %s was %s and is now %s. Give the new field another name, and fill it from the old one."
                         .formatted(
@@ -131,7 +113,7 @@ public final class Upgrade {
             });
     checkOldNames(type, newFields);
     if (type.getGenericSuperclass() instanceof ParameterizedType base
-        && BuiltIns.baseTagOf(type) != 0) {
+        && StoredClasses.standInBeneath(type) != null) {
       Arrays.stream(base.getActualTypeArguments())
           .forEach(argument -> checkContents(argument, argument, null, nameOf(type)));
     }
@@ -139,12 +121,12 @@ public final class Upgrade {
 
   /** An object is stored under the names of its last write, which may be many deploys ago. */
   private void checkOldNames(Class<?> type, Map<String, Field> newFields) {
-    Map<String, Field> byAnyName = Migration.fieldsByAnyName(type);
-    Layout.fieldsOf(type)
+    Map<String, Field> byAnyName = StoredClasses.fieldsByAnyName(type);
+    StoredClasses.fieldsOf(type)
         .forEach(
             (name, field) -> {
               Field newField = newFields.get(name);
-              for (String oldName : Migration.oldNames(field.getAnnotation(Renamed.class))) {
+              for (String oldName : StoredClasses.oldNames(field.getAnnotation(Renamed.class))) {
                 if (newField != null
                     && field.equals(byAnyName.get(oldName))
                     && !newField.equals(newFields.get(oldName))) {
@@ -174,7 +156,7 @@ public final class Upgrade {
     for (Class<?> type : old.classes()) {
       if (mayBeHeld(type, raw, field)) {
         checkClass(type, holder);
-        Class<?> successor = successor(type);
+        Class<?> successor = succession.successor(type);
         if (raw.isAssignableFrom(type) && successor != null && !isSupertype(now, raw, successor)) {
           obstacles.add(describe(type) + " may be in " + holder + ", but no longer fits there.");
         }
@@ -190,12 +172,6 @@ public final class Upgrade {
           "%s has changed how it compares, but %s may be stored in its old order. Leave it as it was, and fill a new field that has the new order."
               .formatted(describe(name), holder));
     }
-  }
-
-  /** What a collection of this type would be sorted by. A set of entries is a view of a map. */
-  private static Class<?> keyOf(Type collection) {
-    Type first = argumentsOf(collection).stream().findFirst().orElse(Object.class);
-    return erase(first) == Map.Entry.class ? keyOf(first) : erase(first);
   }
 
   private String describe(String className) {
@@ -235,8 +211,8 @@ public final class Upgrade {
               boolean mayBeHeld =
                   declared.isInstance(value) && (declared != Object.class || value instanceof Enum);
               if (mayBeHeld
-                  && !next.has(Sort.CONSTANT, name)
-                  && successor(classOf(value)) != null) {
+                  && next.constantNamed(name) == null
+                  && succession.successor(classOf(value)) != null) {
                 obstacles.add(
                     "The constant %s is gone, but %s may hold it. Keep it, or put @Renamed on its successor."
                         .formatted(name, holder));
@@ -248,89 +224,9 @@ public final class Upgrade {
     return value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
   }
 
-  private boolean fits(Type was, Type now) {
-    Class<?> from = erase(was);
-    Class<?> to = erase(now);
-    if (from.isPrimitive()) {
-      return from == to
-          || to.isAssignableFrom(MethodType.methodType(from).wrap().returnType())
-          || WIDENINGS.stream()
-              .anyMatch(row -> row.contains(from) && row.indexOf(from) < row.indexOf(to));
-    }
-    Class<?> successor = successor(from);
-    if (successor == null || !to.isAssignableFrom(successor)) {
-      // A class that is gone is reported as such, if anything of it could have been stored.
-      return successor == null && !to.isPrimitive() && !to.getModule().isNamed();
-    }
-    List<Type> arguments = argumentsOf(was);
-    List<Type> newArguments = argumentsOf(now);
-    for (int i = 0; i < Math.min(arguments.size(), newArguments.size()); i++) {
-      if (!fits(arguments.get(i), newArguments.get(i))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static List<Type> argumentsOf(Type type) {
-    return switch (type) {
-      case ParameterizedType applied -> List.of(applied.getActualTypeArguments());
-      case GenericArrayType array -> List.of(array.getGenericComponentType());
-      case WildcardType wildcard -> argumentsOf(wildcard.getUpperBounds()[0]);
-      case Class<?> raw when raw.isArray() -> List.of(raw.componentType());
-      default -> List.of();
-    };
-  }
-
-  private static Class<?> erase(Type type) {
-    return switch (type) {
-      case ParameterizedType applied -> (Class<?>) applied.getRawType();
-      case GenericArrayType array -> erase(array.getGenericComponentType()).arrayType();
-      case WildcardType wildcard -> erase(wildcard.getUpperBounds()[0]);
-      case TypeVariable<?> variable -> erase(variable.getBounds()[0]);
-      default -> (Class<?>) type;
-    };
-  }
-
-  /** Classes of one family are stored alike, apart from their fields. */
-  private static String familyOf(Class<?> type) {
-    if (Entity.class.isAssignableFrom(type)) {
-      return "an entity";
-    } else if (type.isEnum() || Throwable.class.isAssignableFrom(type)) {
-      return type.isEnum() ? "an enum" : "an exception";
-    }
-    Class<?> base = type;
-    while (BuiltIns.baseTagOf(base) != 0 && !base.getName().startsWith("baton.steps.")) {
-      base = base.getSuperclass();
-    }
-    return base == type ? "a plain class or record" : "a " + base.getSimpleName();
-  }
-
-  private static boolean isNumbered(Class<?> type) {
-    return Lambda.class.isAssignableFrom(type) || type.isAnonymousClass();
-  }
-
-  /** What can be seen of each class that is numbered along with this one. */
-  private static List<String> siblings(Catalog catalog, Class<?> type) {
-    String prefix = type.getName().replaceFirst("[0-9]+$", "");
-    List<String> shapes = new ArrayList<>();
-    for (Class<?> each : catalog.classes()) {
-      if (each.getName().replaceFirst("[0-9]+$", "").equals(prefix)
-          && !each.getName().equals(prefix)) {
-        List<String> interfaces = Arrays.stream(each.getInterfaces()).map(Class::getName).toList();
-        shapes.add(each.getSuperclass().getName() + interfaces + Layout.fieldsOf(each).keySet());
-      }
-    }
-    return shapes;
-  }
-
   private static String describe(Class<?> type) {
     return Lambda.class.isAssignableFrom(type)
         ? "A lambda in " + nameOf(type).replaceFirst("\\$\\$Lambda\\$(.*)\\$[0-9]+$", ".$1")
         : (type.isAnonymousClass() ? "The anonymous class " : "The class ") + nameOf(type);
-  }
-
-  private static String nameOf(Type type) {
-    return type.getTypeName().replaceAll("([a-z_][a-z_0-9]*\\.)+", "");
   }
 }

@@ -1,7 +1,8 @@
-package baton.steps.run;
+package baton.steps.jar;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.run.Steps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +35,11 @@ public record ProgramIndex(
       names.forEach(out::writeString);
     }
     out.writeUnsigned(places.size());
-    places.forEach((key, place) -> Traces.write(out.writeSigned(key), place));
+    places.forEach((key, place) -> writePlace(out.writeSigned(key), place));
     return out.writeBoolean(usesFibers).toByteArray();
   }
 
-  static ProgramIndex fromBytes(byte[] bytes) {
+  public static ProgramIndex fromBytes(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     if (in.readUnsigned() != FORMAT) {
       throw new IllegalArgumentException("The jar was compiled by another version of Baton.");
@@ -57,8 +58,18 @@ public record ProgramIndex(
   private static Map<Integer, StackTraceElement> places(ByteReader in) {
     Map<Integer, StackTraceElement> places = new TreeMap<>();
     for (long left = in.readUnsigned(); left > 0; left--) {
-      places.put((int) in.readSigned(), Traces.readPlace(in));
+      places.put((int) in.readSigned(), readPlace(in));
     }
     return places;
+  }
+
+  public static void writePlace(ByteWriter out, StackTraceElement place) {
+    out.writeString(place.getClassName()).writeString(place.getMethodName());
+    out.writeString(String.valueOf(place.getFileName())).writeSigned(place.getLineNumber());
+  }
+
+  public static StackTraceElement readPlace(ByteReader in) {
+    return new StackTraceElement(
+        in.readString(), in.readString(), in.readString(), (int) in.readSigned());
   }
 }

@@ -13,7 +13,7 @@ import java.util.Optional;
  * The JDK's and Baton's exceptions: their class, message, cause and suppressed exceptions. Stack
  * traces are left out, since they differ with placement.
  */
-final class Throwables extends Kind {
+final class ThrowableKind extends Kind {
   private static final int BY_MESSAGE = 0;
   private static final int SERIALISED = 1;
   private static final int UNCHECKED_IO = 2;

@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.Map;
 
 /** How large the JDK's objects are, found without running any of the application's code. */
-final class Sizes {
+final class LibrarySizes {
   static final int HEADER_BYTES = 16;
   static final int REFERENCE_BYTES = 4;
   static final int STRING_BYTES = 24;
@@ -17,7 +17,7 @@ final class Sizes {
   /** A node of a set or a map. */
   static final int ENTRY_BYTES = 40;
 
-  private Sizes() {}
+  private LibrarySizes() {}
 
   /** The number of elements, characters or words. The application's own classes have none. */
   static long count(Object value) {
@@ -56,7 +56,7 @@ final class Sizes {
   /** Whether it is of a class of the JDK, or one of Baton's stand-ins for them. */
   static boolean isLibrary(Object value) {
     ClassLoader loader = value.getClass().getClassLoader();
-    return loader == null || loader == Sizes.class.getClassLoader();
+    return loader == null || loader == LibrarySizes.class.getClassLoader();
   }
 
   /** A product that stops growing at {@link Meter#HUGE}. Negative amounts count as nothing. */

@@ -12,18 +12,18 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /** The JDK's immutable holders of other values, which compiled code uses as they are. */
-final class Containers {
-  private Containers() {}
+final class ContainerKinds {
+  private ContainerKinds() {}
 
   static void addTo(BuiltIns kinds) {
     addLists(kinds);
     addOptionals(kinds);
     kinds.<Map.Entry<?, ?>>add(
-        53, entryClass(Map.entry(0, 0)), Containers::writeEntry, Containers::readEntry);
+        53, entryClass(Map.entry(0, 0)), ContainerKinds::writeEntry, ContainerKinds::readEntry);
     kinds.<Map.Entry<?, ?>>add(
         54,
         entryClass(new SimpleImmutableEntry<>(0, 0)),
-        Containers::writeEntry,
+        ContainerKinds::writeEntry,
         in -> new SimpleImmutableEntry<>(in.readValue(), in.readValue()));
     kinds.<Object>add(
         55,
@@ -38,7 +38,7 @@ final class Containers {
   }
 
   private static void addLists(BuiltIns kinds) {
-    kinds.<Object>add(44, Sizes.SHORT_LIST, Containers::writeList, Containers::readList);
+    kinds.<Object>add(44, Sizes.SHORT_LIST, ContainerKinds::writeList, ContainerKinds::readList);
     kinds.alias(44, Sizes.LONG_LIST);
     kinds.alias(44, Sizes.SUBLIST);
     kinds.<Object>add(

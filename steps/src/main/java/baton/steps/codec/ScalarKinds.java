@@ -26,7 +26,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** The JDK's immutable values that hold nothing of the application's. */
-public final class Scalars {
+final class ScalarKinds {
   private static final int SMALL_BYTES = 128;
   private static final Set<Class<?>> SMALL =
       Set.of(
@@ -54,7 +54,7 @@ public final class Scalars {
   private static final Pattern LATE_FLAGS =
       Pattern.compile("(?s)(?:\\(\\?[-a-zA-Z]+\\))*+.+?\\(\\?[-a-zA-Z]+\\)");
 
-  private Scalars() {}
+  private ScalarKinds() {}
 
   /** {@link Sizes#UNKNOWN} for anything but the common scalars. */
   static long sizeBound(Object value) {
@@ -77,9 +77,12 @@ public final class Scalars {
     addText(kinds, 36, ZoneId.of("UTC").getClass(), ZoneId::of);
     addText(kinds, 37, MathContext.class, MathContext::new);
     addText(kinds, 38, Currency.class, Currency::getInstance);
-    kinds.<Locale>add(39, Locale.class, Scalars::writeLocale, Scalars::readLocale);
+    kinds.<Locale>add(39, Locale.class, ScalarKinds::writeLocale, ScalarKinds::readLocale);
     kinds.<Pattern>add(
-        40, Pattern.class, Scalars::writePattern, in -> Pattern.compile(in.read(), in.readInt()));
+        40,
+        Pattern.class,
+        ScalarKinds::writePattern,
+        in -> Pattern.compile(in.read(), in.readInt()));
     kinds.<Object>add(
         41, Class.class, (out, type) -> out.writeClass((Class<?>) type), ValueReader::readClass);
     kinds.<UUID>add(
@@ -101,7 +104,7 @@ public final class Scalars {
         17, Character.class, (out, c) -> out.writeInt(c), in -> (char) in.readInt());
     kinds.<Float>add(18, Float.class, ValueWriter::writeFloat, ValueReader::readFloat);
     kinds.<Double>add(19, Double.class, ValueWriter::writeDouble, ValueReader::readDouble);
-    kinds.<BigInteger>add(20, BigInteger.class, Scalars::writeBig, Scalars::readBig);
+    kinds.<BigInteger>add(20, BigInteger.class, ScalarKinds::writeBig, ScalarKinds::readBig);
     kinds.<BigDecimal>add(
         21,
         BigDecimal.class,

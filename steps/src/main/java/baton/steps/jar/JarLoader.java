@@ -1,4 +1,4 @@
-package baton.steps.run;
+package baton.steps.jar;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,12 +9,12 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /** Loads classes from a jar in memory, in preference to uncompiled ones on the class path. */
-final class JarLoader extends ClassLoader {
-  static final String NAME = "baton-program";
+public final class JarLoader extends ClassLoader {
+  public static final String NAME = "baton-program";
 
   private final Map<String, byte[]> entries = new HashMap<>();
 
-  JarLoader(byte[] jar) {
+  public JarLoader(byte[] jar) {
     super(NAME, JarLoader.class.getClassLoader());
     try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -28,7 +28,7 @@ final class JarLoader extends ClassLoader {
   }
 
   /** Null if there is no such entry. */
-  byte[] entry(String name) {
+  public byte[] entry(String name) {
     return entries.get(name);
   }
 

@@ -4,17 +4,17 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** A kind of immutable value with no identity, which is made from what is read. */
-final class Simple<T> extends Kind {
+final class SimpleKind<T> extends Kind {
   private final BiConsumer<ValueWriter, T> writer;
   private final Function<ValueReader, T> reader;
 
-  Simple(BiConsumer<ValueWriter, T> writer, Function<ValueReader, T> reader) {
+  SimpleKind(BiConsumer<ValueWriter, T> writer, Function<ValueReader, T> reader) {
     this.writer = writer;
     this.reader = reader;
   }
 
   static Kind constant(Object value) {
-    return new Simple<>((_, _) -> {}, _ -> value);
+    return new SimpleKind<>((_, _) -> {}, _ -> value);
   }
 
   @Override
@@ -23,7 +23,7 @@ final class Simple<T> extends Kind {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The catalog chose this kind by the value's class.
+  @SuppressWarnings("unchecked") // The table chose this kind by the value's class.
   void writeHead(ValueWriter out, Object value) {
     writer.accept(out, (T) value);
   }

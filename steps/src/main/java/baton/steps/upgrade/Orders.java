@@ -1,4 +1,4 @@
-package baton.steps.codec;
+package baton.steps.upgrade;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
