@@ -40,3 +40,19 @@ Checking every method would refuse a `main` that prints. Ignoring unreachable co
 class is initialised when an application loads. So refused code that nothing reaches is replaced by an abort, and
 initialisers that nothing reaches are removed. If our reachability is ever wrong about a method, the result is an abort and not a
 different answer.
+
+## What reading the compiler found
+
+After the campaigns had stopped finding anything, one reader went through every file of the compiler, and wrote 18 small programs
+against what looked doubtful. These gave another answer than plain Java, with no error:
+
+| program | now | case |
+| --- | --- | --- |
+| An initialiser changes another class's static: a class that registers itself, or two that share a counter | refused (B018), unless only the changing class can see the field, as with an enum's private index. Nothing at run time backs this check up, since constants are frozen only after all initialisers have run | `checks/InitialiserWrites` |
+| `Entity.get(..).call(source.poll())`, where `poll` is declared by the application's interface and inherited from the JDK. The poll ran before `NotFound` was thrown | not fused | `calls/lookups-then-computed-arguments` |
+| `(cells = new int[2])[0] = other.keep(..)` was taken for an array's initialiser, and had no barrier | has one | `sharing/assigned-as-it-is-made` |
+| `case AbstractSet<?> s` matched every set | refused (B010) | `checks/Library` |
+| `getTypeName`, `getCanonicalName` and `getPackageName` showed a stand-in's name | as the JDK | `fields/jdk-made-collections` |
+| A printed `Class` shows a stand-in's name | documented. Hiding it would take a test in every concatenation | |
+| A view answers `instanceof` as its collection would, so `treeMap.keySet()` is a `TreeSet`, and every map's key set is a `SequencedSet` | documented. The JDK does not promise those classes | |
+| A record whose `equals` holds only through `this == other`, as with a NaN | documented. `Record.equals` must hold of a copy, and giving such records an identity would slow them all | |

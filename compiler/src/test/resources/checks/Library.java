@@ -80,4 +80,13 @@ public class Library {
     World.reset(); // B010
     throw new OutOfMemoryError(); // B010
   }
+
+  @Workflow
+  public static boolean skeletons() {
+    Object list = new java.util.ArrayList<>();
+    return switch (list) { // B010
+      case java.util.AbstractSequentialList<?> linked -> true;
+      default -> java.util.AbstractSet.class.isInstance(list); // B010
+    };
+  }
 }

@@ -161,4 +161,30 @@ public class Main extends Boxes {
   // > Shelf/s.passOn ["t"]
   // > Shelf/s.passOn ["s"]
   // > aborts Shelf/s.passOn ["none"]
+
+  interface Pollable {
+    Object poll();
+  }
+
+  static class Backlog extends ArrayDeque<Object> implements Pollable {}
+
+  static class Ones implements Pollable {
+    @Override
+    public Object poll() {
+      return 1;
+    }
+  }
+
+  @Workflow
+  public static int aMethodOfTheJdkBehindAnInterface() {
+    Backlog backlog = new Backlog();
+    backlog.add(1);
+    Pollable source = backlog;
+    try {
+      Entity.get(Box.class, "missing").add((Integer) source.poll());
+    } catch (NotFound expected) {
+      return backlog.size();
+    }
+    return -1;
+  }
 }

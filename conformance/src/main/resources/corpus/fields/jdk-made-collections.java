@@ -108,4 +108,16 @@ public class Main extends Boxes {
     list.add(1);
     return set.size() + map.get(1) + queue.remove() + list.get(0);
   }
+
+  @Workflow
+  public static List<String> namesOfClasses() {
+    Class<?> type = new HashMap<>().getClass();
+    return List.of(
+        type.getName(),
+        type.getTypeName(),
+        type.getCanonicalName(),
+        type.getPackageName(),
+        TreeSet[].class.getTypeName(),
+        TreeSet[].class.getPackageName());
+  }
 }

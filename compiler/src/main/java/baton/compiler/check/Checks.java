@@ -15,10 +15,12 @@ public final class Checks {
     new WorkflowCheck(application, findings).run();
     new EntityCheck(application, findings).run();
     new LibraryCheck(application, findings).run();
-    new StaticsCheck(application, reach, findings).run();
-    new InitialiserCycles(application, findings).run();
+    Initialisers initialisers = new Initialisers(application.hierarchy());
+    InitialiserWrites writes = new InitialiserWrites(application, initialisers, reach, findings);
+    new StaticsCheck(application, reach, writes, findings).run();
+    new InitialiserCycles(application, initialisers, findings).run();
     new IdentityCheck(application, findings).run();
-    new SharingCheck(application, reach, findings).run();
+    new SharingCheck(application, reach, writes, findings).run();
     DeadCode.disarm(application, reach, findings.refusedButUnreachable());
   }
 }

@@ -18,10 +18,11 @@ final class InitialiserCycles {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Findings findings;
-  private final Map<ClassNode, List<Site>> sites = new HashMap<>();
+  private final Initialisers initialisers;
   private final Map<ClassNode, Set<ClassNode>> started = new HashMap<>();
 
-  InitialiserCycles(Application application, Findings findings) {
+  InitialiserCycles(Application application, Initialisers initialisers, Findings findings) {
+    this.initialisers = initialisers;
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.findings = findings;
@@ -30,7 +31,7 @@ final class InitialiserCycles {
   void run() {
     Set<Site> reported = new HashSet<>();
     for (ClassNode type : application.classes()) {
-      for (Site site : sitesOf(type)) {
+      for (Site site : initialisers.sitesOf(type)) {
         if (site.instruction().getOpcode() == GETSTATIC
             && fieldOf(site.instruction()) instanceof Field field
             && field.owner() != type
@@ -40,7 +41,7 @@ final class InitialiserCycles {
           String what =
               "%s is read while %s is initialised, and the two classes initialise each other";
           findings.code(
-              Rule.INITIALISER_CYCLE, site, what.formatted(field, Names.simple(type.name)));
+              Rule.INITIALISER_ORDER, site, what.formatted(field, Names.simple(type.name)));
         }
       }
     }
@@ -48,7 +49,7 @@ final class InitialiserCycles {
 
   /** Whether the field has its value for good before its class can start to initialise that one. */
   private boolean isSetBeforeStarting(Field field, ClassNode reader) {
-    Method initialiser = initialiserOf(field.owner());
+    Method initialiser = Initialisers.of(field.owner());
     if (initialiser == null
         || (field.node().access & ACC_FINAL) == 0
         || parentsOf(field.owner()).stream().anyMatch(each -> isOrMayStart(each, reader))) {
@@ -61,7 +62,7 @@ final class InitialiserCycles {
         return false;
       }
       hasStarted |=
-          reachedFrom(List.of(new Site(initialiser, instruction))).stream()
+          initialisers.reachedFrom(List.of(new Site(initialiser, instruction))).stream()
               .map(this::classUsedBy)
               .anyMatch(
                   used -> used != null && used != field.owner() && isOrMayStart(used, reader));
@@ -80,7 +81,10 @@ final class InitialiserCycles {
       for (Deque<ClassNode> open = new ArrayDeque<>(List.of(first)); !open.isEmpty(); ) {
         ClassNode next = open.pop();
         List<ClassNode> used = new ArrayList<>(parentsOf(next));
-        sitesOf(next).stream().map(this::classUsedBy).filter(Objects::nonNull).forEach(used::add);
+        initialisers.sitesOf(next).stream()
+            .map(this::classUsedBy)
+            .filter(Objects::nonNull)
+            .forEach(used::add);
         used.stream().filter(found::add).forEach(open::add);
       }
       started.put(first, found);
@@ -124,38 +128,5 @@ final class InitialiserCycles {
             && application.contains(field.owner().name)
         ? field
         : null;
-  }
-
-  /** Every instruction that the class's own initialiser may run. */
-  private List<Site> sitesOf(ClassNode type) {
-    return sites.computeIfAbsent(
-        type,
-        _ -> initialiserOf(type) instanceof Method code ? reachedFrom(sitesIn(code)) : List.of());
-  }
-
-  private List<Site> reachedFrom(List<Site> roots) {
-    List<Site> reached = new ArrayList<>(roots);
-    Set<Method> read = new HashSet<>();
-    for (int i = 0; i < reached.size(); i++) {
-      AbstractInsnNode instruction = reached.get(i).instruction();
-      if (Call.of(instruction) instanceof Call call && !Reach.isKeptLambda(instruction)) {
-        call.targets(hierarchy).stream().filter(read::add).forEach(m -> reached.addAll(sitesIn(m)));
-      }
-    }
-    return reached;
-  }
-
-  private static List<Site> sitesIn(Method method) {
-    return Arrays.stream(method.node().instructions.toArray())
-        .map(instruction -> new Site(method, instruction))
-        .toList();
-  }
-
-  private static Method initialiserOf(ClassNode type) {
-    return type.methods.stream()
-        .map(node -> new Method(type, node))
-        .filter(Method::isStaticInitialiser)
-        .findAny()
-        .orElse(null);
   }
 }

@@ -12,13 +12,17 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.MemberTable;
 import baton.compiler.application.Method;
 import baton.compiler.diagnostics.Rule;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 
 /** Holds everything outside the application against library.txt, and refuses locks. */
 final class LibraryCheck {
@@ -48,6 +52,10 @@ final class LibraryCheck {
    */
   private static final Set<String> ALWAYS_VALUES =
       Set.of("java/math/BigDecimal", "java/math/BigInteger");
+
+  /** Compiled code has interfaces in their place, and only {@code instanceof} knows better. */
+  private static final Pattern SKELETONS =
+      Pattern.compile("java/util/Abstract(Collection|Set|SequentialList)");
 
   private final Application application;
   private final Hierarchy hierarchy;
@@ -110,6 +118,19 @@ final class LibraryCheck {
     } else if (instruction instanceof InvokeDynamicInsnNode dynamic
         && !BOOTSTRAPS_OF_JAVAC.contains(dynamic.bsm.getOwner())) {
       findings.code(Rule.REFLECTION, site, "this call is linked at run time");
+    } else if (instruction instanceof InvokeDynamicInsnNode dynamic) {
+      Arrays.stream(dynamic.bsmArgs).forEach(label -> checkClassLiteral(site, label));
+    } else if (instruction instanceof LdcInsnNode constant) {
+      checkClassLiteral(site, constant.cst);
+    }
+  }
+
+  private void checkClassLiteral(Site site, Object constant) {
+    if (constant instanceof Type type && SKELETONS.matcher(type.getInternalName()).matches()) {
+      String what =
+          Names.simple(type.getInternalName()) + " is not supported as a case or a class literal";
+      findings.code(
+          Rule.UNSUPPORTED_LIBRARY, List.of(site), what, "Use its interface, or instanceof.");
     }
   }
 

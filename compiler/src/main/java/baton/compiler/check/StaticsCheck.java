@@ -10,6 +10,7 @@ import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.diagnostics.Rule;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -30,12 +31,14 @@ final class StaticsCheck {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Reach reach;
+  private final InitialiserWrites writes;
   private final Findings findings;
 
-  StaticsCheck(Application application, Reach reach, Findings findings) {
+  StaticsCheck(Application application, Reach reach, InitialiserWrites writes, Findings findings) {
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.reach = reach;
+    this.writes = writes;
     this.findings = findings;
   }
 
@@ -65,6 +68,8 @@ final class StaticsCheck {
     } else if (opcode == PUTSTATIC
         && !nestOf(site.method().owner()).equals(nestOf(field.owner()))) {
       refuse(site, field, "the static field %s (%s) is assigned by another class");
+    } else if (opcode == PUTSTATIC) {
+      writes.check(field, List.of(site));
     } else if (opcode == PUTFIELD && ofEnum && inRequest) {
       refuse(site, field, "%s (%s) belongs to an enum constant, and is assigned during a request");
     } else if (opcode == GETSTATIC

@@ -52,10 +52,12 @@ public final class Origins {
     return parameters;
   }
 
-  /** Of the operand with {@code depth} others above it. Empty in dead code. */
+  /** Of the operand with {@code depth} others above it. Empty if there is none, as in dead code. */
   public Set<AbstractInsnNode> ofOperand(AbstractInsnNode instruction, int depth) {
     Frame<SourceValue> frame = frames.get(instruction);
-    return frame == null ? Set.of() : frame.getStack(frame.getStackSize() - 1 - depth).insns;
+    return frame == null || depth >= frame.getStackSize()
+        ? Set.of()
+        : frame.getStack(frame.getStackSize() - 1 - depth).insns;
   }
 
   public Set<AbstractInsnNode> ofLocal(AbstractInsnNode instruction, int slot) {

@@ -68,7 +68,7 @@ public enum Rule {
       "B017",
       "The compiler cannot turn this code into steps with the same meaning.",
       "Move this code into a smaller method of its own."),
-  INITIALISER_CYCLE(
+  INITIALISER_ORDER(
       "B018",
       "What each of them sees depends on which class the first request happens to use.",
       "Move the fields that one of them needs into a class of their own, or use a method.");

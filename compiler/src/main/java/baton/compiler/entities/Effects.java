@@ -122,7 +122,7 @@ final class Effects {
     List<Method> targets = hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc);
     boolean mayCross =
         call.getOpcode() != INVOKESTATIC && !isOnThis && hierarchy.mayBeEntity(call.owner);
-    if (targets.size() != 1 || mayCross || !application.contains(declared.owner().name)) {
+    if (targets.size() != 1 || mayCross || mayRunTheJdk(call, declared)) {
       return null;
     }
     Method callee = targets.getFirst();
@@ -131,6 +131,15 @@ final class Effects {
       formulas.put(callee.node(), isFormula(callee));
     }
     return formulas.get(callee.node()) ? callee.node() : null;
+  }
+
+  /** A class may implement the application's interface with a method that it has from the JDK. */
+  private boolean mayRunTheJdk(MethodInsnNode call, Method declared) {
+    return !application.contains(declared.owner().name)
+        || (call.getOpcode() == INVOKEINTERFACE
+            && hierarchy.concreteSubtypes(call.owner).stream()
+                .map(type -> hierarchy.select(type.name, declared))
+                .anyMatch(method -> method == null || !application.contains(method.owner().name)));
   }
 
   /** Only a record's constructor may write, since Java lets it set none but its own fields. */

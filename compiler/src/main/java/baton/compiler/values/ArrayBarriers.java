@@ -103,10 +103,12 @@ final class ArrayBarriers {
     }
   }
 
-  /** A store into an array that has so far been only on the operand stack. */
+  /** A store of {@code new int[] {...}}, whose array waits beneath it and is nowhere else yet. */
   private boolean isInitialiser(AbstractInsnNode store) {
-    return origins.ofOperand(store, 2).stream()
-        .allMatch(origin -> origin.getOpcode() == NEWARRAY || origin.getOpcode() == ANEWARRAY);
+    Set<AbstractInsnNode> makers = origins.ofOperand(store, 2);
+    return makers.equals(origins.ofOperand(store, 3))
+        && makers.stream()
+            .allMatch(maker -> maker.getOpcode() == NEWARRAY || maker.getOpcode() == ANEWARRAY);
   }
 
   private static boolean makesObjectWithoutConstructor(AbstractInsnNode instruction) {

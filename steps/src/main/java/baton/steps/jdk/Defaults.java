@@ -61,11 +61,31 @@ public final class Defaults {
     return DateTimeFormatter.ofPattern(pattern, LOCALE);
   }
 
-  /** A stand-in goes by the name of the class that it stands in for. */
   @Replaces(Class.class)
   public static String getName(Class<?> type) {
-    return type.getName()
-        .replace("baton.steps.util.StringBuilder", "java.lang.StringBuilder")
+    return asInTheJdk(type.getName());
+  }
+
+  @Replaces(Class.class)
+  public static String getTypeName(Class<?> type) {
+    return asInTheJdk(type.getTypeName());
+  }
+
+  @Replaces(Class.class)
+  public static String getCanonicalName(Class<?> type) {
+    return type.getCanonicalName() == null ? null : asInTheJdk(type.getCanonicalName());
+  }
+
+  @Replaces(Class.class)
+  public static String getPackageName(Class<?> type) {
+    return type.getPackageName().equals("baton.steps.util")
+        ? asInTheJdk(type.getTypeName()).replaceFirst("\\.[^.]*$", "")
+        : type.getPackageName();
+  }
+
+  /** A stand-in goes by the name of the class that it stands in for. */
+  private static String asInTheJdk(String name) {
+    return name.replace("baton.steps.util.StringBuilder", "java.lang.StringBuilder")
         .replace("baton.steps.util.", "java.util.");
   }
 }

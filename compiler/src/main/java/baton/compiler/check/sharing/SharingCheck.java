@@ -5,6 +5,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.check.Call;
 import baton.compiler.check.Findings;
+import baton.compiler.check.InitialiserWrites;
 import baton.compiler.check.Reach;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,10 +23,11 @@ public final class SharingCheck {
   private final Map<Call, Effect> effects = new HashMap<>();
   private int depth;
 
-  public SharingCheck(Application application, Reach reach, Findings findings) {
+  public SharingCheck(
+      Application application, Reach reach, InitialiserWrites writes, Findings findings) {
     this.application = application;
     this.reach = reach;
-    this.violations = new Violations(reach, findings);
+    this.violations = new Violations(reach, writes, findings);
   }
 
   public void run() {

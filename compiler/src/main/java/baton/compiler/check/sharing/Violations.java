@@ -2,6 +2,7 @@ package baton.compiler.check.sharing;
 
 import baton.compiler.application.Field;
 import baton.compiler.check.Findings;
+import baton.compiler.check.InitialiserWrites;
 import baton.compiler.check.Reach;
 import baton.compiler.check.Site;
 import baton.compiler.check.sharing.Origin.Constant;
@@ -24,15 +25,20 @@ final class Violations {
 
   private record Adoption(Origin value, Site site) {}
 
+  private record EarlyChange(Origin target, Field constant, List<Site> path) {}
+
   private final Reach reach;
+  private final InitialiserWrites writes;
   private final Findings findings;
   private final List<Violation> violations = new ArrayList<>();
+  private final List<EarlyChange> byInitialisers = new ArrayList<>();
   private final Set<Field> mayHoldMutable = new HashSet<>();
   private final Map<Field, Adoption> adopted = new LinkedHashMap<>();
   private final Map<Field, List<List<Site>>> changesByOwner = new HashMap<>();
 
-  Violations(Reach reach, Findings findings) {
+  Violations(Reach reach, InitialiserWrites writes, Findings findings) {
     this.reach = reach;
+    this.writes = writes;
     this.findings = findings;
   }
 
@@ -57,6 +63,8 @@ final class Violations {
       what = what.formatted(field, findings.locations().of(field));
       violations.add(
           new Violation(Rule.MUTABLE_STATIC, target, path, what, Rule.MUTABLE_STATIC.fix()));
+    } else {
+      byInitialisers.add(new EarlyChange(target, field, path));
     }
   }
 
@@ -93,6 +101,9 @@ final class Violations {
 
   void report() {
     adopted.forEach(this::reportAdoption);
+    byInitialisers.stream()
+        .filter(change -> mayChange(change.target()))
+        .forEach(change -> writes.check(change.constant(), change.path()));
     for (Violation violation : violations) {
       if (mayChange(violation.target())) {
         findings.code(violation.rule(), violation.path(), violation.what(), violation.fix());
