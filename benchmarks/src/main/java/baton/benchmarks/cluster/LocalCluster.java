@@ -39,7 +39,7 @@ public final class LocalCluster implements Cluster {
   }
 
   /** A cluster that is running already, and stays so. */
-  public static LocalCluster runningIn(Path folder) {
+  static LocalCluster runningIn(Path folder) {
     return new LocalCluster(folder.toAbsolutePath(), () -> {});
   }
 

@@ -70,14 +70,14 @@ public final class Wire {
   }
 
   /** Writes a call as an entry of {@code /v1/batch}. */
-  public static StringBuilder appendEntry(StringBuilder text, Call call) {
+  private static void appendEntry(StringBuilder text, Call call) {
     JsonStringEncoder.getInstance().quoteAsString(call.id(), text.append("{\"id\":\""));
     if (call.key() != null) {
       JsonStringEncoder.getInstance().quoteAsString(call.key(), text.append("\",\"key\":\""));
     }
     text.append("\",\"class\":\"").append(call.type());
     text.append("\",\"method\":\"").append(call.method());
-    return text.append("\",\"args\":").append(call.args()).append('}');
+    text.append("\",\"args\":").append(call.args()).append('}');
   }
 
   private static String segment(String text) {

@@ -128,8 +128,8 @@ final class Duties {
   void receive(int from, Message message) {
     switch (message) {
       case Message.Packet(byte[] bytes) -> receivePacket(from, bytes);
-      case Message.Want(long round) -> sealer.want(round);
-      case Message.Seal(long round) -> sealer.seal(round, needsCut());
+      case Message.Want(long sealNumber) -> sealer.want(sealNumber);
+      case Message.Seal(long sealNumber) -> sealer.seal(sealNumber, needsCut());
       case Message.Offer offer -> sealer.offered(from, offer);
       case Message.Open open -> sealer.open(open);
       case Message.Contribution contribution -> scribe.collect(contribution);

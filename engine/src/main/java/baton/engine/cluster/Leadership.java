@@ -68,7 +68,7 @@ final class Leadership {
 
   void receive(Message.Upward message) {
     switch (message) {
-      case Message.Want(long round) -> sequencer.wanted(round);
+      case Message.Want(long sealNumber) -> sequencer.wanted(sealNumber);
       case Message.Offer offer -> {
         sequencer.offered(offer);
         archivist.cutIfDue();

@@ -3,13 +3,12 @@ package baton.engine.cluster;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Admission;
-import baton.engine.cluster.code.Deployment;
+import baton.engine.cluster.code.Deployer;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.health.Fitness;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Standing;
-import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Ports;
@@ -24,26 +23,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One worker. One thread calls every method, runs the events that jobs return, and gets every
  * callback. If any of that throws, the process must stop.
  */
 public final class Worker {
-  private static final long DEPLOY_PATIENCE_MILLIS = 60_000;
 
   private final Environment environment;
   private final Post post;
   private final Admission admission;
   private final Shelf shelf;
   private final Library library;
-  private final Standing standing;
+  private final Deployer deployer;
   private final Dashboard dashboard;
   private final Career career;
   private final Every leaveReminder;
   private final List<Runnable> leaveCallbacks = new ArrayList<>();
-  private Deployment deployment;
-  private long deployDeadline;
 
   /**
    * @param code the compiled application that the process was started with, or null to run whatever
@@ -55,12 +52,15 @@ public final class Worker {
     admission = new Admission(environment);
     shelf = new Shelf(environment, this::progressed);
     library = new Library(environment, code, this::progressed);
-    standing = new Standing(environment);
+    deployer = new Deployer(environment, post, library);
+    Standing standing = new Standing(environment);
     Household household =
         new Household(
             environment, post, admission, shelf, library, standing, new Fitness(environment));
     dashboard = new Dashboard(household);
-    career = new Career(household, this::deployStartCode, dashboard::ended);
+    Predicate<Roster> awaitsDeploy =
+        roster -> !standing.hasServed() && deployer.deployStartCode(roster);
+    career = new Career(household, awaitsDeploy, dashboard::ended);
     leaveReminder = new Every(environment);
   }
 
@@ -117,12 +117,7 @@ public final class Worker {
 
   /** Calls back with nothing once every worker runs that code, or else with the reason. */
   public void deploy(byte[] code, Consumer<Optional<String>> refusal) {
-    if (deployment != null && !deployment.isDone()) {
-      refusal.accept(Optional.of("This worker is in the middle of another deploy."));
-      return;
-    }
-    deployment = new Deployment(environment, post, code, false, refusal);
-    deployDeadline = environment.now() + DEPLOY_PATIENCE_MILLIS;
+    deployer.deploy(code, refusal);
   }
 
   /** Hands this worker's partitions over, and calls back when the process may exit. */
@@ -157,48 +152,16 @@ public final class Worker {
     career.generation().ifPresent(generation -> generation.duties().progressed());
   }
 
-  /** A leader that has only just started, and with a changed application, deploys it first. */
-  private boolean deployStartCode(Roster roster) {
-    String hash = library.startHash();
-    if (standing.hasServed()
-        || library.startCode().isEmpty()
-        || hash.equals(roster.code().startHash())
-        || hash.equals(roster.code().hash())) {
-      return false;
-    }
-    if (deployDeadline != Long.MAX_VALUE || deployment.isDone()) {
-      if (deployment != null && !deployment.isDone()) {
-        deployment.finish(Optional.of("The cluster is starting with another application."));
-      }
-      deployment =
-          new Deployment(environment, post, library.startCode().get(), true, Worker::haltIfRefused);
-      deployDeadline = Long.MAX_VALUE;
-    }
-    return true;
-  }
-
-  private static void haltIfRefused(Optional<String> refusal) {
-    if (refusal.isPresent()) {
-      throw new Halt("This application cannot replace the one in the log. " + refusal.get());
-    }
-  }
-
   private void advanceDeployment() {
-    if (deployment == null || deployment.isDone()) {
-      return;
-    }
-    if (environment.now() >= deployDeadline) {
-      deployment.finish(
-          Optional.of("The deploy has not finished within a minute. It may still take effect."));
-    } else if (career.generation().isPresent()) {
-      Generation generation = career.generation().get();
-      generation
-          .duties()
-          .runningCode()
-          .ifPresent(
-              running ->
-                  deployment.tick(generation.roster(), running.code(), generation.isServing()));
-    }
+    deployer.giveUpIfLate();
+    career.generation().ifPresent(this::advanceDeploymentIn);
+  }
+
+  private void advanceDeploymentIn(Generation generation) {
+    generation
+        .duties()
+        .runningCode()
+        .ifPresent(code -> deployer.tick(generation.roster(), code, generation.isServing()));
   }
 
   private void advanceLeaving() {

@@ -155,7 +155,9 @@ public final class Admission {
   }
 
   private long oldestWaitMillis() {
-    return queued.isEmpty() ? 0 : environment.realMillis() - queued.getFirst().ticket().admittedAt;
+    return queued.isEmpty()
+        ? 0
+        : environment.realMillis() - queued.getFirst().ticket().admittedMillis;
   }
 
   private void handBack(Slice slice) {

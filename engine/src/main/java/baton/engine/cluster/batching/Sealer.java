@@ -26,8 +26,8 @@ public final class Sealer {
   private final int[] offers;
   private int missingOffers;
   private boolean needsCut;
-  private long round;
-  private long wantedRound = -1;
+  private long sealNumber;
+  private long wantedAfterSeal = -1;
 
   public Sealer(Channel channel, Admission admission, Scribe scribe, Agenda agenda) {
     this.channel = channel;
@@ -39,24 +39,24 @@ public final class Sealer {
     offers = new int[branches.size()];
   }
 
-  /** Asks for another round if this worker has something for it. */
+  /** Asks for another seal if this worker has something for it. */
   public void flush() {
     if (admission.hasUnoffered()) {
-      want(round);
+      want(sealNumber);
     }
   }
 
-  /** Passes up only the first want of each round. */
-  public void want(long afterRound) {
-    if (afterRound > wantedRound) {
-      wantedRound = afterRound;
-      channel.sendUp(new Want(afterRound));
+  /** Passes up only the first want after each seal. */
+  public void want(long afterSeal) {
+    if (afterSeal > wantedAfterSeal) {
+      wantedAfterSeal = afterSeal;
+      channel.sendUp(new Want(afterSeal));
     }
   }
 
-  public void seal(long nextRound, boolean ownNeedsCut) {
+  public void seal(long nextNumber, boolean ownNeedsCut) {
     needsCut = false;
-    round = nextRound;
+    sealNumber = nextNumber;
     missingOffers = branches.size();
     offered(channel.self(), new Offer(admission.offer(), ownNeedsCut));
   }

@@ -73,8 +73,8 @@ public final class Sequencer {
   private long timeMillis;
   private int mostInBatch;
   private int undurableCount;
-  private long round;
-  private long wantedRound = -1;
+  private long sealNumber;
+  private long wantedAfterSeal = -1;
   private long sealedNanos;
   private boolean sealing;
   private boolean leavingGap;
@@ -146,8 +146,8 @@ public final class Sequencer {
     sealIfDue();
   }
 
-  public void wanted(long afterRound) {
-    wantedRound = Math.max(wantedRound, afterRound);
+  public void wanted(long afterSeal) {
+    wantedAfterSeal = Math.max(wantedAfterSeal, afterSeal);
     sealIfDue();
   }
 
@@ -189,7 +189,7 @@ public final class Sequencer {
       mostInBatch = (int) Math.min(fullBatchCount, 2L * mostInBatch);
     }
     if (taken < count) {
-      wantedRound = round;
+      wantedAfterSeal = sealNumber;
     }
     sealIfDue();
   }
@@ -228,7 +228,7 @@ public final class Sequencer {
     if (allowed
         && !sealing
         && !needsCut
-        && wantedRound >= round
+        && wantedAfterSeal >= sealNumber
         && closing == opened
         && settled >= replay.checkedPosition()
         && undurableCount < environment.settings.maxUndurableBatches
@@ -236,7 +236,7 @@ public final class Sequencer {
         && opened - snapshotted < environment.settings.maxUnsnapshotted) {
       sealing = true;
       sealedNanos = environment.effects.monotonicNanos();
-      channel.send(Tree.LEADER, new Seal(++round));
+      channel.send(Tree.LEADER, new Seal(++sealNumber));
     }
   }
 

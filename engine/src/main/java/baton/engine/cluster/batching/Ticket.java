@@ -23,14 +23,14 @@ final class Ticket {
   final List<Submission> submissions;
   final Reply[] replies;
   final Consumer<Reply[]> callback;
-  final long admittedAt;
+  final long admittedMillis;
   final long bytes;
   int unresolved;
 
-  Ticket(List<Submission> submissions, Consumer<Reply[]> callback, long admittedAt) {
+  Ticket(List<Submission> submissions, Consumer<Reply[]> callback, long admittedMillis) {
     this.submissions = submissions;
     this.callback = callback;
-    this.admittedAt = admittedAt;
+    this.admittedMillis = admittedMillis;
     replies = new Reply[submissions.size()];
     unresolved = submissions.size();
     long total = 0;

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * One request to change the code, at the worker that was asked. It checks the code, logs it, and
  * asks whoever leads until a generation runs it. Generations may come and go meanwhile.
  */
-public final class Deployment {
+final class Deployment {
   private sealed interface Verdict {}
 
   private record Accepted(Code code) implements Verdict {}
@@ -37,7 +37,7 @@ public final class Deployment {
   private boolean done;
 
   /** {@code isStart}: whether the code is what the cluster has just been started with. */
-  public Deployment(
+  Deployment(
       Environment environment,
       Post post,
       byte[] bytes,
@@ -52,12 +52,12 @@ public final class Deployment {
     reminder = new Every(environment);
   }
 
-  public boolean isDone() {
+  boolean isDone() {
     return done;
   }
 
   /** Call it on each tick in a generation that has got going, with the code that it runs. */
-  public void tick(Roster roster, byte[] presentBytes, boolean serving) {
+  void tick(Roster roster, byte[] presentBytes, boolean serving) {
     jobs.tick();
     Code present = roster.code();
     if (replacedHash == null) {
@@ -78,7 +78,7 @@ public final class Deployment {
     }
   }
 
-  public void finish(Optional<String> refusal) {
+  void finish(Optional<String> refusal) {
     done = true;
     jobs.close();
     callback.accept(refusal);

@@ -1,5 +1,7 @@
 package baton.engine.cluster.health;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
@@ -7,7 +9,6 @@ import baton.engine.cluster.wire.Vitals;
 
 /** Asks the log a question that is the same for every worker, so that outcomes can be compared. */
 final class LogProbe {
-  private static final long NEVER = Long.MAX_VALUE;
 
   /** A longer gap between two probes' answers breaks a run of them. */
   private static final long LONGEST_GAP_MILLIS = 1_000;

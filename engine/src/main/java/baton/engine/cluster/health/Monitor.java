@@ -52,7 +52,7 @@ public final class Monitor {
   }
 
   /** At the leader, this is every worker that has been heard from. */
-  public List<Vitals> subtree() {
+  List<Vitals> subtree() {
     return List.copyOf(subtree.values());
   }
 

@@ -1,5 +1,7 @@
 package baton.engine.cluster.membership;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Roster;
@@ -23,7 +25,6 @@ import java.util.function.Supplier;
  * claims only if the leader does not answer there either.
  */
 public final class Seeker {
-  private static final long NEVER = Long.MAX_VALUE;
 
   private final Environment environment;
   private final Post post;

@@ -54,7 +54,7 @@ public final class Standing {
     return generation >= latestKnown && generation > latestUsed;
   }
 
-  public boolean mayLead(History history) {
+  boolean mayLead(History history) {
     return history.isFreshlyClaimedBy(environment.self) && isNew(history.generation());
   }
 

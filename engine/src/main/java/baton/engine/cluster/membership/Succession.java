@@ -1,5 +1,7 @@
 package baton.engine.cluster.membership;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Roster;
@@ -28,7 +30,6 @@ import java.util.stream.IntStream;
  * along.
  */
 public final class Succession implements Links.Trouble {
-  private static final long NEVER = Long.MAX_VALUE;
   private static final long STAGGER_MILLIS = 60;
   private static final int LAST_RANK = 8;
   private static final long TIE_MILLIS = 200;

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A worker's sorted local store, which is only a cache of the log. The worker's thread reads it
- * while jobs write it. Nothing needs a sync: a crash may lose the latest writes and erasures, so
- * long as it keeps all those before any that it keeps. Any exception stops the worker.
+ * A worker's local store, which is only a cache of the log. The worker's thread reads it while jobs
+ * write it. Nothing needs a sync: a crash may lose the latest writes and erasures, so long as it
+ * keeps all those before any that it keeps. Any exception stops the worker.
  *
  * <p>The worker keeps its own stamps here too, under the partition number 65535.
  */

@@ -2,7 +2,7 @@ package baton.engine.cluster.port;
 
 /** What each stream of the log holds. There are few, since each syncs its appends separately. */
 public final class Streams {
-  /** Claims, rosters, manifests and snapshot records. */
+  /** Claims, rosters, manifests with the small batches in them, and snapshot records. */
   public static final int CONTROL = 0;
 
   /** Compiled applications. */

@@ -1,5 +1,7 @@
 package baton.engine.cluster.snapshot;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.Chunk;
@@ -17,7 +19,6 @@ import java.util.List;
 /** Copies this worker's partitions from its disk to the log, a few megabytes at a time. */
 public final class BaseWriter {
   private static final int CHUNKS_IN_A_STEP = 4;
-  private static final long NEVER = Long.MAX_VALUE;
 
   /** {@code nextPartition} is negative after the last. */
   private record Step(List<Part> parts, int nextPartition) {}

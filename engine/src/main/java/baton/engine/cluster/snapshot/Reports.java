@@ -1,5 +1,7 @@
 package baton.engine.cluster.snapshot;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Part;
 import baton.engine.cluster.support.Environment;
@@ -23,7 +25,7 @@ public final class Reports {
   private static final class Gathering {
     final Set<Integer> missing = new TreeSet<>();
     final List<Part> parts = new ArrayList<>();
-    long mostReportedAt = Long.MAX_VALUE;
+    long mostReportedAt = NEVER;
   }
 
   private final Environment environment;

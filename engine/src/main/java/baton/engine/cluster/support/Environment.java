@@ -45,7 +45,10 @@ public final class Environment {
     lastTickMillis = realMillis();
   }
 
-  /** The time that this worker has spent paying attention. Every timeout uses it. */
+  /**
+   * The milliseconds that this worker has spent paying attention. Every timeout uses them, as does
+   * any field named like {@code heardAt} or {@code failingSince}.
+   */
   public long now() {
     return attentiveMillis;
   }

@@ -94,7 +94,7 @@ public final class Jobs {
     }
 
     void start() {
-      dueAt = Long.MAX_VALUE;
+      dueAt = Environment.NEVER;
       int failuresSoFar = failures;
       attempt(() -> work.apply(failuresSoFar), this::succeeded, this::failed);
     }

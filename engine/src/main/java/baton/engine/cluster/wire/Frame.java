@@ -62,10 +62,10 @@ public sealed interface Frame {
   /** The generation has drained, and the plan's first member should start the next. */
   record Handover(long generation, Roster plan) implements Inner {}
 
-  /** A roster has counted. Passed down its tree, and to those that it leaves out. */
+  /** A roster has counted. Passed down its tree. */
   record Enter(Roster roster, Snapshot snapshot) implements Frame {}
 
-  /** A new leader that does not know who is alive calls on the last members. */
+  /** A new leader calls on last members: to learn who is alive, or to say that they are out. */
   record Summon(long generation, Member leader) implements Frame {}
 
   /** Repeated by an outsider. One that is not eager comes only if a cluster is starting afresh. */

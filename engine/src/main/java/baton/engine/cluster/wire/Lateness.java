@@ -9,17 +9,20 @@ final class Lateness {
   private static final int DRIFT_DIVISOR = 1_000;
 
   private long quickestMillis = Long.MAX_VALUE / 2;
-  private long quickestAt;
+  private long quickestArrivedMillis;
 
   /** Each time is by the clock of the worker where it happened. */
-  long millisOf(long sentAt, long arrivedAt) {
+  long millisOf(long sentMillis, long arrivedMillis) {
     long lateMillis =
-        arrivedAt - sentAt - quickestMillis - (arrivedAt - quickestAt) / DRIFT_DIVISOR;
+        arrivedMillis
+            - sentMillis
+            - quickestMillis
+            - (arrivedMillis - quickestArrivedMillis) / DRIFT_DIVISOR;
     if (lateMillis > 0) {
       return lateMillis;
     }
-    quickestMillis = arrivedAt - sentAt;
-    quickestAt = arrivedAt;
+    quickestMillis = arrivedMillis - sentMillis;
+    quickestArrivedMillis = arrivedMillis;
     return 0;
   }
 }

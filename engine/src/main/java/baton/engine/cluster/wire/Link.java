@@ -1,10 +1,11 @@
 package baton.engine.cluster.wire;
 
+import static baton.engine.cluster.support.Environment.NEVER;
+
 import java.util.ArrayDeque;
 
 /** What one worker knows of its traffic with another. Only {@link Links} and its parts write it. */
 final class Link {
-  static final long NEVER = Long.MAX_VALUE;
 
   final int worker;
   final Lateness lateness = new Lateness();

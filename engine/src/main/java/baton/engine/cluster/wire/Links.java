@@ -1,7 +1,7 @@
 package baton.engine.cluster.wire;
 
 import static baton.engine.cluster.port.Settings.TICK_MILLIS;
-import static baton.engine.cluster.wire.Link.NEVER;
+import static baton.engine.cluster.support.Environment.NEVER;
 
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.port.Delay;

@@ -19,11 +19,11 @@ public sealed interface Message {
   /** The scheduler's. */
   record Packet(byte[] bytes) implements Message {}
 
-  /** Something below has submissions that it did not offer in that round. */
-  record Want(long round) implements Upward {}
+  /** Something below has submissions that it did not offer at that seal. */
+  record Want(long sealNumber) implements Upward {}
 
   /** Asks how many submissions each worker has for the next batch. */
-  record Seal(long round) implements Broadcast {}
+  record Seal(long sealNumber) implements Broadcast {}
 
   /** {@code needsCut}: some worker holds so many changes that it needs a snapshot first. */
   record Offer(int count, boolean needsCut) implements Upward {}
