@@ -1,7 +1,13 @@
 package baton.compiler.check;
 
 import baton.compiler.application.Application;
+import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.Reach;
 import baton.compiler.check.sharing.SharingCheck;
+import baton.compiler.check.statics.InitialiserCycles;
+import baton.compiler.check.statics.InitialiserWrites;
+import baton.compiler.check.statics.Initialisers;
+import baton.compiler.check.statics.StaticsCheck;
 import baton.compiler.diagnostics.Diagnostics;
 
 /** The first stage. It runs on the classes as javac wrote them. */

@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.NEW;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
+import baton.compiler.check.reach.Reach;
 import java.util.Collection;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodNode;

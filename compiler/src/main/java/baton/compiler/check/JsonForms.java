@@ -7,6 +7,8 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.check.reach.TypeUse;
+import baton.compiler.code.Names;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -2,6 +2,7 @@ package baton.compiler.check;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.check.reach.Call;
 import baton.compiler.code.LeanAnalyzer;
 import java.util.List;
 import org.objectweb.asm.Type;

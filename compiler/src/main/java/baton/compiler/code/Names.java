@@ -30,7 +30,7 @@ public final class Names {
 
   /** Such as {@code Cart.add}, {@code new Cart} or {@code lambda in Cart.add}. */
   public static String display(String owner, String methodName) {
-    String type = simple(Type.getObjectType(owner));
+    String type = simple(owner);
     String[] parts = methodName.split("\\$");
     if (methodName.startsWith("$") || methodName.equals("<init>")) {
       return "new " + type;
@@ -38,6 +38,21 @@ public final class Names {
       return "lambda in " + type + "." + parts[1];
     }
     return type + "." + parts[0];
+  }
+
+  /** Such as {@code shop.Cart.Line}. */
+  public static String qualified(String internalName) {
+    return binary(internalName).replace('$', '.');
+  }
+
+  /** Such as {@code shop.Cart$Line}, by which the class is loaded. */
+  public static String binary(String internalName) {
+    return internalName.replace('/', '.');
+  }
+
+  /** Such as {@code Cart.Line}. */
+  public static String simple(String internalName) {
+    return simple(Type.getObjectType(internalName));
   }
 
   public static String simple(Type type) {

@@ -1,6 +1,5 @@
 package baton.compiler.emit;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
@@ -11,12 +10,13 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Fetches the context once for each method, however often the other passes asked for it. */
-public final class HoistContext implements Pass {
+public final class HoistContext {
   private static final List<String> OWNERS =
       List.of(Type.getInternalName(Context.class), Code.EXECUTION);
 
-  @Override
-  public void run(Application application) {
+  private HoistContext() {}
+
+  public static void run(Application application) {
     for (Method method : application.methods()) {
       List<MethodInsnNode> fetches =
           Instructions.calls(method.node()).stream()

@@ -7,7 +7,6 @@ import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.code.Code;
 import baton.steps.calls.Components;
@@ -18,9 +17,10 @@ import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.LabelNode;
 
 /** Makes every record implement {@link Components}, for writing results. */
-public final class RecordComponents implements Pass {
-  @Override
-  public void run(Application application) {
+public final class RecordComponents {
+  private RecordComponents() {}
+
+  public static void run(Application application) {
     application.hierarchy().subtypes("java/lang/Record").forEach(RecordComponents::define);
     application.hierarchy().forgetAnswers();
   }

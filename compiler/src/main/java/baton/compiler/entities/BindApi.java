@@ -5,7 +5,6 @@ import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
@@ -20,9 +19,10 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Points look-ups, {@code Request} and {@code ==} on entities at their compiled meaning. */
-public final class BindApi implements Pass {
-  @Override
-  public void run(Application application) {
+public final class BindApi {
+  private BindApi() {}
+
+  public static void run(Application application) {
     Hierarchy hierarchy = application.hierarchy();
     for (Method method : application.methods()) {
       compareByName(method, hierarchy);

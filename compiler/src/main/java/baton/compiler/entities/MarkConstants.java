@@ -3,7 +3,6 @@ package baton.compiler.entities;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.steps.Constant;
@@ -16,7 +15,7 @@ import org.objectweb.asm.tree.FieldNode;
  * Marks the entity classes whose fields are all final and hold nothing that can change. It must
  * come before the stages that take "final" off fields.
  */
-public final class MarkConstants implements Pass {
+public final class MarkConstants {
   private static final Set<String> PLAIN_CLASSES =
       Set.of(
           "java/lang/String",
@@ -27,8 +26,9 @@ public final class MarkConstants implements Pass {
           "java/time/Instant",
           "java/time/LocalDate");
 
-  @Override
-  public void run(Application application) {
+  private MarkConstants() {}
+
+  public static void run(Application application) {
     Hierarchy hierarchy = application.hierarchy();
     for (ClassNode entity : hierarchy.entityClasses()) {
       boolean isConstant =

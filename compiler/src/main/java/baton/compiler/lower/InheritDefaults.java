@@ -8,7 +8,6 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
@@ -23,11 +22,12 @@ import org.objectweb.asm.tree.MethodNode;
  * Makes each entity class declare the default methods that it inherits, so that they run inside the
  * entity like its other methods.
  */
-public final class InheritDefaults implements Pass {
+public final class InheritDefaults {
   private record Inherited(ClassNode entity, Method method, String through) {}
 
-  @Override
-  public void run(Application application) {
+  private InheritDefaults() {}
+
+  public static void run(Application application) {
     Hierarchy hierarchy = application.hierarchy();
     Set<Inherited> found = new LinkedHashSet<>();
     for (ClassNode entity : hierarchy.entityClasses()) {

@@ -8,7 +8,6 @@ import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.RETURN;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
@@ -23,9 +22,10 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Turns {@code other.field} into a call, unless {@code other} is certainly {@code this}. */
-public final class LowerFieldAccess implements Pass {
-  @Override
-  public void run(Application application) {
+public final class LowerFieldAccess {
+  private LowerFieldAccess() {}
+
+  public static void run(Application application) {
     Hierarchy hierarchy = application.hierarchy();
     for (Method method : application.methods()) {
       List<FieldInsnNode> accesses =

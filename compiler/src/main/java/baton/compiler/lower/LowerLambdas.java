@@ -12,7 +12,6 @@ import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 
-import baton.compiler.Pass;
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
@@ -30,9 +29,10 @@ import org.objectweb.asm.tree.MethodNode;
  * Gives each lambda and method reference a class of its own, so that later stages see plain virtual
  * calls, and so that a lambda can be encoded like any other object.
  */
-public final class LowerLambdas implements Pass {
-  @Override
-  public void run(Application application) {
+public final class LowerLambdas {
+  private LowerLambdas() {}
+
+  public static void run(Application application) {
     for (ClassNode host : application.classes()) {
       host.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
       int count = 0;

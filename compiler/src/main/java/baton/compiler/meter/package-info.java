@@ -1,5 +1,5 @@
 /**
- * Makes application code pay for its loops, its allocation and its calls into the JDK, and keeps it
- * from catching an abort. What it pays with is {@code baton.steps.meter}.
+ * Makes application code pay for its loops, its depth, its allocation and its calls into the JDK,
+ * and keeps it from catching an abort. What it pays with is {@code baton.steps.meter}.
  */
 package baton.compiler.meter;

@@ -17,7 +17,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 
 /** Makes {@code ==} give one answer whether its operands are originals or copies. */
-final class CompareIdentities {
+public final class CompareIdentities {
   private final Hierarchy hierarchy;
   private final Set<String> compared = new TreeSet<>();
 
@@ -26,7 +26,7 @@ final class CompareIdentities {
   }
 
   /** Returns the application's classes that may be on both sides of an {@code ==}. */
-  static Set<String> rewrite(Application application) {
+  public static Set<String> run(Application application) {
     CompareIdentities pass = new CompareIdentities(application.hierarchy());
     application.methods().forEach(pass::rewrite);
     return pass.compared;

@@ -19,12 +19,12 @@ import org.objectweb.asm.tree.FieldNode;
  * is written out wherever it occurs, so one that can contain itself is left out: a tree of those
  * with shared branches would grow without bound.
  */
-final class FreeRecords {
+public final class FreeRecords {
   private static final Pattern CLASS_NAME = Pattern.compile("L([^;<:]+)[;<]");
 
   private FreeRecords() {}
 
-  static Set<String> of(Application application, Set<String> comparedByIdentity) {
+  public static Set<String> of(Application application, Set<String> comparedByIdentity) {
     Set<String> free = new TreeSet<>();
     for (ClassNode type : application.classes()) {
       if (isRecord(type)

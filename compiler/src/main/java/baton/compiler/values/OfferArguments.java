@@ -13,6 +13,7 @@ import baton.steps.values.Moves;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * Tells the run time which arguments of a call to an entity no frame of the caller's will use
  * again, so that they may move rather than be frozen.
  */
-final class OfferArguments {
+public final class OfferArguments {
   private record Site(Method caller, MethodInsnNode call, List<Method> targets) {}
 
   private final Hierarchy hierarchy;
@@ -46,10 +47,10 @@ final class OfferArguments {
     }
   }
 
-  static void insert(Application application) {
+  public static void run(Application application) {
     OfferArguments pass = new OfferArguments(application);
     Set<Method> callees = new LinkedHashSet<>();
-    Map<Site, Code> offers = new java.util.LinkedHashMap<>();
+    Map<Site, Code> offers = new LinkedHashMap<>();
     for (Site site : pass.sites) {
       Code code = pass.mayCross(site) ? pass.offersAt(site) : null;
       if (code != null) {

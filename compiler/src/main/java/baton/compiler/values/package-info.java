@@ -1,6 +1,5 @@
 /**
- * The passes for state and values: barriers for undo, stand-ins for the JDK's mutable classes,
- * codecs, and proofs that an argument may move. {@link baton.compiler.values.ValuePasses} has their
- * order.
+ * Prepares for objects that pass between entities: which arguments may move, which records need no
+ * identity, and what {@code ==} says of a copy.
  */
 package baton.compiler.values;

@@ -5,8 +5,8 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
-import baton.compiler.check.Call;
-import baton.compiler.check.Site;
+import baton.compiler.check.reach.Call;
+import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Constant;
 import baton.compiler.check.sharing.Origin.Element;
 import baton.compiler.check.sharing.Origin.Kind;

@@ -1,7 +1,7 @@
 package baton.compiler.check.sharing;
 
 import baton.compiler.application.Field;
-import baton.compiler.check.Site;
+import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Made;
 import baton.compiler.check.sharing.Origin.Member;
 import baton.compiler.check.sharing.Origin.Parameter;
@@ -151,7 +151,7 @@ final class Changes {
     if (exit == null) {
       return new Summary(null, changes, Map.of(), Map.of());
     }
-    Origin result = Ref.originOf(exit.frame.getLocal(0));
+    Origin result = Reference.originOf(exit.frame.getLocal(0));
     Map<Member, Origin> stores = new LinkedHashMap<>();
     exit.stores.forEach(
         (member, value) -> {

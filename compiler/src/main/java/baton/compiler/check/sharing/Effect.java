@@ -2,7 +2,7 @@ package baton.compiler.check.sharing;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.MemberTable;
-import baton.compiler.check.Call;
+import baton.compiler.check.reach.Call;
 import java.util.List;
 import java.util.Locale;
 

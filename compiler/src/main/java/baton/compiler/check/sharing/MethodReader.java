@@ -3,7 +3,7 @@ package baton.compiler.check.sharing;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
-import baton.compiler.check.Site;
+import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Constant;
 import baton.compiler.check.sharing.Origin.Element;
 import baton.compiler.check.sharing.Origin.Kind;
@@ -70,7 +70,8 @@ final class MethodReader extends BasicInterpreter {
   private void execute(AbstractInsnNode instruction, State current) {
     state = current;
     if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
-      leave(instruction.getOpcode() == ARETURN ? state.frame.pop() : new Ref(Origin.IMMUTABLE));
+      leave(
+          instruction.getOpcode() == ARETURN ? state.frame.pop() : new Reference(Origin.IMMUTABLE));
       return;
     }
     try {
@@ -105,7 +106,7 @@ final class MethodReader extends BasicInterpreter {
   @Override
   public BasicValue copyOperation(AbstractInsnNode instruction, BasicValue value) {
     if (instruction.getOpcode() == ALOAD) {
-      changes.used(state, Ref.originOf(value), site(instruction));
+      changes.used(state, Reference.originOf(value), site(instruction));
     }
     return value;
   }
@@ -119,12 +120,12 @@ final class MethodReader extends BasicInterpreter {
       return value;
     }
     if (instruction.getOpcode() == PUTSTATIC && field != null) {
-      changes.assigned(field, Ref.originOf(value));
+      changes.assigned(field, Reference.originOf(value));
     } else if (instruction.getOpcode() == GETFIELD && field != null) {
-      Origin read = state.read(new Member(Ref.originOf(value), field));
+      Origin read = state.read(new Member(Reference.originOf(value), field));
       return typed(result, changes.fetched(state, read));
     }
-    return isReference(result) ? new Ref(made(instruction, Kind.UNKNOWN)) : result;
+    return isReference(result) ? new Reference(made(instruction, Kind.UNKNOWN)) : result;
   }
 
   @Override
@@ -132,16 +133,16 @@ final class MethodReader extends BasicInterpreter {
       AbstractInsnNode instruction, BasicValue first, BasicValue second) throws AnalyzerException {
     if (instruction.getOpcode() == AALOAD) {
       state.forget(instruction);
-      return new Ref(new Element(Ref.originOf(first), instruction));
+      return new Reference(new Element(Reference.originOf(first), instruction));
     }
     if (instruction instanceof FieldInsnNode access && resolve(access) != null) {
-      Member member = new Member(Ref.originOf(first), resolve(access));
+      Member member = new Member(Reference.originOf(first), resolve(access));
       if (!hierarchy.isEntity(member.field().owner().name)) {
         changes.change(state, member.parent(), null, List.of(site(instruction)));
       }
-      if (second instanceof Ref) {
-        changes.assigned(member.field(), Ref.originOf(second));
-        changes.store(state, member, Ref.originOf(second), site(instruction));
+      if (second instanceof Reference) {
+        changes.assigned(member.field(), Reference.originOf(second));
+        changes.store(state, member, Reference.originOf(second), site(instruction));
       }
     }
     return super.binaryOperation(instruction, first, second);
@@ -150,7 +151,7 @@ final class MethodReader extends BasicInterpreter {
   @Override
   public BasicValue ternaryOperation(
       AbstractInsnNode instruction, BasicValue array, BasicValue index, BasicValue element) {
-    changes.change(state, Ref.originOf(array), null, List.of(site(instruction)));
+    changes.change(state, Reference.originOf(array), null, List.of(site(instruction)));
     return null;
   }
 
@@ -159,7 +160,7 @@ final class MethodReader extends BasicInterpreter {
       throws AnalyzerException {
     state.forget(instruction);
     Origin result =
-        calls.call(state, site(instruction), values.stream().map(Ref::originOf).toList());
+        calls.call(state, site(instruction), values.stream().map(Reference::originOf).toList());
     return typed(super.naryOperation(instruction, values), result);
   }
 
@@ -177,7 +178,7 @@ final class MethodReader extends BasicInterpreter {
   }
 
   private static BasicValue typed(BasicValue value, Origin origin) {
-    return isReference(value) ? new Ref(origin) : value;
+    return isReference(value) ? new Reference(origin) : value;
   }
 
   private static boolean isReference(BasicValue value) {

@@ -1,6 +1,6 @@
 package baton.compiler.check.sharing;
 
-import baton.compiler.check.Site;
+import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Kind;
 import baton.compiler.check.sharing.Origin.Made;
 import baton.compiler.check.sharing.Origin.Member;
@@ -79,8 +79,8 @@ final class State {
   }
 
   private static BasicValue join(BasicValue one, BasicValue other, AbstractInsnNode at, int slot) {
-    return one instanceof Ref && other instanceof Ref
-        ? new Ref(join(Ref.originOf(one), Ref.originOf(other), at, slot))
+    return one instanceof Reference && other instanceof Reference
+        ? new Reference(join(Reference.originOf(one), Reference.originOf(other), at, slot))
         : one;
   }
 

@@ -1,6 +1,6 @@
 package baton.compiler.check.sharing;
 
-import baton.compiler.check.Site;
+import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Member;
 import baton.compiler.check.sharing.State.Handover;
 import java.util.List;

@@ -1,12 +1,12 @@
 package baton.compiler.check.sharing;
 
 import baton.compiler.application.Field;
-import baton.compiler.check.Findings;
-import baton.compiler.check.InitialiserWrites;
-import baton.compiler.check.Reach;
-import baton.compiler.check.Site;
+import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.Reach;
+import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Constant;
 import baton.compiler.check.sharing.Origin.Member;
+import baton.compiler.check.statics.InitialiserWrites;
 import baton.compiler.diagnostics.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -85,7 +85,7 @@ final class Walk {
             && !isBehind(block.handler, instruction)) {
           State thrown = state.copy();
           thrown.frame.clearStack();
-          thrown.frame.push(new Ref(new Made(block.handler, null, Kind.UNKNOWN)));
+          thrown.frame.push(new Reference(new Made(block.handler, null, Kind.UNKNOWN)));
           offer(ahead, block.handler, thrown);
         }
       }

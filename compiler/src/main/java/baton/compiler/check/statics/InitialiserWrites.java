@@ -1,0 +1,99 @@
+package baton.compiler.check.statics;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.check.reach.Call;
+import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.Reach;
+import baton.compiler.check.reach.Site;
+import baton.compiler.code.Instructions;
+import baton.compiler.diagnostics.Rule;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+
+/**
+ * Refuses a static initialiser that changes another class's static, as a class that registers
+ * itself does. In plain Java the change waits for the first use of that class, and a worker makes
+ * it beforehand. It is allowed if only the class that makes the change can see the field.
+ */
+public final class InitialiserWrites {
+  private static final String FIX = "Let the class that declares the field fill it in.";
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Initialisers initialisers;
+  private final Reach reach;
+  private final Findings findings;
+
+  public InitialiserWrites(
+      Application application, Initialisers initialisers, Reach reach, Findings findings) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+    this.initialisers = initialisers;
+    this.reach = reach;
+    this.findings = findings;
+  }
+
+  /** The path has the instruction that changes the field or what it holds, and then its callers. */
+  public void check(Field field, List<Site> path) {
+    for (ClassNode writer : application.classes()) {
+      if (writer != field.owner()
+          && Initialisers.of(writer) instanceof Method initialiser
+          && reach.contains(initialiser)
+          && initialisers.sitesOf(writer).contains(path.getLast())
+          && !isSeenOnlyThrough(writer, field)) {
+        String what = "%s is changed by %s, which plain Java runs only once that class is used";
+        findings.code(Rule.INITIALISER_ORDER, path, what.formatted(field, initialiser), FIX);
+      }
+    }
+  }
+
+  private boolean isSeenOnlyThrough(ClassNode writer, Field field) {
+    return application.methods().stream()
+        .filter(method -> reach.contains(method) && uses(method, field))
+        .allMatch(method -> runsOnlyBehind(writer, method, new HashSet<>()));
+  }
+
+  /** Giving the field its first value does not count. */
+  private boolean uses(Method method, Field field) {
+    boolean declaresIt = method.isStaticInitialiser() && method.owner() == field.owner();
+    return Instructions.of(method.node(), FieldInsnNode.class).stream()
+        .filter(access -> !declaresIt || access.getOpcode() != PUTSTATIC)
+        .anyMatch(
+            access -> field.equals(hierarchy.resolveField(access.owner, access.name, access.desc)));
+  }
+
+  /** Whether the class's initialiser has started by the time that the method runs. */
+  private boolean runsOnlyBehind(ClassNode type, Method method, Set<Method> assumed) {
+    boolean isOwn =
+        method.owner() == type
+            || (!hierarchy.isInterface(type.name)
+                && hierarchy.isSubtype(method.owner().name, type.name));
+    if (isOwn || !assumed.add(method)) {
+      return true;
+    }
+    List<Method> callers = callersOf(method);
+    return method.is(ACC_STATIC | ACC_PRIVATE)
+        && !method.isWorkflow()
+        && !callers.isEmpty()
+        && callers.stream().allMatch(caller -> runsOnlyBehind(type, caller, assumed));
+  }
+
+  private List<Method> callersOf(Method callee) {
+    return application.methods().stream()
+        .filter(reach::contains)
+        .filter(
+            caller ->
+                Initialisers.sitesIn(caller).stream()
+                    .map(site -> Call.of(site.instruction()))
+                    .anyMatch(call -> call != null && call.targets(hierarchy).contains(callee)))
+        .toList();
+  }
+}

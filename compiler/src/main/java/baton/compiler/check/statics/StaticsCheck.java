@@ -1,0 +1,108 @@
+package baton.compiler.check.statics;
+
+import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.check.reach.Call;
+import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.Reach;
+import baton.compiler.check.reach.Site;
+import baton.compiler.diagnostics.Rule;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+
+/**
+ * Checks that statics are assigned only while their class is initialised, and that initialisers
+ * need no request. Changes to what a static holds are the sharing check's to find.
+ */
+public final class StaticsCheck {
+  /** Other constants are frozen once they are initialised, but these cannot be. */
+  private static final Pattern ALWAYS_MUTABLE =
+      Pattern.compile(
+          "Ljava/(util/(Random|SplittableRandom|random/.*|concurrent/atomic/.*|StringJoiner"
+              + "|.*Iterator|Spliterator|.*SummaryStatistics|regex/Matcher|stream/.*Stream.*"
+              + "|zip/.*)|lang/StringBuffer|text/.*Format|security/MessageDigest);");
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Reach reach;
+  private final InitialiserWrites writes;
+  private final Findings findings;
+
+  public StaticsCheck(
+      Application application, Reach reach, InitialiserWrites writes, Findings findings) {
+    this.application = application;
+    this.hierarchy = application.hierarchy();
+    this.reach = reach;
+    this.writes = writes;
+    this.findings = findings;
+  }
+
+  public void run() {
+    for (Method method : application.methods()) {
+      for (AbstractInsnNode instruction : method.node().instructions) {
+        Site site = new Site(method, instruction);
+        if (instruction instanceof FieldInsnNode access) {
+          Field field = hierarchy.resolveField(access.owner, access.name, access.desc);
+          if (field != null && application.contains(field.owner().name)) {
+            checkAccess(site, field);
+          }
+        } else if (instruction.getType() == AbstractInsnNode.METHOD_INSN
+            && reach.duringInitialisation(method)) {
+          checkInitialiser(site, Call.of(instruction));
+        }
+      }
+    }
+  }
+
+  private void checkAccess(Site site, Field field) {
+    int opcode = site.instruction().getOpcode();
+    boolean inRequest = reach.duringRequests(site.method());
+    boolean ofEnum = (field.owner().access & ACC_ENUM) != 0;
+    if (opcode == PUTSTATIC && inRequest) {
+      refuse(site, field, "the static field %s (%s) is assigned during a request");
+    } else if (opcode == PUTSTATIC
+        && !nestOf(site.method().owner()).equals(nestOf(field.owner()))) {
+      refuse(site, field, "the static field %s (%s) is assigned by another class");
+    } else if (opcode == PUTSTATIC) {
+      writes.check(field, List.of(site));
+    } else if (opcode == PUTFIELD && ofEnum && inRequest) {
+      refuse(site, field, "%s (%s) belongs to an enum constant, and is assigned during a request");
+    } else if (opcode == GETSTATIC
+        && inRequest
+        && ALWAYS_MUTABLE.matcher(field.node().desc).matches()) {
+      refuse(site, field, "the static field %s (%s) holds an object that changes as it is used");
+    }
+  }
+
+  private void checkInitialiser(Site site, Call call) {
+    // What happens inside an entity is reported once, where the initialiser first touches it.
+    if (hierarchy.isEntity(site.method().owner().name) && !site.method().isStatic()) {
+      return;
+    }
+    Method target = call.resolve(hierarchy);
+    String owner = target == null ? call.owner() : target.owner().name;
+    boolean looksUp = owner.equals(Hierarchy.ENTITY) && target != null && target.isStatic();
+    boolean creates = call.name().equals("<init>") && hierarchy.isEntity(owner);
+    if (looksUp || creates || owner.equals("baton/Request")) {
+      findings.code(Rule.STATIC_INITIALISER, site, call + " is called by a static initialiser");
+    }
+  }
+
+  private void refuse(Site site, Field field, String what) {
+    findings.code(Rule.MUTABLE_STATIC, site, what.formatted(field, findings.locations().of(field)));
+  }
+
+  private static String nestOf(ClassNode type) {
+    return type.nestHostClass != null ? type.nestHostClass : type.name;
+  }
+}

@@ -1,0 +1,175 @@
+package baton.compiler.state;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Origins;
+import baton.steps.journal.Barriers;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Passes every write to an array through a barrier, the JDK's writes included. */
+public final class ArrayBarriers {
+  private static final String BARRIERS = Type.getInternalName(Barriers.class);
+  private static final Map<Integer, String> STORES =
+      Map.of(
+          IASTORE, "([III)V",
+          LASTORE, "([JIJ)V",
+          FASTORE, "([FIF)V",
+          DASTORE, "([DID)V",
+          CASTORE, "([CII)V",
+          SASTORE, "([SII)V",
+          AASTORE, "([Ljava/lang/Object;ILjava/lang/Object;)V",
+          BASTORE, "(Ljava/lang/Object;II)V");
+
+  private enum Extent {
+    WHOLE,
+    /** The two parameters after the array are the start and the end. */
+    FROM_TO,
+    /** The two parameters after the array are the start and the length. */
+    FROM_LENGTH
+  }
+
+  /** A JDK method, matched as {@code owner.name(descriptor)}, that writes to an argument. */
+  private record Writer(Pattern call, int parameter, Extent extent, boolean storesNewValues) {
+    Writer(String call, int parameter, Extent extent, boolean storesNewValues) {
+      this(Pattern.compile(call + ".*"), parameter, extent, storesNewValues);
+    }
+  }
+
+  private static final String ARRAYS = "java/util/Arrays\\.";
+  private static final String RANGE = "\\(\\[(.|L[^;]*;)II";
+  private static final List<Writer> WRITERS =
+      List.of(
+          new Writer("java/lang/System\\.arraycopy", 2, Extent.FROM_LENGTH, true),
+          new Writer(ARRAYS + "fill" + RANGE + "[^)]", 0, Extent.FROM_TO, true),
+          new Writer(ARRAYS + "(sort|parallelSort)" + RANGE, 0, Extent.FROM_TO, false),
+          new Writer(ARRAYS + "(sort|parallelSort)", 0, Extent.WHOLE, false),
+          new Writer(ARRAYS + "(fill|setAll|parallel[A-Za-z]*)\\(", 0, Extent.WHOLE, true),
+          new Writer(".*\\.toArray\\(\\[Ljava/lang/Object;\\)", 0, Extent.WHOLE, true),
+          new Writer(".*\\.nextBytes\\(\\[B", 0, Extent.WHOLE, false),
+          new Writer(".*\\.get(Chars|Bytes)\\(II\\[", 2, Extent.WHOLE, false),
+          new Writer("java/lang/Character\\.toChars\\(I\\[", 1, Extent.WHOLE, false),
+          new Writer("java/util/Base64\\$.*code\\(\\[B\\[B", 1, Extent.WHOLE, false),
+          new Writer("java/security/MessageDigest\\.digest\\(\\[BII", 0, Extent.WHOLE, false));
+
+  /** The JDK's methods whose result, if it is an array, is always a new one. */
+  private static final Set<String> MAKERS =
+      Set.of("clone", "copyOf", "copyOfRange", "split", "toCharArray", "getBytes");
+
+  private final Application application;
+  private final Method method;
+  private final MethodNode code;
+  private Origins origins;
+
+  private ArrayBarriers(Application application, Method method) {
+    this.application = application;
+    this.method = method;
+    code = method.node();
+  }
+
+  public static void insert(Application application) {
+    application.methods().stream()
+        .filter(method -> !method.isStaticInitialiser())
+        .forEach(method -> new ArrayBarriers(application, method).insert());
+  }
+
+  private void insert() {
+    List<AbstractInsnNode> instructions = List.of(code.instructions.toArray());
+    if (instructions.stream().anyMatch(each -> STORES.containsKey(each.getOpcode()))) {
+      origins = new Origins(method, false);
+    }
+    int firstSlot = Instructions.freeSlot(code);
+    for (AbstractInsnNode instruction : instructions) {
+      int opcode = instruction.getOpcode();
+      if (STORES.containsKey(opcode) && !isInitialiser(instruction)) {
+        String name = opcode == BASTORE ? "storeByte" : "store";
+        code.instructions.set(instruction, barrier(name, STORES.get(opcode)));
+      } else if (makesObjectWithoutConstructor(instruction)) {
+        code.instructions.insert(
+            instruction, new Code().op(DUP).call(Barriers.class, "born").instructions());
+      } else if (instruction instanceof MethodInsnNode call && call.desc.matches(".*[\\[;].*")) {
+        guard(call, firstSlot);
+      }
+    }
+  }
+
+  /** A store of {@code new int[] {...}}, whose array waits beneath it and is nowhere else yet. */
+  private boolean isInitialiser(AbstractInsnNode store) {
+    Set<AbstractInsnNode> makers = origins.ofOperand(store, 2);
+    return makers.equals(origins.ofOperand(store, 3))
+        && makers.stream()
+            .allMatch(maker -> maker.getOpcode() == NEWARRAY || maker.getOpcode() == ANEWARRAY);
+  }
+
+  private static boolean makesObjectWithoutConstructor(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    if (!(instruction instanceof MethodInsnNode call)) {
+      return opcode == NEWARRAY || opcode == ANEWARRAY || opcode == MULTIANEWARRAY;
+    }
+    boolean givesArray = Type.getReturnType(call.desc).getSort() == Type.ARRAY;
+    return call.owner.startsWith("[")
+        ? call.name.equals("clone")
+        : call.owner.startsWith("java/")
+            && MAKERS.contains(call.name)
+            && (givesArray || opcode == INVOKESPECIAL);
+  }
+
+  private void guard(MethodInsnNode call, int firstSlot) {
+    String signature = call.owner + "." + call.name + call.desc;
+    Writer writer =
+        WRITERS.stream()
+            .filter(each -> each.call.matcher(signature).matches())
+            .findFirst()
+            .orElse(null);
+    if (writer == null || isOwn(call)) {
+      return;
+    }
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    int arraySlot = firstSlot + Code.slotOf(parameters, writer.parameter);
+    Code before = range(new Code().storeAll(parameters, firstSlot), arraySlot, writer.extent);
+    before
+        .call(Barriers.class, writer.storesNewValues ? "beforeReplacing" : "beforeWriting")
+        .loadAll(parameters, firstSlot);
+    code.instructions.insertBefore(call, before.instructions());
+    if (call.desc.contains("Comparator") || call.desc.contains("/function/")) {
+      // A function may call other entities, and the visit in which the call ends has written too.
+      Code again =
+          range(new Code(), arraySlot, writer.extent).call(Barriers.class, "beforeWriting");
+      code.instructions.insert(call, again.instructions());
+    }
+    if (writer.storesNewValues) {
+      Code after = range(new Code(), arraySlot, writer.extent).call(Barriers.class, "afterWriting");
+      code.instructions.insert(call, after.instructions());
+    }
+  }
+
+  private boolean isOwn(MethodInsnNode call) {
+    Method declared = application.hierarchy().resolveMethod(call.owner, call.name, call.desc);
+    return declared == null || application.contains(declared.owner().name);
+  }
+
+  private static Code range(Code code, int arraySlot, Extent extent) {
+    code.load(Code.OBJECT, arraySlot);
+    if (extent == Extent.WHOLE) {
+      return code.push(0).push(Integer.MAX_VALUE);
+    }
+    code.load(Type.INT_TYPE, arraySlot + 1);
+    return extent == Extent.FROM_TO
+        ? code.load(Type.INT_TYPE, arraySlot + 2)
+        : code.op(DUP).load(Type.INT_TYPE, arraySlot + 2).op(IADD);
+  }
+
+  private static MethodInsnNode barrier(String name, String descriptor) {
+    return new MethodInsnNode(INVOKESTATIC, BARRIERS, name, descriptor);
+  }
+}

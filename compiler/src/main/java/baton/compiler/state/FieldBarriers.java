@@ -1,0 +1,215 @@
+package baton.compiler.state;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Types;
+import baton.steps.journal.Barriers;
+import baton.steps.journal.Journal;
+import baton.steps.values.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Makes the application's objects tracked: each has a mark, and its fields have barriers. */
+public final class FieldBarriers {
+  private static final int ACCESS = ACC_PUBLIC | ACC_SYNTHETIC;
+  private static final String RESTORE = "(IJLjava/lang/Object;)V";
+  private static final String SAVE = "(" + Type.getDescriptor(Journal.class) + ")V";
+
+  private final StateClasses classes;
+  private final Hierarchy hierarchy;
+
+  private FieldBarriers(StateClasses classes) {
+    this.classes = classes;
+    hierarchy = classes.hierarchy;
+  }
+
+  public static void insert(StateClasses classes) {
+    FieldBarriers pass = new FieldBarriers(classes);
+    classes.application.methods().forEach(pass::routeWrites);
+    List<ClassNode> tracked = classes.all().stream().filter(type -> !classes.isFree(type)).toList();
+    tracked.stream().filter(classes::isRoot).forEach(pass::giveMarkAndIdentity);
+    tracked.forEach(pass::defineUndo);
+    classes.hierarchy.forgetAnswers();
+  }
+
+  private void routeWrites(Method method) {
+    List<FieldInsnNode> writes =
+        Instructions.of(method.node(), FieldInsnNode.class).stream()
+            .filter(access -> access.getOpcode() == PUTFIELD)
+            .toList();
+    Flow flow = method.isConstructor() && !writes.isEmpty() ? new Flow(method, hierarchy) : null;
+    int initialised = flow == null ? 0 : indexOfSuperCall(method, flow);
+    for (FieldInsnNode write : writes) {
+      Field field = hierarchy.resolveField(write.owner, write.name, write.desc);
+      boolean isTooEarly =
+          flow != null && flow.indexOf(write) < initialised && flow.operand(write, 1).isThis();
+      if (field != null
+          && classes.includes(field.owner())
+          && !classes.isFree(field.owner())
+          && !isTooEarly) {
+        method.node().instructions.set(write, callOfSetter(field));
+      }
+    }
+  }
+
+  private static int indexOfSuperCall(Method constructor, Flow flow) {
+    return Instructions.calls(constructor.node()).stream()
+        .filter(call -> call.name.equals("<init>") && flow.receiver(call).isThis())
+        .mapToInt(flow::indexOf)
+        .max()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private static AbstractInsnNode callOfSetter(Field field) {
+    String descriptor = "(" + Types.of(field.owner()) + field.node().desc + ")V";
+    return new MethodInsnNode(
+        INVOKESTATIC, field.owner().name, "baton$set$" + field.node().name, descriptor);
+  }
+
+  private void giveMarkAndIdentity(ClassNode root) {
+    if (hierarchy.isSubtype(root.superName, StateClasses.TRACKED)) {
+      return;
+    }
+    root.interfaces.add(StateClasses.TRACKED);
+    Type mark = Type.LONG_TYPE;
+    root.fields.add(
+        new FieldNode(
+            ACC_PRIVATE | ACC_TRANSIENT | ACC_SYNTHETIC, StateClasses.MARK, "J", null, null));
+    for (MethodNode method : root.methods) {
+      if (method.name.equals("<init>")) {
+        Code birth = new Code().self().call(Barriers.class, "newMark");
+        method.instructions.insert(
+            birth.field(PUTFIELD, root.name, StateClasses.MARK, mark).instructions());
+      }
+    }
+    Code getter = new Code().self().field(GETFIELD, root.name, StateClasses.MARK, mark);
+    getter.op(LRETURN).define(root, ACCESS, "batonMark", "()J");
+    Code setter =
+        new Code().self().load(mark, 1).field(PUTFIELD, root.name, StateClasses.MARK, mark);
+    setter.op(RETURN).define(root, ACCESS, "batonMark", "(J)V");
+    Code same = new Code().self().load(Code.OBJECT, 1).call(Identity.class, "same").op(IRETURN);
+    overrideIfInherited(root, same, "equals", "(Ljava/lang/Object;)Z");
+    overrideIfInherited(root, new Code().op(ICONST_0, IRETURN), "hashCode", "()I");
+  }
+
+  private void overrideIfInherited(ClassNode root, Code code, String name, String descriptor) {
+    if (hierarchy
+        .resolveMethod(root.name, name, descriptor)
+        .owner()
+        .name
+        .equals(Hierarchy.OBJECT)) {
+      code.define(root, ACCESS, name, descriptor);
+    }
+  }
+
+  private void defineUndo(ClassNode type) {
+    List<FieldNode> fields = classes.fieldsOf(type);
+    if (fields.isEmpty()) {
+      return;
+    }
+    int firstSlot = classes.firstSlotOf(type);
+    boolean parentHasSlots =
+        firstSlot > 0
+            || type.superName.startsWith("baton/steps/")
+            || classes.libraryBase(type).startsWith("baton/steps/");
+    Code save = new Code();
+    if (firstSlot > 0) {
+      save.self().load(Code.OBJECT, 1).add(superCall(type, "saveFields", SAVE));
+    }
+    for (int i = 0; i < fields.size(); i++) {
+      defineSetter(type, fields.get(i), firstSlot + i);
+      save.load(Code.OBJECT, 1).self().push(firstSlot + i);
+      pushEntry(save, type, fields.get(i));
+      save.call(Journal.class, "record");
+    }
+    save.op(RETURN).define(type, ACCESS, "saveFields", SAVE);
+    defineRestore(type, fields, firstSlot, parentHasSlots);
+  }
+
+  /** Pushes the number and the reference of the field's journal entry. */
+  private static void pushEntry(Code code, ClassNode type, FieldNode field) {
+    Type fieldType = Type.getType(field.desc);
+    if (Types.isReference(fieldType)) {
+      code.op(LCONST_0).self().field(GETFIELD, type.name, field.name, fieldType);
+    } else {
+      toBits(code.self().field(GETFIELD, type.name, field.name, fieldType), fieldType)
+          .op(ACONST_NULL);
+    }
+  }
+
+  private static void defineSetter(ClassNode type, FieldNode field, int slot) {
+    field.access &= ~ACC_FINAL;
+    Type fieldType = Type.getType(field.desc);
+    Code code = new Code().self().self().invoke(INVOKEVIRTUAL, type, "batonMark", "()J").push(slot);
+    code.self().field(GETFIELD, type.name, field.name, fieldType);
+    if (Types.isReference(fieldType)) {
+      code.load(fieldType, 1).call(Barriers.class, "beforeReference");
+    } else {
+      toBits(toBits(code, fieldType).load(fieldType, 1), fieldType)
+          .call(Barriers.class, "beforeNumber");
+    }
+    code.self().load(fieldType, 1).field(PUTFIELD, type.name, field.name, fieldType).op(RETURN);
+    String descriptor = "(" + Types.of(type) + field.desc + ")V";
+    code.define(type, ACCESS | ACC_STATIC, "baton$set$" + field.name, descriptor);
+  }
+
+  private static void defineRestore(
+      ClassNode type, List<FieldNode> fields, int firstSlot, boolean parentHasSlots) {
+    List<LabelNode> cases = new ArrayList<>();
+    fields.forEach(_ -> cases.add(new LabelNode()));
+    LabelNode inherited = new LabelNode();
+    Code code = new Code().load(Type.INT_TYPE, 1).tableSwitch(firstSlot, cases, inherited);
+    for (int i = 0; i < fields.size(); i++) {
+      Type fieldType = Type.getType(fields.get(i).desc);
+      code.add(cases.get(i)).self();
+      if (Types.isReference(fieldType)) {
+        code.load(Code.OBJECT, 4).cast(fieldType);
+      } else {
+        fromBits(code.load(Type.LONG_TYPE, 2), fieldType);
+      }
+      code.field(PUTFIELD, type.name, fields.get(i).name, fieldType).op(RETURN);
+    }
+    code.add(inherited);
+    if (parentHasSlots) {
+      code.self().loadAll(Type.getArgumentTypes(RESTORE), 1);
+      code.add(superCall(type, "batonRestore", RESTORE));
+    }
+    code.op(RETURN).define(type, ACCESS, "batonRestore", RESTORE);
+  }
+
+  static MethodInsnNode superCall(ClassNode type, String name, String descriptor) {
+    return new MethodInsnNode(INVOKESPECIAL, type.superName, name, descriptor);
+  }
+
+  private static Code toBits(Code code, Type type) {
+    return switch (type.getSort()) {
+      case Type.LONG -> code;
+      case Type.DOUBLE -> code.call(Double.class, "doubleToRawLongBits");
+      case Type.FLOAT -> code.call(Float.class, "floatToRawIntBits").op(I2L);
+      default -> code.op(I2L);
+    };
+  }
+
+  private static Code fromBits(Code code, Type type) {
+    return switch (type.getSort()) {
+      case Type.LONG -> code;
+      case Type.DOUBLE -> code.call(Double.class, "longBitsToDouble");
+      case Type.FLOAT -> code.op(L2I).call(Float.class, "intBitsToFloat");
+      default -> code.op(L2I);
+    };
+  }
+}

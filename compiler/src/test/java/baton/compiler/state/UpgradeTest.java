@@ -1,0 +1,232 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.steps.Program;
+import baton.steps.run.Compatibility;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UpgradeTest {
+  private static final String FIRST =
+      """
+      public class Main {
+        @Workflow public static void open() { new Cart("c"); }
+      }
+      enum Size { SMALL, LARGE }
+      record Line(String sku, int count, Size size) {}
+      class Note { List<Note> replies = new ArrayList<>(List.of(this)); }
+      class Cart extends Entity {
+        int total = 7;
+        String owner = "ann";
+        Note[] notes = {new Note()};
+        Map<Line, Integer> prices = new HashMap<>(Map.of(new Line("a", 2, Size.LARGE), 30));
+        Map<Size, String> labels = new EnumMap<>(Map.of(Size.SMALL, "s", Size.LARGE, "l"));
+        Set<String> tags = new TreeSet<>((a, b) -> b.compareTo(a));
+        Cart(String key) { super(key); tags.addAll(List.of("x", "y")); }
+      }
+      """;
+
+  private static final String SECOND =
+      """
+      public class Main {
+        @Workflow public static String show() { return Entity.get(Cart.class, "c").show(); }
+      }
+      enum Size { @Renamed("LARGE") BIG, MEDIUM, SMALL }
+      @Renamed("shop.Line")
+      record Item(@Renamed("sku") String code, long count, Size size, String colour) {}
+      class Cart extends Entity {
+        long total;
+        @Renamed("owner") String customer;
+        boolean paid;
+        Map<Item, Integer> prices;
+        Map<Size, String> labels;
+        Set<String> tags = new TreeSet<>((a, b) -> b.compareTo(a));
+        Cart(String key) { super(key); }
+        String show() {
+          tags.stream().map(tag -> tag + "!").toList().forEach(tags::add);
+          return total + customer + paid + prices.get(new Item("a", 2, Size.BIG, null)) + labels + tags;
+        }
+      }
+      """;
+
+  private static final Program OLD = OneWorker.compile(FIRST);
+
+  @Test
+  void addedRemovedRenamedAndWidenedFieldsAreRead() {
+    Program next = OneWorker.compile(SECOND);
+    assertThat(Compatibility.check(OLD, next)).isEmpty();
+    OneWorker before = new OneWorker(OLD, Map.of());
+    before.run("open", "[]");
+
+    OneWorker after = new OneWorker(next, before.store());
+    assertThat(after.run("show", "[]")).isEqualTo("\"7annfalse30{BIG=l, SMALL=s}[y!, y, x!, x]\"");
+    after.store();
+    assertThat(after.run("show", "[]")).startsWith("\"7annfalse30{BIG=l, SMALL=s}[y!!, ");
+  }
+
+  @Test
+  void everyChangeThatWouldStrandDataIsNamed() {
+    String changed =
+        FIRST
+            .replace("int total = 7", "String total")
+            .replace("{ SMALL, LARGE }", "{ SMALL, BIG }")
+            .replace("Size.LARGE", "Size.BIG")
+            .replace("Note", "Remark")
+            .replace("tags.addAll(", "tags.removeIf(String::isEmpty); tags.addAll(");
+    List<String> reasons = Compatibility.check(OLD, OneWorker.compile(changed));
+    assertThat(reasons)
+        .anyMatch(reason -> reason.contains("Cart.total was int and is now String"))
+        .anyMatch(reason -> reason.contains("shop.Size.LARGE is gone"))
+        .anyMatch(reason -> reason.contains("@Renamed(\"shop.Note\")"))
+        .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart."));
+  }
+
+  private static final String SORTED =
+      """
+      public class Main {
+        static final Comparator<Bid> BY_PRICE = Comparator.comparingInt(Bid::price);
+        static final List<String> RANKS = List.of("gold", "silver");
+        static int rank(String name) { return RANKS.indexOf(name); }
+        @Workflow public static void open() { new Book("b").add(); }
+        @Workflow public static String local() {
+          Set<String> names = new TreeSet<>((x, y) -> x.length() - y.length());
+          return "" + names + List.of(1).stream().sorted((x, y) -> x - y).toList();
+        }
+      }
+      enum Size { SMALL, LARGE }
+      enum Side { BUY, SELL }
+      record Bid(int price, Side side) {}
+      record Day(int number) implements Comparable<Day> {
+        public int compareTo(Day other) { return number - other.number; }
+      }
+      class Book extends Entity {
+        Set<Bid> bids = new TreeSet<>(Main.BY_PRICE);
+        Queue<Bid> queue = new PriorityQueue<>(Comparator.comparing(Bid::side));
+        Map<Day, String> days = new TreeMap<>();
+        Set<Size> sizes = new TreeSet<>();
+        Map<String, SortedSet<String>> medals = new HashMap<>();
+        Book(String key) { super(key); }
+        void add() { medals.put("a", new TreeSet<>((a, b) -> Main.rank(a) - Main.rank(b))); }
+      }
+      """;
+
+  @Test
+  void everyChangeToAStoredOrderIsNamedAndNoOther() {
+    Program old = OneWorker.compile(SORTED);
+    String harmless =
+        SORTED
+            .replace("x.length() - y.length()", "y.length() - x.length()")
+            .replace("x - y", "y - x")
+            .replace("SMALL, LARGE", "TINY, SMALL, MEDIUM, LARGE")
+            .replace("BUY, SELL", "HOLD, BUY, SELL")
+            .replace("static int rank", "static final Object NOTE = List.of();\nstatic int rank")
+            .replace("rank(", "placeOf(");
+    assertThat(Compatibility.check(old, OneWorker.compile(harmless))).isEmpty();
+
+    String changed =
+        SORTED
+            .replace("(Bid::price)", "(Bid::price).reversed()")
+            .replace("BUY, SELL", "SELL, BUY")
+            .replace("number - other.number", "other.number - number")
+            .replace("SMALL, LARGE", "LARGE, SMALL")
+            .replace("\"gold\", \"silver\"", "\"silver\", \"gold\"");
+    assertThat(Compatibility.check(old, OneWorker.compile(changed)))
+        .map(reason -> reason.replaceFirst(" has changed how it compares, but (\\S+) .*", " in $1"))
+        .contains(
+            "The constant shop.Main.BY_PRICE in Book.bids",
+            "The class Side in Book.queue",
+            "The class Day in Book.days",
+            "The class Size in Book.sizes",
+            "A lambda in Book.add in Book.medals");
+  }
+
+  private static final String VIEWS =
+      """
+      public class Main {
+        static final Comparator<Integer> UP = (a, b) -> a - b;
+        static final SortedSet<Integer> NONE = new TreeSet<>(UP);
+        static final Comparator<Integer> DOWN = (a, b) -> b - a;
+        @Workflow public static void open() { new Book("b").fill(true); }
+      }
+      record Day(int number) implements Comparable<Day> {
+        public int compareTo(Day other) { return number - other.number; }
+      }
+      class Index { TreeMap<Integer, String> map = new TreeMap<>(Main.DOWN); }
+      class Box<T> { T content; }
+      class Book extends Entity {
+        Set<Integer> keys;
+        Queue<Integer> copy;
+        Collection<String> values;
+        Set<Map.Entry<Day, String>> entries;
+        Book(String key) { super(key); }
+        void fill(boolean flag) { FILL }
+      }
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Book.keys    | var all = new TreeSet<>(Main.DOWN); keys = all.headSet(5).reversed();
+          Book.keys    | keys = new Index().map.keySet();
+          Book.keys    | var box = new Box<Set<Integer>>(); box.content = new TreeSet<>(Main.DOWN); keys = box.content;
+          Book.copy    | copy = new PriorityQueue<>(Main.NONE);
+          Book.values  | values = new TreeMap<Day, String>().headMap(new Day(5)).values();
+          Book.entries | entries = new TreeMap<Day, String>().entrySet();
+          """)
+  void anOrderIsGuardedWhereverAViewOrACopyTakesIt(String holder, String fill) {
+    String source = VIEWS.replace("FILL", fill);
+    String changed =
+        source
+            .replace("a - b", "a / 2 - b / 2")
+            .replace("b - a", "a - b")
+            .replace("number - other.number", "other.number - number");
+    assertThat(Compatibility.check(OneWorker.compile(source), OneWorker.compile(changed)))
+        .anyMatch(reason -> reason.contains("how it compares, but " + holder + " may be stored"));
+  }
+
+  @Test
+  void aViewThatIsOnlyReadGuardsNothing() {
+    String source = VIEWS.replace("FILL", "keys = new HashSet<>(new Index().map.keySet());");
+    Program changed = OneWorker.compile(source.replace("b - a", "a - b"));
+    assertThat(Compatibility.check(OneWorker.compile(source), changed)).isEmpty();
+  }
+
+  /** Each step passes by itself, which is why a deploy is checked against every earlier version. */
+  @Test
+  void someChangesShowOnlyAgainstTheVersionThatStoredTheObject() {
+    String first = VIEWS.replace("FILL", "keys = new TreeSet<>(Main.DOWN);");
+    String second = VIEWS.replace("FILL", "").replace("Queue<Integer> copy;", "");
+    String third = second.replace("b - a", "a - b").replace("keys;", "keys; String copy;");
+    List<Program> versions = Stream.of(first, second, third).map(OneWorker::compile).toList();
+
+    assertThat(Compatibility.check(versions.get(0), versions.get(1))).isEmpty();
+    assertThat(Compatibility.check(versions.get(1), versions.get(2))).isEmpty();
+    assertThat(Compatibility.check(versions.get(0), versions.get(2)))
+        .anyMatch(reason -> reason.contains("DOWN has changed how it compares, but Book.keys"))
+        .anyMatch(reason -> reason.contains("Book.copy was Queue<Integer> and is now String"));
+  }
+
+  @Test
+  void aFieldCannotForgetItsOldName() {
+    Program forgetful = OneWorker.compile(SECOND.replace("@Renamed(\"owner\")", ""));
+    assertThat(Compatibility.check(OneWorker.compile(SECOND), forgetful))
+        .singleElement()
+        .asString()
+        .startsWith("Cart.customer may still be stored as owner");
+  }
+
+  @Test
+  void anEntityClassCannotGo() {
+    assertThat(Compatibility.check(OLD, OneWorker.compile(FIRST.replace("Cart", "Basket"))))
+        .singleElement()
+        .asString()
+        .startsWith("The class Cart is gone");
+  }
+}
