@@ -115,4 +115,11 @@ public class Main extends Boxes {
       throw e;
     }
   }
+
+  @Workflow
+  public static String causesThatOnlyAConstructorCanSet() {
+    Exception missing = a().echo(new ClassNotFoundException("outer", new Oops("inner")));
+    Exception unmatched = b().echo(new MatchException("outer", new Oops("inner")));
+    return missing + " " + missing.getCause() + " " + unmatched + " " + unmatched.getCause();
+  }
 }

@@ -24,6 +24,9 @@ class Layout extends Kind {
   static Layout of(Class<?> type) {
     try {
       Coded prototype = (Coded) type.getConstructor(Blank.class).newInstance(Blank.PLAIN);
+      if (prototype instanceof CodedThrowable own && !ThrowableKind.canBeFilled(own)) {
+        return null;
+      }
       Sort sort =
           switch (prototype) {
             case Free _ -> Sort.FREE_RECORD;

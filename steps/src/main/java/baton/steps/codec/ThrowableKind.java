@@ -48,8 +48,7 @@ final class ThrowableKind extends Kind {
       out.writeByte(UNCHECKED_IO);
       out.writeValue(thrown.getMessage());
       out.writeValue(thrown.getCause());
-    } else if (FROM_MESSAGE.get(thrown.getClass()).isPresent()
-        || thrown instanceof MatchException) {
+    } else if (canRemakeFromMessage(thrown)) {
       out.writeByte(BY_MESSAGE);
       out.writeClass(thrown.getClass());
       out.writeValue(thrown.getMessage());
@@ -95,18 +94,40 @@ final class ThrowableKind extends Kind {
     if (cause != null && thrown instanceof CodedThrowable own) {
       own.batonCause(cause);
     } else if (cause != null && thrown.getCause() == null) {
-      adopt(thrown, cause);
+      var _ = takesCause(thrown, cause);
     }
     for (int left = in.readInt(); left > 0; left--) {
       thrown.addSuppressed(in.read());
     }
   }
 
-  private static void adopt(Throwable thrown, Throwable cause) {
+  /** Whether a blank exception of the application's can be given all that another one holds. */
+  static boolean canBeFilled(CodedThrowable prototype) {
+    Class<?> base = prototype.getClass();
+    while (StoredClasses.isOwn(base)) {
+      base = base.getSuperclass();
+    }
+    return keepsOnlyItsMessage(base)
+        && takesCause((Throwable) prototype.batonBlank(Blank.PLAIN), new Throwable());
+  }
+
+  private static boolean canRemakeFromMessage(Throwable thrown) {
+    Class<? extends Throwable> type = thrown.getClass();
+    return (FROM_MESSAGE.get(type).isPresent() || type == MatchException.class)
+        && (thrown.getCause() == null || takesCause(make(type, ""), thrown.getCause()));
+  }
+
+  /** A few of the JDK's constructors rule out a cause for good. */
+  private static boolean takesCause(Throwable thrown, Throwable cause) {
     try {
-      thrown.initCause(cause);
+      if (thrown instanceof CodedThrowable own) {
+        own.batonCause(cause);
+      } else {
+        thrown.initCause(cause);
+      }
+      return true;
     } catch (IllegalStateException fixedByConstructor) {
-      // A few of the JDK's constructors rule out a cause for good. The rest of it is still right.
+      return false;
     }
   }
 

@@ -154,7 +154,7 @@ public class BitSet extends java.util.BitSet implements Tracked, Coded {
     return copyOf(super.get(from, to));
   }
 
-  /** The JDK's answer depends on how the set grew. This one depends only on what it holds. */
+  /** The JDK's answer depends on how the set grew, so the compiler refuses a call of this. */
   @Override
   public int size() {
     return Math.max(Math.ceilDiv(length(), Long.SIZE), 1) * Long.SIZE;
