@@ -9,4 +9,4 @@ import picocli.CommandLine.Command;
     name = "simulate",
     description = "Runs the real engine in a seeded simulator, against the uncompiled classes.",
     subcommands = {ScheduleCampaign.class, FaultCampaign.class})
-public final class SimulateCommand {}
+final class SimulateCommand {}

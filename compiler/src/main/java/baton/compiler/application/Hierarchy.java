@@ -13,11 +13,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -137,17 +140,22 @@ public final class Hierarchy {
         .orElse(OBJECT);
   }
 
-  /** The field that an instruction naming this owner refers to, or null. */
-  public Field resolveField(String owner, String name, String descriptor) {
-    for (String supertype : supertypes(owner)) {
+  /** The field that the instruction refers to, or null. */
+  public Field resolve(FieldInsnNode access) {
+    for (String supertype : supertypes(access.owner)) {
       ClassNode type = find(supertype);
       for (FieldNode field : type == null ? List.<FieldNode>of() : type.fields) {
-        if (field.name.equals(name) && field.desc.equals(descriptor)) {
+        if (field.name.equals(access.name) && field.desc.equals(access.desc)) {
           return new Field(type, field);
         }
       }
     }
     return null;
+  }
+
+  /** The declaration that the call refers to, or null. */
+  public Method resolve(MethodInsnNode call) {
+    return resolveMethod(call.owner, call.name, call.desc);
   }
 
   /** The declaration that a call naming this owner refers to, or null. */
@@ -181,8 +189,8 @@ public final class Hierarchy {
   }
 
   /**
-   * The application's methods that a call may run directly. Lambdas are not classes, so their
-   * bodies are not among them.
+   * The application's methods that a call may run directly. Until lambdas are lowered to classes,
+   * their bodies are not among them.
    */
   public List<Method> targets(int opcode, String owner, String name, String descriptor) {
     Method resolved = resolveMethod(owner, name, descriptor);
@@ -196,6 +204,24 @@ public final class Hierarchy {
     return targets.stream()
         .filter(m -> m != null && !m.is(ACC_ABSTRACT) && application.contains(m.owner().name))
         .toList();
+  }
+
+  public List<Method> targets(MethodInsnNode call) {
+    return targets(call.getOpcode(), call.owner, call.name, call.desc);
+  }
+
+  /** Whether the JDK may call this method, because it overrides one of the JDK's. */
+  public boolean isCallback(Method method) {
+    if (method.is(ACC_STATIC | ACC_PRIVATE) || method.isConstructor()) {
+      return false;
+    }
+    // A subclass may use an inherited method to implement an interface that only it declares.
+    return subtypes(method.owner().name).stream()
+        .flatMap(subtype -> supertypes(subtype.name).stream())
+        .map(name -> application.contains(name) ? null : find(name))
+        .filter(Objects::nonNull)
+        .map(library -> declared(library, method.node().name, method.node().desc))
+        .anyMatch(inherited -> inherited != null && !inherited.is(ACC_STATIC | ACC_PRIVATE));
   }
 
   private Method mostSpecificInInterfaces(String owner, String name, String descriptor) {

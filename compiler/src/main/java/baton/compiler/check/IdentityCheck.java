@@ -9,7 +9,9 @@ import baton.compiler.application.Method;
 import baton.compiler.check.Operands.Known;
 import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Site;
+import baton.compiler.code.Code;
 import baton.compiler.code.Names;
+import baton.compiler.code.Types;
 import baton.compiler.diagnostics.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,8 +121,7 @@ final class IdentityCheck {
         && call.bsm.getOwner().equals("java/lang/invoke/StringConcatFactory")) {
       Type[] parts = Type.getArgumentTypes(call.desc);
       for (int index = 0; index < parts.length; index++) {
-        if (parts[index].getSort() >= Type.ARRAY
-            && !parts[index].equals(Type.getType(String.class))) {
+        if (Types.isReference(parts[index]) && !parts[index].equals(Code.STRING)) {
           uses.add(new Use(TO_STRING, parts.length - 1 - index));
         }
       }

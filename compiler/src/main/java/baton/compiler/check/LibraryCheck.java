@@ -112,7 +112,7 @@ final class LibraryCheck {
     if (call != null) {
       checkCall(site, call);
     } else if (instruction instanceof FieldInsnNode access) {
-      Field field = hierarchy.resolveField(access.owner, access.name, access.desc);
+      Field field = hierarchy.resolve(access);
       String owner = field == null ? access.owner : field.owner().name;
       if (!application.contains(owner)) {
         report(site, verdictOn(List.of(owner), access.name, ""), owner, access.name);

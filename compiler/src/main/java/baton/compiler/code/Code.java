@@ -178,6 +178,11 @@ public final class Code {
     return add(new MethodInsnNode(fitting, owner.name, name, descriptor, isInterface));
   }
 
+  /** Calls the superclass's method, from a method of that class. */
+  public Code invokeSuper(ClassNode type, String name, String descriptor) {
+    return add(new MethodInsnNode(INVOKESPECIAL, type.superName, name, descriptor));
+  }
+
   /** Calls the one public method of that name that a class of the runtime declares. */
   public Code call(Class<?> owner, String name) {
     MethodInsnNode call =

@@ -1,7 +1,5 @@
 package baton.compiler.code;
 
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
-
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import java.util.ArrayList;
@@ -77,7 +75,7 @@ public final class Flow {
   /** The operands that wait beneath a call's receiver and arguments, lowest first. */
   public List<Slot> pending(MethodInsnNode call) {
     Frame<Slot> frame = before(call);
-    int consumed = Type.getArgumentCount(call.desc) + (call.getOpcode() == INVOKESTATIC ? 0 : 1);
+    int consumed = Instructions.operandCount(call);
     List<Slot> pending = new ArrayList<>();
     for (int i = 0; i < frame.getStackSize() - consumed; i++) {
       pending.add(frame.getStack(i));

@@ -1,14 +1,19 @@
 package baton.compiler.code;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Small ways to read and change a method's instructions. */
@@ -36,6 +41,46 @@ public final class Instructions {
         .filter(
             jump -> jump.getOpcode() == Opcodes.IF_ACMPEQ || jump.getOpcode() == Opcodes.IF_ACMPNE)
         .toList();
+  }
+
+  public static boolean isReturn(AbstractInsnNode instruction) {
+    return instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN;
+  }
+
+  /** Whether control may go on to the next instruction. */
+  public static boolean fallsThrough(AbstractInsnNode instruction) {
+    return switch (instruction.getOpcode()) {
+      case Opcodes.GOTO, Opcodes.ATHROW, Opcodes.TABLESWITCH, Opcodes.LOOKUPSWITCH -> false;
+      default -> !isReturn(instruction);
+    };
+  }
+
+  /** Where a jump or a switch may go. Empty for any other instruction. */
+  public static List<LabelNode> jumpTargets(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case JumpInsnNode jump -> List.of(jump.label);
+      case TableSwitchInsnNode table -> with(table.labels, table.dflt);
+      case LookupSwitchInsnNode lookup -> with(lookup.labels, lookup.dflt);
+      default -> List.of();
+    };
+  }
+
+  private static List<LabelNode> with(List<LabelNode> cases, LabelNode otherwise) {
+    List<LabelNode> all = new ArrayList<>(cases);
+    all.add(otherwise);
+    return all;
+  }
+
+  /** The call's arguments, and its receiver if it has one. */
+  public static int operandCount(MethodInsnNode call) {
+    return Type.getArgumentCount(call.desc) + (call.getOpcode() == Opcodes.INVOKESTATIC ? 0 : 1);
+  }
+
+  /** A new label for each of the method's, as copying its instructions needs. */
+  public static Map<LabelNode, LabelNode> newLabels(MethodNode method) {
+    Map<LabelNode, LabelNode> labels = new IdentityHashMap<>();
+    of(method, LabelNode.class).forEach(label -> labels.put(label, new LabelNode()));
+    return labels;
   }
 
   public static void replace(MethodNode method, AbstractInsnNode old, Code replacement) {

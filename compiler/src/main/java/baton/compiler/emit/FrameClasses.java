@@ -2,6 +2,7 @@ package baton.compiler.emit;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
+import baton.compiler.code.Names;
 import baton.compiler.route.Route;
 import baton.compiler.split.Split;
 import baton.steps.run.Frame;
@@ -17,7 +18,7 @@ public final class FrameClasses {
   private final Application application;
   private final List<FrameClass> classes = new ArrayList<>();
   private final Map<Integer, StackTraceElement> places = new TreeMap<>();
-  private int tailCalls;
+  private int tailCallCount;
 
   public FrameClasses(Application application) {
     this.application = application;
@@ -43,14 +44,14 @@ public final class FrameClasses {
 
   /** A number for the line of a tail call, which has no site. */
   int placeOfTailCall(Method method, Split split) {
-    int key = -1 - tailCalls++;
+    int key = -1 - tailCallCount++;
     addPlace(key, method, split);
     return key;
   }
 
   private void addPlace(int key, Method method, Split split) {
     if (split.line() > 0) {
-      String className = method.owner().name.replace('/', '.');
+      String className = Names.binary(method.owner().name);
       String file = Objects.requireNonNullElse(method.owner().sourceFile, "?");
       places.put(key, new StackTraceElement(className, method.node().name, file, split.line()));
     }

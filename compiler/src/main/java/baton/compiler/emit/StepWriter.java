@@ -9,8 +9,6 @@ import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
-import static org.objectweb.asm.Opcodes.IRETURN;
-import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
@@ -109,10 +107,9 @@ public final class StepWriter {
     String name = original.name + "$resume" + frames.getFirst().site();
     int access = ACC_PUBLIC | ACC_STATIC | ACC_SYNTHETIC;
     MethodNode resume = new MethodNode(access, name, RESUME_DESCRIPTOR, null, null);
-    Map<LabelNode, LabelNode> labels = new IdentityHashMap<>();
-    Instructions.of(original, LabelNode.class).forEach(label -> labels.put(label, new LabelNode()));
+    Map<LabelNode, LabelNode> labels = Instructions.newLabels(original);
     for (AbstractInsnNode instruction : original.instructions) {
-      if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+      if (Instructions.isReturn(instruction)) {
         Code boxed = new Code().box(Type.getReturnType(original.desc)).op(ARETURN);
         resume.instructions.add(boxed.instructions());
       } else {

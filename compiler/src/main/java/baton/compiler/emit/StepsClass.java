@@ -65,7 +65,7 @@ public final class StepsClass {
   }
 
   private static String binaryName(ClassNode type) {
-    return type.name.replace('/', '.');
+    return Names.binary(type.name);
   }
 
   private void defineShell(List<ClassNode> entities) {

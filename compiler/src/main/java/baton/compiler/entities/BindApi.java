@@ -41,7 +41,7 @@ public final class BindApi {
     if (call.getOpcode() != INVOKESTATIC || !hierarchy.isEntity(call.owner)) {
       return false;
     }
-    Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    Method resolved = hierarchy.resolve(call);
     return resolved != null && resolved.owner().name.equals(Hierarchy.ENTITY);
   }
 

@@ -79,7 +79,7 @@ public final class Gates {
     Flow flow = new Flow(method, hierarchy);
     for (MethodInsnNode call : Instructions.calls(method.node())) {
       if (call.getOpcode() != INVOKESTATIC && flow.receiver(call).isThis()) {
-        Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+        Method resolved = hierarchy.resolve(call);
         if (resolved != null && isEntityMethod(resolved)) {
           call.name += Names.BODY;
         }

@@ -4,14 +4,12 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.IFEQ;
-import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 
 import baton.compiler.application.Application;
 import baton.compiler.code.Code;
 import baton.steps.run.Execution;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Makes the application's exceptions skip their stack traces, unless the program is tracing. */
 public final class CheapExceptions {
@@ -26,7 +24,7 @@ public final class CheapExceptions {
           && type.methods.stream().noneMatch(method -> method.name.equals(NAME))) {
         LabelNode skip = new LabelNode();
         Code code = new Code().call(Execution.class, "wantsStackTraces").jump(IFEQ, skip);
-        code.self().add(new MethodInsnNode(INVOKESPECIAL, type.superName, NAME, DESCRIPTOR));
+        code.self().invokeSuper(type, NAME, DESCRIPTOR);
         code.op(ARETURN).add(skip).self().op(ARETURN);
         code.define(type, ACC_PUBLIC | ACC_SYNTHETIC, NAME, DESCRIPTOR);
       }

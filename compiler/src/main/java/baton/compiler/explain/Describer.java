@@ -121,34 +121,32 @@ final class Describer {
     List<Integer> after = new ArrayList<>(flow.successors(index));
     after.addAll(flow.handlers(index));
     String path = Application.sourcePath(method.owner());
-    String[] route = route(split);
     return new MethodSteps.Hop(
         split.line(),
         application.sourceLine(path, split.line()).orElse("").strip(),
         target(split.call()),
         split.callees().stream().flatMap(callee -> written(callee).stream()).distinct().toList(),
         split.saved().stream().map(value -> declaration(method, value)).toList(),
-        route[0],
-        route[1],
+        split.route(),
+        reasonFor(split),
         nextSplits(after, all, flow));
   }
 
-  private String[] route(Split split) {
+  private String reasonFor(Split split) {
     return switch (split.route()) {
-      case Route.Tail() -> new String[] {"tail call", "no frame; the answer goes to the caller"};
-      case Route.Parks(String reason) -> new String[] {"parks", reason};
+      case Route.Tail() -> "no frame; the answer goes to the caller";
+      case Route.Parks(String reason) -> reason;
       case Route.Blocks() ->
-          new String[] {
-            "slow path", "a constructor, or a method too large to split, waits on a parked fiber"
-          };
+          "a constructor, or a method too large to split, waits on a parked fiber";
       case Route.Travels _ -> {
         List<String> unsure =
             split.saved().stream()
                 .filter(value -> !Types.isAlwaysValue(value.slot().type(), application.hierarchy()))
                 .map(LiveValue::name)
                 .toList();
-        String condition = "it parks unless these are small values: " + String.join(", ", unsure);
-        yield new String[] {"travels", unsure.isEmpty() ? "" : condition};
+        yield unsure.isEmpty()
+            ? ""
+            : "it parks unless these are small values: " + String.join(", ", unsure);
       }
     };
   }

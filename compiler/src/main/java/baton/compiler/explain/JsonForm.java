@@ -38,7 +38,7 @@ final class JsonForm {
       json.writeStartObject();
       json.writeNumberField("line", hop.line());
       json.writeStringField("calls", hop.target());
-      json.writeStringField("route", hop.route().split(" ")[0]);
+      json.writeStringField("route", hop.routeName().split(" ")[0]);
       json.writeFieldName("live");
       json.writeArray(hop.live().toArray(String[]::new), 0, hop.live().size());
       writeIndexes(json, "next", hop.next());

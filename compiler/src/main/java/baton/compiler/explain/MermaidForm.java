@@ -41,7 +41,7 @@ final class MermaidForm {
 
   private static String label(MethodSteps.Hop hop) {
     String live = hop.live().isEmpty() ? "" : ": " + escape(String.join(", ", hop.live()));
-    return "line " + hop.line() + ": " + escape(hop.target()) + "<br/>" + hop.route() + live;
+    return "line " + hop.line() + ": " + escape(hop.target()) + "<br/>" + hop.routeName() + live;
   }
 
   private static String escape(String text) {

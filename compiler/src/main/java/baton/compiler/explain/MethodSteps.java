@@ -1,6 +1,7 @@
 package baton.compiler.explain;
 
 import baton.compiler.application.Method;
+import baton.compiler.route.Route;
 import java.util.List;
 
 /**
@@ -33,7 +34,16 @@ record MethodSteps(
       String target,
       List<Method> callees,
       List<String> live,
-      String route,
+      Route route,
       String reason,
-      List<Integer> next) {}
+      List<Integer> next) {
+    String routeName() {
+      return switch (route) {
+        case Route.Tail _ -> "tail call";
+        case Route.Travels _ -> "travels";
+        case Route.Parks _ -> "parks";
+        case Route.Blocks _ -> "slow path";
+      };
+    }
+  }
 }

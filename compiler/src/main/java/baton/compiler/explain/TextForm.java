@@ -1,13 +1,15 @@
 package baton.compiler.explain;
 
+import baton.compiler.route.Route;
+
 /** A method's steps as text. */
 final class TextForm {
   private TextForm() {}
 
   static String of(MethodSteps method) {
     StringBuilder text = new StringBuilder(method.name());
-    int steps =
-        1 + (int) method.hops().stream().filter(h -> !h.route().equals("tail call")).count();
+    long steps =
+        1 + method.hops().stream().filter(hop -> !(hop.route() instanceof Route.Tail)).count();
     text.append(method.isWorkflow() ? " (workflow): " : ": ");
     text.append(steps).append(steps == 1 ? " step" : " steps");
     text.append(method.hops().isEmpty() ? ", no remote calls\n" : "\n");
@@ -24,7 +26,7 @@ final class TextForm {
       }
       text.append("      live:  ");
       text.append(hop.live().isEmpty() ? "nothing" : String.join(", ", hop.live()));
-      text.append("\n      route: ").append(hop.route());
+      text.append("\n      route: ").append(hop.routeName());
       text.append(hop.reason().isEmpty() ? "" : " (" + hop.reason() + ")").append('\n');
     }
     return text.toString();

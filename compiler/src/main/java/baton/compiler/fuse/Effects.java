@@ -56,7 +56,7 @@ final class Effects {
     return call.owner.equals("java/util/List")
         || (formulaOf(call, false) instanceof MethodNode formula
             && Instructions.of(formula, InsnNode.class).stream()
-                .filter(Effects::isReturn)
+                .filter(Instructions::isReturn)
                 .allMatch(exit -> makesImmutableList(exit.getPrevious())));
   }
 
@@ -112,14 +112,14 @@ final class Effects {
   }
 
   private boolean isQuery(MethodInsnNode call) {
-    Method callee = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    Method callee = hierarchy.resolve(call);
     return callee != null && QUERIES.contains(callee.owner().name + "." + call.name);
   }
 
   /** The only method that the call can run, if that computes its way to a return. Else null. */
   private MethodNode formulaOf(MethodInsnNode call, boolean isOnThis) {
-    Method declared = hierarchy.resolveMethod(call.owner, call.name, call.desc);
-    List<Method> targets = hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc);
+    Method declared = hierarchy.resolve(call);
+    List<Method> targets = hierarchy.targets(call);
     boolean mayCross =
         call.getOpcode() != INVOKESTATIC && !isOnThis && hierarchy.mayBeEntity(call.owner);
     if (targets.size() != 1 || mayCross || mayRunTheJdk(call, declared)) {
@@ -155,15 +155,12 @@ final class Effects {
               && each instanceof FieldInsnNode field
               && field.getOpcode() == PUTFIELD
               && field.owner.equals(method.owner().name);
-      if (loops || !(isReturn(each) || setsComponent || of(each, false) != Effect.ANY)) {
+      if (loops
+          || !(Instructions.isReturn(each) || setsComponent || of(each, false) != Effect.ANY)) {
         return false;
       }
     }
     return code.size() > 0 && method.node().tryCatchBlocks.isEmpty();
-  }
-
-  private static boolean isReturn(AbstractInsnNode instruction) {
-    return instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN;
   }
 
   private static boolean takesPlainValues(String descriptor) {

@@ -148,7 +148,7 @@ final class FusionFinder {
         return false;
       }
     }
-    Method callee = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    Method callee = hierarchy.resolve(call);
     return callee != null
         && application.contains(callee.owner().name)
         && hierarchy.isEntity(callee.owner().name);

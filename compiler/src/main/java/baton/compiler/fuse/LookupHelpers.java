@@ -14,7 +14,6 @@ import baton.compiler.code.Types;
 import baton.compiler.remote.RemoteCalls;
 import baton.steps.run.Entities;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,9 +81,7 @@ final class LookupHelpers {
     Method helper = target(call);
     if (copied.add(helper)) {
       MethodNode original = helper.node();
-      Map<LabelNode, LabelNode> labels = new IdentityHashMap<>();
-      Instructions.of(original, LabelNode.class)
-          .forEach(label -> labels.put(label, new LabelNode()));
+      Map<LabelNode, LabelNode> labels = Instructions.newLabels(original);
       Code code = new Code();
       original.instructions.forEach(instruction -> code.add(instruction.clone(labels)));
       MethodNode copy =
@@ -102,8 +99,6 @@ final class LookupHelpers {
   }
 
   private Method target(MethodInsnNode call) {
-    return application.contains(call.owner)
-        ? application.hierarchy().resolveMethod(call.owner, call.name, call.desc)
-        : null;
+    return application.contains(call.owner) ? application.hierarchy().resolve(call) : null;
   }
 }

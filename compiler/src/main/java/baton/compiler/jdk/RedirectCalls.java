@@ -72,7 +72,7 @@ public final class RedirectCalls {
   }
 
   private void redirectSuperCall(MethodNode method, MethodInsnNode call) {
-    Method declared = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    Method declared = hierarchy.resolve(call);
     if (declared == null || !declared.owner().name.equals(Hierarchy.OBJECT)) {
       return;
     } else if (call.name.equals("equals")) {
@@ -97,7 +97,7 @@ public final class RedirectCalls {
       return !call.owner.equals("java/lang/String");
     }
     return Type.getReturnType(call.desc).equals(Type.getReturnType(replacement.descriptor))
-        && hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc).isEmpty();
+        && hierarchy.targets(call).isEmpty();
   }
 
   /** Puts the arguments of {@code Set.of} or {@code Map.of} in one array. */

@@ -37,7 +37,7 @@ public final class LowerFieldAccess {
       for (FieldInsnNode access : accesses) {
         boolean writes = access.getOpcode() == PUTFIELD;
         if (!flow.operand(access, writes ? 1 : 0).isThis()) {
-          Field field = hierarchy.resolveField(access.owner, access.name, access.desc);
+          Field field = hierarchy.resolve(access);
           MethodNode accessor = accessor(field, writes, hierarchy);
           Code call = new Code().invoke(INVOKEVIRTUAL, field.owner(), accessor.name, accessor.desc);
           Instructions.replace(method.node(), access, call);

@@ -17,7 +17,9 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Types;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -33,23 +35,23 @@ public final class LowerLambdas {
   private LowerLambdas() {}
 
   public static void run(Application application) {
-    for (ClassNode host : application.classes()) {
-      host.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
-      int count = 0;
-      java.util.Map<String, Integer> countsByPlace = new java.util.HashMap<>();
-      for (MethodNode method : List.copyOf(host.methods)) {
-        for (InvokeDynamicInsnNode site : Instructions.of(method, InvokeDynamicInsnNode.class)) {
-          if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
-            MethodNode target = staticTarget(new Method(host, method), site, count);
-            count++;
-            // Stored lambdas are known by name, so a change to one method must not rename
-            // another's.
-            String place = enclosingName(method);
-            String name = place + "$" + countsByPlace.merge(place, 1, Integer::sum);
-            LambdaClass lambda = new LambdaClass(host, name, site, target);
-            application.add(lambda.node());
-            Instructions.replace(method, site, lambda.callToMake());
-          }
+    application.classes().forEach(host -> lowerIn(host, application));
+  }
+
+  private static void lowerIn(ClassNode host, Application application) {
+    host.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
+    int siteCount = 0;
+    // Stored lambdas are known by name, so a change to one method must not rename another's.
+    Map<String, Integer> countsByMethod = new HashMap<>();
+    for (MethodNode method : List.copyOf(host.methods)) {
+      for (InvokeDynamicInsnNode site : Instructions.of(method, InvokeDynamicInsnNode.class)) {
+        if (site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
+          MethodNode target = staticTarget(new Method(host, method), site, siteCount++);
+          String place = enclosingName(method);
+          String name = place + "$" + countsByMethod.merge(place, 1, Integer::sum);
+          LambdaClass lambda = new LambdaClass(host, name, site, target);
+          application.add(lambda.node());
+          Instructions.replace(method, site, lambda.callToMake());
         }
       }
     }

@@ -26,15 +26,15 @@ record Charge(Method method) {
   static final Charge FLOW_CAUGHT = named("Flow.caught", 1);
 
   /** Finds {@code Class.method}, so that a wrong name fails here and not in compiled code. */
-  static Charge named(String name, int operands) {
+  static Charge named(String name, int operandCount) {
     String[] parts = name.split("\\.");
     try {
       return Arrays.stream(Class.forName(PACKAGE.replace('/', '.') + parts[0]).getMethods())
           .filter(method -> method.getName().equals(parts[1]))
           .map(Charge::new)
-          .filter(charge -> charge.operandTypes().size() == operands)
+          .filter(charge -> charge.operandTypes().size() == operandCount)
           .findFirst()
-          .orElseThrow(() -> new IllegalStateException("no charge " + name + "/" + operands));
+          .orElseThrow(() -> new IllegalStateException("no charge " + name + "/" + operandCount));
     } catch (ClassNotFoundException e) {
       throw new IllegalStateException("no charge " + name, e);
     }

@@ -3,10 +3,8 @@ package baton.compiler.meter;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.ICONST_1;
-import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.ISUB;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
-import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
@@ -67,7 +65,7 @@ public final class DepthMeter {
       method.instructions.insert(handler, depth(restore, PUTFIELD).instructions());
     }
     for (InsnNode instruction : Instructions.of(method, InsnNode.class)) {
-      if (counts && instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+      if (counts && Instructions.isReturn(instruction)) {
         Code lower = new Code().execution().load(Type.INT_TYPE, levelSlot).op(ICONST_1, ISUB);
         method.instructions.insertBefore(instruction, depth(lower, PUTFIELD).instructions());
       }

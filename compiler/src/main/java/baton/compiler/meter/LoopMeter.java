@@ -1,13 +1,11 @@
 package baton.compiler.meter;
 
-import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.ILOAD;
-import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.ISTORE;
-import static org.objectweb.asm.Opcodes.RETURN;
 
+import baton.compiler.code.Instructions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,12 +37,12 @@ final class LoopMeter {
   private final List<List<Integer>> successors = new ArrayList<>();
   private final List<List<Integer>> predecessors = new ArrayList<>();
   private final BitSet inLoop = new BitSet();
-  private final int counter;
+  private final int counterSlot;
 
   private LoopMeter(MethodNode code) {
     this.code = code;
     this.instructions = code.instructions.toArray();
-    this.counter = code.maxLocals;
+    this.counterSlot = code.maxLocals;
     for (int index = 0; index < instructions.length; index++) {
       successors.add(new ArrayList<>());
       predecessors.add(new ArrayList<>());
@@ -68,7 +66,7 @@ final class LoopMeter {
 
   private void findLoops() {
     for (int index = 0; index < instructions.length; index++) {
-      for (LabelNode target : targetsOf(instructions[index])) {
+      for (LabelNode target : Instructions.jumpTargets(instructions[index])) {
         link(index, indexOf.get(target));
       }
       if (fallsThrough(index)) {
@@ -93,11 +91,11 @@ final class LoopMeter {
     AbstractInsnNode instruction = instructions[index];
     if (inLoop.get(index) && jumpsBack(index)) {
       InsnList turn = Charge.FLOW_TURN.call();
-      turn.insert(new VarInsnNode(ILOAD, counter));
-      turn.add(new VarInsnNode(ISTORE, counter));
+      turn.insert(new VarInsnNode(ILOAD, counterSlot));
+      turn.add(new VarInsnNode(ISTORE, counterSlot));
       code.instructions.insertBefore(instruction, turn);
     }
-    if (inLoop.get(index) && isReturn(instruction)) {
+    if (inLoop.get(index) && Instructions.isReturn(instruction)) {
       code.instructions.insertBefore(instruction, pay());
     }
     if (fallsThrough(index)) {
@@ -127,14 +125,14 @@ final class LoopMeter {
 
   private InsnList pay() {
     InsnList pay = Charge.FLOW_LEAVE_LOOP.call();
-    pay.insert(new VarInsnNode(ILOAD, counter));
+    pay.insert(new VarInsnNode(ILOAD, counterSlot));
     return pay;
   }
 
   private InsnList reset() {
     InsnList reset = new InsnList();
     reset.add(new InsnNode(ICONST_0));
-    reset.add(new VarInsnNode(ISTORE, counter));
+    reset.add(new VarInsnNode(ISTORE, counterSlot));
     return reset;
   }
 
@@ -157,32 +155,12 @@ final class LoopMeter {
   }
 
   private boolean jumpsBack(int index) {
-    return targetsOf(instructions[index]).stream().anyMatch(label -> indexOf.get(label) < index);
+    return Instructions.jumpTargets(instructions[index]).stream()
+        .anyMatch(label -> indexOf.get(label) < index);
   }
 
   private boolean fallsThrough(int index) {
-    AbstractInsnNode instruction = instructions[index];
-    return index + 1 < instructions.length
-        && instruction.getOpcode() != GOTO
-        && instruction.getOpcode() != ATHROW
-        && !isReturn(instruction)
-        && !(instruction instanceof TableSwitchInsnNode)
-        && !(instruction instanceof LookupSwitchInsnNode);
-  }
-
-  private static boolean isReturn(AbstractInsnNode instruction) {
-    return instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN;
-  }
-
-  private static List<LabelNode> targetsOf(AbstractInsnNode instruction) {
-    List<LabelNode> targets = new ArrayList<>();
-    retarget(
-        instruction,
-        target -> {
-          targets.add(target);
-          return target;
-        });
-    return targets;
+    return index + 1 < instructions.length && Instructions.fallsThrough(instructions[index]);
   }
 
   private static void retarget(AbstractInsnNode instruction, UnaryOperator<LabelNode> change) {

@@ -1,7 +1,5 @@
 package baton.compiler.meter;
 
-import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GOTO;
 
@@ -73,19 +71,7 @@ public final class Meters {
         return true;
       }
     }
-    return isCalledByLibrary(method);
-  }
-
-  private boolean isCalledByLibrary(Method method) {
-    return !method.is(ACC_STATIC | ACC_PRIVATE)
-        && application.hierarchy().supertypes(method.owner().name).stream()
-            .filter(type -> !application.contains(type))
-            .anyMatch(
-                type ->
-                    application
-                            .hierarchy()
-                            .resolveMethod(type, method.node().name, method.node().desc)
-                        != null);
+    return application.hierarchy().isCallback(method);
   }
 
   /** Guards go after all the code: javac lets a finally block's range cover its own handler. */

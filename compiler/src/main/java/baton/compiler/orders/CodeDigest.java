@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.*;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.code.Names;
 import baton.steps.upgrade.Orders.Meaning;
 import java.util.*;
 import org.objectweb.asm.Type;
@@ -93,7 +94,7 @@ final class CodeDigest {
   private void addKey(String className) {
     ClassNode type = application.find(className);
     if (type != null && (type.access & ACC_ENUM) != 0) {
-      enums.add(className.replace('/', '.'));
+      enums.add(Names.binary(className));
     } else if (type != null && hierarchy.isSubtype(className, "java/lang/Comparable")) {
       hierarchy.subtypes(className).forEach(this::addComparing);
     }
@@ -139,8 +140,7 @@ final class CodeDigest {
     boolean isOfEnum = owner != null && (owner.access & ACC_ENUM) != 0;
     boolean isEnumConstant = isOfEnum && access.desc.equals("L" + access.owner + ";");
     if (owner != null && access.getOpcode() == GETSTATIC && !isEnumConstant) {
-      addConstant(
-          hierarchy.resolveField(access.owner, access.name, access.desc).owner(), access.name);
+      addConstant(hierarchy.resolve(access).owner(), access.name);
     } else if (isOfEnum && access.getOpcode() == GETFIELD) {
       addConstant(owner, null);
     }
@@ -149,7 +149,7 @@ final class CodeDigest {
   private void addCall(MethodInsnNode call) {
     List<Method> targets =
         application.contains(call.owner) || call.name.equals("compareTo")
-            ? hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc)
+            ? hierarchy.targets(call)
             : List.of();
     targets.forEach(this::add);
     if (targets.isEmpty() || !application.contains(call.owner)) {

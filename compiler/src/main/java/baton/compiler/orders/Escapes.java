@@ -30,7 +30,7 @@ final class Escapes {
     for (Method method : application.methods()) {
       for (FieldInsnNode read : Instructions.of(method.node(), FieldInsnNode.class)) {
         if ((read.getOpcode() == GETFIELD || read.getOpcode() == GETSTATIC)
-            && field.equals(hierarchy.resolveField(read.owner, read.name, read.desc))
+            && field.equals(hierarchy.resolve(read))
             && from(method, read)) {
           return true;
         }
@@ -95,11 +95,7 @@ final class Escapes {
         && application.methods().stream()
             .flatMap(caller -> Instructions.calls(caller.node()).stream())
             .filter(call -> call.name.equals(method.node().name))
-            .noneMatch(
-                call ->
-                    hierarchy
-                        .targets(call.getOpcode(), call.owner, call.name, call.desc)
-                        .contains(method));
+            .noneMatch(call -> hierarchy.targets(call).contains(method));
   }
 
   /** A sorted collection that is made from another takes its comparator too. */

@@ -9,6 +9,7 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Flow;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.Names;
 import baton.steps.upgrade.Orders;
 import baton.steps.upgrade.Orders.Meaning;
 import baton.steps.upgrade.Orders.Source;
@@ -50,11 +51,12 @@ public final class SortOrders {
     if (hierarchy.isSubtype(type.name, COMPARATOR)) {
       addComparator(type);
     } else if (hierarchy.isSubtype(type.name, "java/lang/Comparable")) {
-      meanings.put(nameOf(type.name), new CodeDigest(application).addComparing(type).finish());
+      meanings.put(
+          Names.binary(type.name), new CodeDigest(application).addComparing(type).finish());
     }
     for (FieldNode field : type.fields) {
       if ((field.access & ACC_STATIC) != 0 && mayCompare(Type.getType(field.desc))) {
-        String name = nameOf(type.name) + "." + field.name;
+        String name = Names.binary(type.name) + "." + field.name;
         meanings.put(name, new CodeDigest(application).addConstant(type, field.name).finish());
         comparators.add(name);
       }
@@ -62,8 +64,8 @@ public final class SortOrders {
   }
 
   private void addComparator(ClassNode type) {
-    meanings.put(nameOf(type.name), new CodeDigest(application).addComparing(type).finish());
-    comparators.add(nameOf(type.name));
+    meanings.put(Names.binary(type.name), new CodeDigest(application).addComparing(type).finish());
+    comparators.add(Names.binary(type.name));
   }
 
   /**
@@ -100,11 +102,11 @@ public final class SortOrders {
     AbstractInsnNode allocation = new Flow(method, hierarchy).receiver(call).allocation();
     if (allocation == null) { // It is the call of super(...) in a subclass.
       AbstractInsnNode first = method.node().instructions.getFirst();
-      return Optional.of(sourceOf(nameOf(method.owner().name), "", method, first, call));
+      return Optional.of(sourceOf(Names.binary(method.owner().name), "", method, first, call));
     }
     String standIn = call.owner.replace("java/util/", "baton.steps.util.");
     if (onlyHolderOf(call) instanceof Field holder) {
-      String name = nameOf(holder.owner().name) + "." + holder.node().name;
+      String name = Names.binary(holder.owner().name) + "." + holder.node().name;
       return holder.is(ACC_STATIC)
           ? Optional.empty()
           : Optional.of(sourceOf(standIn, name, method, allocation, call));
@@ -120,7 +122,7 @@ public final class SortOrders {
         || (store.getOpcode() != PUTFIELD && store.getOpcode() != PUTSTATIC)) {
       return null;
     }
-    Field field = hierarchy.resolveField(store.owner, store.name, store.desc);
+    Field field = hierarchy.resolve(store);
     // The check meets the contents of a type variable at whichever field fills that variable in.
     boolean isOfTypeVariable = String.valueOf(field.node().signature).startsWith("T");
     return isOfTypeVariable || escapes.from(field) ? null : field;
@@ -152,10 +154,10 @@ public final class SortOrders {
         parts.addAll(comparators);
         mayBeNatural = true;
       } else if (at instanceof FieldInsnNode constant && constant.getOpcode() == GETSTATIC) {
-        addIfKnown(nameOf(constant.owner) + "." + constant.name, parts);
-        addIfKnown(nameOf(constant.owner), parts);
+        addIfKnown(Names.binary(constant.owner) + "." + constant.name, parts);
+        addIfKnown(Names.binary(constant.owner), parts);
       } else if (at instanceof MethodInsnNode call) {
-        addIfKnown(nameOf(call.owner), parts);
+        addIfKnown(Names.binary(call.owner), parts);
         mayBeNatural |= call.name.matches("naturalOrder|reverseOrder|identity");
         for (Method helper : helpersOf(call)) {
           AbstractInsnNode start = helper.node().instructions.getFirst();
@@ -179,8 +181,9 @@ public final class SortOrders {
   }
 
   private List<Method> helpersOf(MethodInsnNode call) {
-    return mayCompare(Type.getReturnType(call.desc)) && !comparators.contains(nameOf(call.owner))
-        ? hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc)
+    return mayCompare(Type.getReturnType(call.desc))
+            && !comparators.contains(Names.binary(call.owner))
+        ? hierarchy.targets(call)
         : List.of();
   }
 
@@ -188,9 +191,5 @@ public final class SortOrders {
     if (comparators.contains(name)) {
       parts.add(name);
     }
-  }
-
-  private static String nameOf(String internalName) {
-    return internalName.replace('/', '.');
   }
 }

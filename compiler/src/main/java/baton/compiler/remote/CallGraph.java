@@ -1,7 +1,5 @@
 package baton.compiler.remote;
 
-import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.application.Application;
@@ -12,7 +10,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -34,23 +31,7 @@ public final class CallGraph {
   public List<Method> targets(MethodInsnNode call) {
     return targets.computeIfAbsent(
         new Signature(call.getOpcode(), call.owner, call.name, call.desc),
-        _ -> hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc));
-  }
-
-  /** Whether the JDK may call this method, because it overrides one of the JDK's. */
-  public boolean isCallback(Method method) {
-    if (method.is(ACC_STATIC | ACC_PRIVATE) || method.isConstructor()) {
-      return false;
-    }
-    // A subclass may use an inherited method to implement an interface that only it declares.
-    return hierarchy.subtypes(method.owner().name).stream()
-        .flatMap(subtype -> hierarchy.supertypes(subtype.name).stream())
-        .filter(supertype -> !application.contains(supertype))
-        .map(hierarchy::find)
-        .filter(Objects::nonNull)
-        .flatMap(supertype -> supertype.methods.stream())
-        .filter(inherited -> (inherited.access & (ACC_STATIC | ACC_PRIVATE)) == 0)
-        .anyMatch(m -> m.name.equals(method.node().name) && m.desc.equals(method.node().desc));
+        _ -> hierarchy.targets(call));
   }
 
   /** Whether the instruction may run JDK code that is given a way to call the application. */
@@ -61,7 +42,7 @@ public final class CallGraph {
     if (!(instruction instanceof MethodInsnNode call)) {
       return false;
     }
-    Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    Method resolved = hierarchy.resolve(call);
     String declarer = resolved == null ? call.owner : resolved.owner().name;
     if (application.contains(declarer) || isInert(declarer) || call.owner.startsWith("[")) {
       return false;

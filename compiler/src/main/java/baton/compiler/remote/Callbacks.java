@@ -55,7 +55,7 @@ public final class Callbacks {
 
   private Set<MethodNode> wrapAll() {
     application.methods().stream()
-        .filter(method -> remote.maySuspend(method) && remote.graph().isCallback(method))
+        .filter(method -> remote.maySuspend(method) && hierarchy.isCallback(method))
         .forEach(callbacks::add);
     List<MethodInsnNode> superCalls = new ArrayList<>();
     for (Method method : application.methods()) {
@@ -80,7 +80,7 @@ public final class Callbacks {
   }
 
   private void goThroughDispatcher(MethodNode caller, MethodInsnNode call) {
-    Method resolved = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    Method resolved = hierarchy.resolve(call);
     if (resolved.is(ACC_PUBLIC)) {
       MethodNode dispatcher =
           dispatchers.computeIfAbsent(

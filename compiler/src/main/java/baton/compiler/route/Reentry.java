@@ -52,7 +52,7 @@ final class Reentry {
     for (AbstractInsnNode instruction : Instructions.of(method.node(), AbstractInsnNode.class)) {
       mask |= maskOf(instruction);
     }
-    if (mask != old && remote.graph().isCallback(method)) {
+    if (mask != old && hierarchy.isCallback(method)) {
       callbackMask |= mask;
     }
     masks.put(method.node(), mask);

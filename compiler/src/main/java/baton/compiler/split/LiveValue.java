@@ -10,7 +10,7 @@ import baton.compiler.code.Slot;
  */
 public record LiveValue(String name, Slot slot, int local) {
   /** It waits on the operand stack, like {@code total} in {@code total + seat.price()}. */
-  public static final int OPERAND = -1;
+  static final int OPERAND = -1;
 
   public boolean isOperand() {
     return local == OPERAND;

@@ -154,7 +154,7 @@ public final class ArrayBarriers {
   }
 
   private boolean isOwn(MethodInsnNode call) {
-    Method declared = application.hierarchy().resolveMethod(call.owner, call.name, call.desc);
+    Method declared = application.hierarchy().resolve(call);
     return declared == null || application.contains(declared.owner().name);
   }
 

@@ -1,6 +1,5 @@
 package baton.compiler.state;
 
-import static baton.compiler.state.FieldBarriers.superCall;
 import static org.objectweb.asm.Opcodes.*;
 
 import baton.compiler.application.Hierarchy;
@@ -107,12 +106,12 @@ public final class Codecs {
     root.interfaces.add(Type.getInternalName(CodedThrowable.class));
     String message = "()Ljava/lang/String;";
     String cause = "()L" + THROWABLE + ";";
-    Code code = new Code().self().add(superCall(root, "getMessage", message)).op(ARETURN);
+    Code code = new Code().self().invokeSuper(root, "getMessage", message).op(ARETURN);
     code.define(root, ACCESS, "batonMessage", message);
-    code = new Code().self().add(superCall(root, "getCause", cause)).op(ARETURN);
+    code = new Code().self().invokeSuper(root, "getCause", cause).op(ARETURN);
     code.define(root, ACCESS, "batonCause", cause);
     code = new Code().self().load(Code.OBJECT, 1);
-    code.add(superCall(root, "initCause", "(L" + THROWABLE + ";)L" + THROWABLE + ";")).op(RETURN);
+    code.invokeSuper(root, "initCause", "(L" + THROWABLE + ";)L" + THROWABLE + ";").op(RETURN);
     code.define(root, ACCESS, "batonCause", "(L" + THROWABLE + ";)V");
   }
 
@@ -138,8 +137,8 @@ public final class Codecs {
     Code write = new Code();
     Code read = new Code();
     if (classes.firstSlotOf(type) > 0) {
-      write.self().load(Code.OBJECT, 1).add(superCall(type, "writeFields", WRITE));
-      read.self().load(Code.OBJECT, 1).add(superCall(type, "readFields", READ));
+      write.self().load(Code.OBJECT, 1).invokeSuper(type, "writeFields", WRITE);
+      read.self().load(Code.OBJECT, 1).invokeSuper(type, "readFields", READ);
     }
     for (FieldNode field : classes.fieldsOf(type)) {
       field.access &= ~ACC_FINAL;

@@ -54,7 +54,7 @@ public final class FieldBarriers {
     Flow flow = method.isConstructor() && !writes.isEmpty() ? new Flow(method, hierarchy) : null;
     int initialised = flow == null ? 0 : indexOfSuperCall(method, flow);
     for (FieldInsnNode write : writes) {
-      Field field = hierarchy.resolveField(write.owner, write.name, write.desc);
+      Field field = hierarchy.resolve(write);
       boolean isTooEarly =
           flow != null && flow.indexOf(write) < initialised && flow.operand(write, 1).isThis();
       if (field != null
@@ -107,11 +107,8 @@ public final class FieldBarriers {
   }
 
   private void overrideIfInherited(ClassNode root, Code code, String name, String descriptor) {
-    if (hierarchy
-        .resolveMethod(root.name, name, descriptor)
-        .owner()
-        .name
-        .equals(Hierarchy.OBJECT)) {
+    Method inherited = hierarchy.resolveMethod(root.name, name, descriptor);
+    if (inherited.owner().name.equals(Hierarchy.OBJECT)) {
       code.define(root, ACCESS, name, descriptor);
     }
   }
@@ -122,13 +119,10 @@ public final class FieldBarriers {
       return;
     }
     int firstSlot = classes.firstSlotOf(type);
-    boolean parentHasSlots =
-        firstSlot > 0
-            || type.superName.startsWith("baton/steps/")
-            || classes.libraryBase(type).startsWith("baton/steps/");
+    boolean parentHasSlots = firstSlot > 0 || classes.libraryBase(type).startsWith("baton/steps/");
     Code save = new Code();
     if (firstSlot > 0) {
-      save.self().load(Code.OBJECT, 1).add(superCall(type, "saveFields", SAVE));
+      save.self().load(Code.OBJECT, 1).invokeSuper(type, "saveFields", SAVE);
     }
     for (int i = 0; i < fields.size(); i++) {
       defineSetter(type, fields.get(i), firstSlot + i);
@@ -186,13 +180,9 @@ public final class FieldBarriers {
     code.add(inherited);
     if (parentHasSlots) {
       code.self().loadAll(Type.getArgumentTypes(RESTORE), 1);
-      code.add(superCall(type, "batonRestore", RESTORE));
+      code.invokeSuper(type, "batonRestore", RESTORE);
     }
     code.op(RETURN).define(type, ACCESS, "batonRestore", RESTORE);
-  }
-
-  static MethodInsnNode superCall(ClassNode type, String name, String descriptor) {
-    return new MethodInsnNode(INVOKESPECIAL, type.superName, name, descriptor);
   }
 
   private static Code toBits(Code code, Type type) {

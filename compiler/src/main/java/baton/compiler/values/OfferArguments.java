@@ -1,7 +1,5 @@
 package baton.compiler.values;
 
-import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.application.Application;
@@ -38,8 +36,7 @@ public final class OfferArguments {
     hierarchy = application.hierarchy();
     for (Method method : application.methods()) {
       for (MethodInsnNode call : Instructions.calls(method.node())) {
-        List<Method> targets =
-            hierarchy.targets(call.getOpcode(), call.owner, call.name, call.desc);
+        List<Method> targets = hierarchy.targets(call);
         Site site = new Site(method, call, targets);
         sites.add(site);
         targets.forEach(each -> callers.computeIfAbsent(each, _ -> new ArrayList<>()).add(site));
@@ -115,7 +112,7 @@ public final class OfferArguments {
       return known == null || known;
     }
     boolean owns =
-        !isCalledByLibrary(method)
+        !hierarchy.isCallback(method)
             && callers.getOrDefault(method, List.of()).stream()
                 .allMatch(site -> letsGoOfAll(site, assumed));
     if (isOutermost || !owns) {
@@ -125,25 +122,13 @@ public final class OfferArguments {
   }
 
   private boolean letsGoOfAll(Site site, Set<Method> assumed) {
-    int count =
-        Type.getArgumentCount(site.call.desc) + (site.call.getOpcode() == INVOKESTATIC ? 0 : 1);
+    int count = Instructions.operandCount(site.call);
     for (int depth = 0; depth < count; depth++) {
       if (regionsOf(site.caller).isMutable(site.call, depth) && !letsGo(site, depth, assumed)) {
         return false;
       }
     }
     return true;
-  }
-
-  private boolean isCalledByLibrary(Method method) {
-    return !method.is(ACC_STATIC | ACC_PRIVATE)
-        && !method.isConstructor()
-        && hierarchy.subtypes(method.owner().name).stream()
-            .flatMap(type -> hierarchy.supertypes(type.name).stream())
-            .filter(type -> type.startsWith("java/"))
-            .anyMatch(
-                type ->
-                    hierarchy.resolveMethod(type, method.node().name, method.node().desc) != null);
   }
 
   /** The arguments of a client's call are read from JSON, so they share nothing. */

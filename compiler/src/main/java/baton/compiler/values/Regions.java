@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.*;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Flow;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.Origins;
 import baton.compiler.code.Slot;
 import baton.compiler.code.Types;
@@ -174,8 +175,7 @@ final class Regions {
 
   private static int operandCount(AbstractInsnNode instruction) {
     return switch (instruction) {
-      case MethodInsnNode call ->
-          Type.getArgumentCount(call.desc) + (call.getOpcode() == INVOKESTATIC ? 0 : 1);
+      case MethodInsnNode call -> Instructions.operandCount(call);
       case InvokeDynamicInsnNode call ->
           Types.isScalar(Type.getReturnType(call.desc)) ? 0 : Type.getArgumentCount(call.desc);
       default ->

@@ -32,9 +32,10 @@ import java.util.stream.Collectors;
  * Runs one application's requests in every mode side by side. After each request, the modes must
  * have the same reply as each other, and the same reply and state as the uncompiled classes.
  */
-public final class Comparison {
+final class Comparison {
   private static final String LIMIT_EXCEEDED = "baton.LimitExceeded";
   private static final String UNSUPPORTED = "baton.Unsupported";
+  private static final int MOST_DIFFERENCES = 20;
   private static final long FIRST_TIME_MILLIS = 1_800_000_000_000L;
 
   /** Rewinding repeats an endless loop many times, so it gets a shorter end. */
@@ -63,7 +64,7 @@ public final class Comparison {
   }
 
   /** Tells {@code progress} what it is about to run, for the sake of a run that never ends. */
-  public static Report run(Subject subject, Effort effort, Consumer<String> progress) {
+  static Report run(Subject subject, Effort effort, Consumer<String> progress) {
     Program program;
     try {
       progress.accept("compiling");
@@ -86,7 +87,7 @@ public final class Comparison {
         failed != null;
         failed = runAll(trials, differences)) {
       Call call = failed.call();
-      if (failed == trials.getFirst() || differences.size() > 20) {
+      if (failed == trials.getFirst() || differences.size() > MOST_DIFFERENCES) {
         break;
       }
       trials.removeIf(trial -> trial.call().equals(call));

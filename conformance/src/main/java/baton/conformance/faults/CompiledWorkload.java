@@ -22,14 +22,14 @@ import java.util.function.Predicate;
 /**
  * One seed's requests: an on-sale or a tangle of conflicts, with marks of the release among them.
  */
-public final class CompiledWorkload implements Workload {
+final class CompiledWorkload implements Workload {
   private static final String MARK_KEYS = "ab";
 
   private final List<BothForms> releases;
   private final List<Request> requests = new ArrayList<>();
   private final List<Submission.Call> calls;
 
-  public CompiledWorkload(long seed) {
+  CompiledWorkload(long seed) {
     SplittableRandom random = new SplittableRandom(~seed);
     boolean isOnSale = random.nextBoolean();
     releases = isOnSale ? Releases.TICKETS : Releases.TANGLE;
@@ -87,7 +87,8 @@ public final class CompiledWorkload implements Workload {
       var actual = releases.getFirst().describe(stored);
       if (!actual.equals(expected)) {
         throw new AssertionError(
-            "the disks differ from the serial run: " + StateText.difference(expected, actual));
+            "the disks differ from the serial run at "
+                + StateText.difference(expected, actual).orElseThrow());
       }
     }
   }

@@ -1,11 +1,10 @@
 package baton.conformance.faults;
 
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.corpus.Resources;
 import baton.conformance.schedule.BothForms;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ final class Releases {
   private static final int RELEASE_COUNT = 2;
 
   static final List<BothForms> TICKETS = of(example("kestrel"));
-  static final List<BothForms> TANGLE = of(List.of(resource("/schedule/Tangle.java")));
+  static final List<BothForms> TANGLE = of(List.of(Resources.text("schedule/Tangle.java")));
 
   private Releases() {}
 
@@ -30,7 +29,7 @@ final class Releases {
 
   private static BothForms compile(List<String> sources, int release) {
     List<String> all = new ArrayList<>(sources);
-    all.add(resource("/faults/Edition.java").replace("RELEASE_NUMBER", "" + release));
+    all.add(Resources.text("faults/Edition.java").replace("RELEASE_NUMBER", "" + release));
     return BothForms.of(ApplicationReader.fromSources(all.toArray(String[]::new)));
   }
 
@@ -44,14 +43,6 @@ final class Releases {
         sources.add(Files.readString(file));
       }
       return sources;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static String resource(String name) {
-    try (InputStream in = Releases.class.getResourceAsStream(name)) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

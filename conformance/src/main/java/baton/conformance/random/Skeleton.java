@@ -1,9 +1,6 @@
 package baton.conformance.random;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import baton.conformance.corpus.Resources;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -17,7 +14,9 @@ record Skeleton(String text, Map<Character, List<Rule>> grammar) {
   private static final Pattern PARAMETER = Pattern.compile("@(\\w):(\\w+)");
 
   static Skeleton load(String programFile, String grammarFile) {
-    return new Skeleton(resource(programFile), Rule.bySymbol(resource(grammarFile)));
+    return new Skeleton(
+        Resources.text("random/" + programFile),
+        Rule.bySymbol(Resources.text("random/" + grammarFile)));
   }
 
   String fill(RandomGenerator random) {
@@ -32,13 +31,5 @@ record Skeleton(String text, Map<Character, List<Rule>> grammar) {
             .map(found -> new Scope.Variable(found.group(1).charAt(0), found.group(2)))
             .toList();
     return new BodyWriter(grammar, random).write(hole.group(1), hole.group(2), parameters);
-  }
-
-  private static String resource(String name) {
-    try (InputStream in = Skeleton.class.getResourceAsStream("/random/" + name)) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -1,8 +1,8 @@
 package baton.conformance.schedule;
 
-import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
+import baton.conformance.corpus.Resources;
 import baton.engine.batch.Submission;
 import baton.engine.state.StateKey;
 import baton.steps.Cell;
@@ -10,8 +10,8 @@ import baton.steps.EntityType;
 import baton.steps.Host;
 import baton.steps.Program;
 import baton.steps.Runner;
-import baton.steps.run.Programs;
 import baton.testkit.Call;
+import baton.testkit.Testkit;
 import baton.testkit.plain.PlainApplication;
 import baton.testkit.state.StateText;
 import java.nio.file.Path;
@@ -42,7 +42,12 @@ public record BothForms(PlainApplication plain, Program program) {
 
   public static BothForms of(Application application) {
     PlainApplication plain = new PlainApplication(application);
-    return new BothForms(plain, Programs.load(Compiler.compile(application)));
+    return new BothForms(plain, Testkit.compile(application));
+  }
+
+  /** An application that is one source file among the resources. */
+  static BothForms resource(String path) {
+    return of(ApplicationReader.fromSources(Resources.text(path)));
   }
 
   /** An application under {@code examples/}, compiled once. */

@@ -1,15 +1,10 @@
 package baton.conformance.schedule;
 
-import baton.compiler.application.ApplicationReader;
 import baton.conformance.corpus.Corpus;
 import baton.conformance.corpus.Subject;
 import baton.conformance.random.RandomPrograms;
 import baton.conformance.schedule.Scenario.Request;
 import baton.testkit.Call;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +14,7 @@ import java.util.stream.IntStream;
 
 /** Makes the scenario of each seed. Few objects and many requests, so that they conflict. */
 public final class Scenarios {
-  private static final BothForms TANGLE =
-      BothForms.of(ApplicationReader.fromSources(resource("/schedule/Tangle.java")));
+  private static final BothForms TANGLE = BothForms.resource("schedule/Tangle.java");
 
   private static final int SEEDS_PER_PROGRAM = 100;
   private static final Map<Long, BothForms> RECENT_PROGRAMS = new ConcurrentHashMap<>();
@@ -34,14 +28,12 @@ public final class Scenarios {
 
   /** Loaded when first needed. */
   private static final class Galleries {
-    static final BothForms FORMS =
-        BothForms.of(ApplicationReader.fromSources(resource("/schedule/Gallery.java")));
+    static final BothForms FORMS = BothForms.resource("schedule/Gallery.java");
   }
 
   /** Loaded when first needed. */
   private static final class Markets {
-    static final BothForms FORMS =
-        BothForms.of(ApplicationReader.fromSources(resource("/schedule/Market.java")));
+    static final BothForms FORMS = BothForms.resource("schedule/Market.java");
   }
 
   private Scenarios() {}
@@ -144,7 +136,7 @@ public final class Scenarios {
   }
 
   /** Long and mostly alike, so that a scheduler has time to learn from it. */
-  public static Scenario market(SplittableRandom random) {
+  static Scenario market(SplittableRandom random) {
     int stalls = 1 + random.nextInt(6);
     int shoppers = 50 * (1 + random.nextInt(12));
     int oddsOfSurprise = 5 + random.nextInt(200);
@@ -181,13 +173,5 @@ public final class Scenarios {
     List<Request> requests =
         IntStream.range(0, calls.size()).mapToObj(i -> new Request("r" + i, calls.get(i))).toList();
     return new Scenario(name, forms, requests);
-  }
-
-  private static String resource(String name) {
-    try (InputStream in = Scenarios.class.getResourceAsStream(name)) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

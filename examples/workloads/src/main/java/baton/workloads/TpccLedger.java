@@ -90,7 +90,7 @@ final class TpccLedger implements Ledger {
     String key = tpcc.district(number);
     List<Integer> mine = orderNumbers.get(number).build().boxed().toList();
     books.promised(ORDERS, mine.size());
-    books.promised(NUMBERS, mine.stream().mapToLong(order -> print(number, order)).sum());
+    books.promised(NUMBERS, mine.stream().mapToLong(order -> fingerprint(number, order)).sum());
     Stream<Reading> orders =
         Share.WHOLE.ranges(
             mine.size(),
@@ -119,7 +119,8 @@ final class TpccLedger implements Ledger {
           int orders = found.get("orders").intValue();
           books.found(DISTRICTS, found.get("yearCents").longValue() * Books.weight(number));
           books.found(ORDERS, orders);
-          books.found(NUMBERS, IntStream.range(0, orders).mapToLong(n -> print(number, n)).sum());
+          books.found(
+              NUMBERS, IntStream.range(0, orders).mapToLong(n -> fingerprint(number, n)).sum());
         });
   }
 
@@ -127,7 +128,7 @@ final class TpccLedger implements Ledger {
     return new Reading(call, found -> books.found(name, found.longValue()));
   }
 
-  private static long print(int district, int order) {
+  private static long fingerprint(int district, int order) {
     return Books.weight((long) district << 32 | order);
   }
 }

@@ -41,10 +41,10 @@ public final class CompiledTestkit extends Testkit {
 
   private Reply run(Transaction transaction) {
     messageBytes = new IntSummaryStatistics();
+    Outcome outcome =
+        mode.rewinds ? new Rewinder(cluster, transaction).run() : runStraight(transaction);
     Reply reply =
-        switch (mode.rewinds
-            ? new Rewinder(cluster, transaction).run()
-            : runStraight(transaction)) {
+        switch (outcome) {
           case Outcome.Committed committed -> Reply.of(true, committed.resultJson());
           case Outcome.Aborted aborted -> Reply.of(false, aborted.errorJson());
           default -> throw new AssertionError("a true answer found no frame waiting for it");

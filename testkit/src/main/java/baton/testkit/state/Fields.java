@@ -42,7 +42,7 @@ public final class Fields {
   }
 
   /** Baton's own classes count as the JDK's do: compiled code uses them in the JDK's place. */
-  public static boolean isApplication(Class<?> type) {
+  static boolean isApplication(Class<?> type) {
     return !type.getModule().isNamed()
         && type != Entity.class
         && !type.getName().startsWith("baton.steps.");

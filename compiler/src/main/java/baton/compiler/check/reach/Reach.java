@@ -140,23 +140,17 @@ public final class Reach {
     hierarchy.supertypes(name).forEach(this::use);
     type.methods.stream()
         .map(node -> new Method(type, node))
-        .filter(method -> method.isStaticInitialiser() || isCalledFromOutside(method))
+        .filter(
+            method ->
+                method.isStaticInitialiser() || isAccessor(method) || hierarchy.isCallback(method))
         .forEach(this::root);
   }
 
-  private boolean isCalledFromOutside(Method method) {
-    if (method.is(ACC_STATIC | ACC_PRIVATE) || method.isConstructor()) {
-      return false;
-    }
-    String name = method.node().name;
-    boolean isAccessor =
-        method.owner().recordComponents != null
-            && method.owner().recordComponents.stream().anyMatch(each -> each.name.equals(name));
-    return isAccessor
-        || hierarchy.subtypes(method.owner().name).stream()
-            .flatMap(type -> hierarchy.supertypes(type.name).stream())
-            .filter(type -> !application.contains(type))
-            .anyMatch(type -> hierarchy.resolveMethod(type, name, method.node().desc) != null);
+  private static boolean isAccessor(Method method) {
+    return !method.is(ACC_STATIC | ACC_PRIVATE)
+        && method.owner().recordComponents != null
+        && method.owner().recordComponents.stream()
+            .anyMatch(component -> component.name.equals(method.node().name));
   }
 
   private void arrivesAsJson(TypeUse use, Set<String> seen) {

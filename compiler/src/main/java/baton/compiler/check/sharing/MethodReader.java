@@ -10,6 +10,7 @@ import baton.compiler.check.sharing.Origin.Kind;
 import baton.compiler.check.sharing.Origin.Made;
 import baton.compiler.check.sharing.Origin.Member;
 import baton.compiler.check.sharing.Origin.Parameter;
+import baton.compiler.code.Instructions;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Type;
@@ -69,7 +70,7 @@ final class MethodReader extends BasicInterpreter {
 
   private void execute(AbstractInsnNode instruction, State current) {
     state = current;
-    if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+    if (Instructions.isReturn(instruction)) {
       leave(
           instruction.getOpcode() == ARETURN ? state.frame.pop() : new Reference(Origin.IMMUTABLE));
       return;
@@ -97,8 +98,8 @@ final class MethodReader extends BasicInterpreter {
     Origin origin = Origin.IMMUTABLE;
     if (instruction instanceof TypeInsnNode type) {
       origin = made(instruction, hierarchy.isEntity(type.desc) ? Kind.ENTITY : Kind.UNKNOWN);
-    } else if (instruction instanceof FieldInsnNode access && resolve(access) != null) {
-      origin = new Constant(resolve(access));
+    } else if (instruction instanceof FieldInsnNode access && hierarchy.resolve(access) != null) {
+      origin = new Constant(hierarchy.resolve(access));
     }
     return typed(super.newOperation(instruction), origin);
   }
@@ -115,7 +116,7 @@ final class MethodReader extends BasicInterpreter {
   public BasicValue unaryOperation(AbstractInsnNode instruction, BasicValue value)
       throws AnalyzerException {
     BasicValue result = super.unaryOperation(instruction, value);
-    Field field = instruction instanceof FieldInsnNode access ? resolve(access) : null;
+    Field field = instruction instanceof FieldInsnNode access ? hierarchy.resolve(access) : null;
     if (instruction.getOpcode() == CHECKCAST) {
       return value;
     }
@@ -135,8 +136,8 @@ final class MethodReader extends BasicInterpreter {
       state.forget(instruction);
       return new Reference(new Element(Reference.originOf(first), instruction));
     }
-    if (instruction instanceof FieldInsnNode access && resolve(access) != null) {
-      Member member = new Member(Reference.originOf(first), resolve(access));
+    if (instruction instanceof FieldInsnNode access && hierarchy.resolve(access) != null) {
+      Member member = new Member(Reference.originOf(first), hierarchy.resolve(access));
       if (!hierarchy.isEntity(member.field().owner().name)) {
         changes.change(state, member.parent(), null, List.of(site(instruction)));
       }
@@ -167,10 +168,6 @@ final class MethodReader extends BasicInterpreter {
   private Origin made(AbstractInsnNode instruction, Kind kind) {
     state.forget(instruction);
     return new Made(instruction, null, kind);
-  }
-
-  private Field resolve(FieldInsnNode access) {
-    return hierarchy.resolveField(access.owner, access.name, access.desc);
   }
 
   private Site site(AbstractInsnNode instruction) {

@@ -1,24 +1,17 @@
 package baton.compiler.check.sharing;
 
 import static org.objectweb.asm.Opcodes.ATHROW;
-import static org.objectweb.asm.Opcodes.GOTO;
-import static org.objectweb.asm.Opcodes.IRETURN;
-import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.check.sharing.Origin.Kind;
 import baton.compiler.check.sharing.Origin.Made;
-import java.util.ArrayList;
+import baton.compiler.code.Instructions;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
@@ -36,7 +29,8 @@ final class Walk {
 
   boolean hasLoops() {
     for (AbstractInsnNode instruction : code.instructions) {
-      if (targetsOf(instruction).stream().anyMatch(label -> isBehind(label, instruction))) {
+      if (Instructions.jumpTargets(instruction).stream()
+          .anyMatch(label -> isBehind(label, instruction))) {
         return true;
       }
     }
@@ -53,10 +47,10 @@ final class Walk {
       } else if (state != null && instruction.getOpcode() >= 0) {
         offerToHandlers(instruction, state);
         execute.accept(instruction, state);
-        for (LabelNode target : targetsOf(instruction)) {
+        for (LabelNode target : Instructions.jumpTargets(instruction)) {
           offer(isBehind(target, instruction) ? aroundLoops : ahead, target, state);
         }
-        state = fallsThrough(instruction) ? state : null;
+        state = Instructions.fallsThrough(instruction) ? state : null;
       }
     }
   }
@@ -102,27 +96,5 @@ final class Walk {
 
   private boolean isBehind(LabelNode label, AbstractInsnNode instruction) {
     return code.instructions.indexOf(label) < code.instructions.indexOf(instruction);
-  }
-
-  private static boolean fallsThrough(AbstractInsnNode instruction) {
-    int opcode = instruction.getOpcode();
-    boolean isSwitch =
-        instruction instanceof TableSwitchInsnNode || instruction instanceof LookupSwitchInsnNode;
-    return !isSwitch && opcode != GOTO && opcode != ATHROW && (opcode < IRETURN || opcode > RETURN);
-  }
-
-  private static List<LabelNode> targetsOf(AbstractInsnNode instruction) {
-    return switch (instruction) {
-      case JumpInsnNode jump -> List.of(jump.label);
-      case TableSwitchInsnNode table -> with(table.labels, table.dflt);
-      case LookupSwitchInsnNode lookup -> with(lookup.labels, lookup.dflt);
-      default -> List.of();
-    };
-  }
-
-  private static List<LabelNode> with(List<LabelNode> cases, LabelNode otherwise) {
-    List<LabelNode> all = new ArrayList<>(cases);
-    all.add(otherwise);
-    return all;
   }
 }

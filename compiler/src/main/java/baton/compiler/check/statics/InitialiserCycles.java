@@ -129,7 +129,7 @@ public final class InitialiserCycles {
   private Field fieldOf(AbstractInsnNode instruction) {
     return instruction instanceof FieldInsnNode access
             && access.getOpcode() <= PUTSTATIC
-            && hierarchy.resolveField(access.owner, access.name, access.desc) instanceof Field field
+            && hierarchy.resolve(access) instanceof Field field
             && application.contains(field.owner().name)
         ? field
         : null;

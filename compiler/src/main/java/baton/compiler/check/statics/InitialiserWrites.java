@@ -66,8 +66,7 @@ public final class InitialiserWrites {
     boolean declaresIt = method.isStaticInitialiser() && method.owner() == field.owner();
     return Instructions.of(method.node(), FieldInsnNode.class).stream()
         .filter(access -> !declaresIt || access.getOpcode() != PUTSTATIC)
-        .anyMatch(
-            access -> field.equals(hierarchy.resolveField(access.owner, access.name, access.desc)));
+        .anyMatch(access -> field.equals(hierarchy.resolve(access)));
   }
 
   /** Whether the class's initialiser has started by the time that the method runs. */

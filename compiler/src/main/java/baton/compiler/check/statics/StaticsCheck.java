@@ -52,7 +52,7 @@ public final class StaticsCheck {
       for (AbstractInsnNode instruction : method.node().instructions) {
         Site site = new Site(method, instruction);
         if (instruction instanceof FieldInsnNode access) {
-          Field field = hierarchy.resolveField(access.owner, access.name, access.desc);
+          Field field = hierarchy.resolve(access);
           if (field != null && application.contains(field.owner().name)) {
             checkAccess(site, field);
           }

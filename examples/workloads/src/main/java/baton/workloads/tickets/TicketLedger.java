@@ -38,9 +38,9 @@ final class TicketLedger implements Ledger {
   private final BitSet sold = new BitSet();
   private final LongAdder cancellations = new LongAdder();
   private final LongAdder orders = new LongAdder();
-  private final LongAdder seatPrints = new LongAdder();
+  private final LongAdder seatFingerprints = new LongAdder();
   private final LongAdder cents = new LongAdder();
-  private final LongAdder walletPrints = new LongAdder();
+  private final LongAdder walletFingerprints = new LongAdder();
 
   TicketLedger(Tickets tickets, Share share) {
     this.tickets = tickets;
@@ -62,13 +62,15 @@ final class TicketLedger implements Ledger {
     if (result.has("hold")) {
       JsonNode hold = result.get("hold");
       for (JsonNode seat : hold.get("seats")) {
-        seatPrints.add(
-            print(call, intent.event(), hold.get("section").intValue(), seat.intValue()));
+        seatFingerprints.add(
+            fingerprint(call, intent.event(), hold.get("section").intValue(), seat.intValue()));
       }
       pay(intent, hold.get("cents").longValue());
     } else {
       Tickets.Row row = tickets.chosenRow(index, intent);
-      row.seats().forEach(seat -> seatPrints.add(print(call, intent.event(), row.section(), seat)));
+      row.seats()
+          .forEach(
+              seat -> seatFingerprints.add(fingerprint(call, intent.event(), row.section(), seat)));
       pay(intent, Events.SEATS_PER_ORDER * Events.centsPerSeat(row.section()));
     }
     orders.increment();
@@ -80,19 +82,19 @@ final class TicketLedger implements Ledger {
 
   private void pay(Tickets.Intent intent, long amount) {
     cents.add(amount);
-    walletPrints.add(amount * (weight(intent.event()) - Books.weight(intent.wallet())));
+    walletFingerprints.add(amount * (weight(intent.event()) - Books.weight(intent.wallet())));
   }
 
   @Override
   public Stream<Reading> audit(Books books, LongStream sent) {
     books.promised(ORDERS, orders.sum());
     books.promised(CANCELLED, cancellations.sum());
-    books.promised(ORDER_SEATS, seatPrints.sum());
+    books.promised(ORDER_SEATS, seatFingerprints.sum());
     books.promised(SEATS, (orders.sum() - cancellations.sum()) * Events.SEATS_PER_ORDER);
-    books.promised(HOLDERS, seatPrints.sum());
+    books.promised(HOLDERS, seatFingerprints.sum());
     books.promised(SPENT, cents.sum());
     books.promised(EARNED, cents.sum());
-    books.promised(EACH_WALLET, walletPrints.sum());
+    books.promised(EACH_WALLET, walletFingerprints.sum());
     List<Event> events =
         tickets.events.all().stream().filter(event -> share.owns(event.number())).toList();
     BitSet wallets = new BitSet();
@@ -177,7 +179,7 @@ final class TicketLedger implements Ledger {
   }
 
   /** Must agree with Kestrel's {@code Audit}, whose classes a driver does not load. */
-  private static long print(Call order, Event event, int section, int seat) {
+  private static long fingerprint(Call order, Event event, int section, int seat) {
     long mixed = order.id().hashCode() * 0x9E3779B97F4A7C15L + event.key().hashCode();
     mixed =
         (mixed ^ mixed >>> 29) * 0xBF58476D1CE4E5B9L + section * Events.SEATS_PER_SECTION + seat;
