@@ -6,7 +6,7 @@ public class RunnerThread extends Thread {
    * Room for the deepest call that the limits allow, with the longest chains of the JDK's frames
    * between all of its levels. Only what is used takes memory.
    */
-  public static final long STACK_BYTES = 256 << 20;
+  private static final long STACK_BYTES = 256 << 20;
 
   Context context;
 

@@ -49,12 +49,7 @@ public final class CallBytes {
       return call;
     }
     try {
-      ByteReader in = new ByteReader(call);
-      boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
-      in.readString();
-      if (hasTarget) {
-        in.readString();
-      }
+      ByteReader in = atArguments(call);
       ByteWriter out = new ByteWriter(call.length).writeRaw(call, 0, in.position());
       while (in.hasMore()) {
         copySorted(in, out);
@@ -69,12 +64,7 @@ public final class CallBytes {
   public static Set<String> listedStrings(byte[] call, int leastCount) {
     Set<String> strings = new LinkedHashSet<>();
     try {
-      ByteReader in = new ByteReader(call);
-      boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
-      in.readString();
-      if (hasTarget) {
-        in.readString();
-      }
+      ByteReader in = atArguments(call);
       while (in.hasMore()) {
         switch (in.readBelow(OBJECT + 1)) {
           case INTEGER -> in.readSigned();
@@ -88,6 +78,16 @@ public final class CallBytes {
       return Set.of(); // It will abort when it runs.
     }
     return strings.size() < leastCount ? Set.of() : strings;
+  }
+
+  private static ByteReader atArguments(byte[] call) {
+    ByteReader in = new ByteReader(call);
+    boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;
+    in.readString();
+    if (hasTarget) {
+      in.readString();
+    }
+    return in;
   }
 
   static void skipValue(ByteReader in) {

@@ -8,6 +8,7 @@ import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -55,7 +56,7 @@ final class SerialisedThrowables {
     protected Object replaceObject(Object value) {
       return switch (value) {
         case StackTraceElement[] _ -> new StackTraceElement[0];
-        case List<?> _ -> java.util.Collections.emptyList();
+        case List<?> _ -> Collections.emptyList();
         // A cause that is the exception itself means that none has been set.
         case Throwable _ -> root;
         default -> value;

@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 public final class Sizes {
   public static final int REFERENCE_BYTES = 4;
-  public static final int OBJECT_BYTES = 8;
+  static final int OBJECT_BYTES = 8;
 
   /** What {@link #ofFree} answers, or more, if it cannot vouch for the value. */
   public static final long UNKNOWN = 1 << 20;

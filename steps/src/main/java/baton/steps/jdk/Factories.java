@@ -111,9 +111,7 @@ public final class Factories {
   @Replaces(Collections.class)
   public static <E> SequencedCollection<E> unmodifiableSequencedCollection(
       SequencedCollection<E> elements) {
-    return ReadOnlyCollection.isView(elements, ReadOnlyCollection.class)
-        ? elements
-        : new ReadOnlyCollection<>(elements, Style.VIEW);
+    return (SequencedCollection<E>) unmodifiableCollection(elements);
   }
 
   @Replaces(Collections.class)
@@ -125,9 +123,7 @@ public final class Factories {
 
   @Replaces(Collections.class)
   public static <E> SequencedSet<E> unmodifiableSequencedSet(SequencedSet<E> set) {
-    return ReadOnlyCollection.isView(set, ReadOnlySet.class)
-        ? set
-        : new ReadOnlySet<>(set, Style.VIEW);
+    return (SequencedSet<E>) unmodifiableSet(set);
   }
 
   @Replaces(Collections.class)
@@ -139,9 +135,7 @@ public final class Factories {
 
   @Replaces(Collections.class)
   public static <K, V> SequencedMap<K, V> unmodifiableSequencedMap(SequencedMap<K, V> map) {
-    return map instanceof ReadOnlyMap<K, V> view && !view.isImmutable()
-        ? map
-        : new ReadOnlyMap<>(map, false);
+    return (SequencedMap<K, V>) unmodifiableMap(map);
   }
 
   @Replaces(Collections.class)

@@ -14,7 +14,7 @@ public final class Additions {
   private static final int MOST_VALUES = 1 << 16;
 
   /** More than a box, an empty slot or an object's overhead can count for. */
-  public static final int SLOT_BYTES = 32;
+  private static final int SLOT_BYTES = 32;
 
   public record InArray(Object value) {}
 
@@ -42,7 +42,7 @@ public final class Additions {
   }
 
   /** For a value that was put in an array, which may or may not be part of the state. */
-  public void addInArray(Object value) {
+  void addInArray(Object value) {
     add(Sizes.isLeaf(value) ? value : new InArray(value));
   }
 

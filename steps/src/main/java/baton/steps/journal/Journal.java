@@ -21,6 +21,9 @@ public final class Journal implements Undo {
   /** The number of entries in a visit above which objects are saved whole. */
   static final int MANY_ENTRIES = 64;
 
+  /** Where a collection's count for {@link #shouldSaveWhole} stops, so that it cannot overflow. */
+  public static final int MOST_COUNTED_ENTRIES = 1 << 30;
+
   private static final int INITIAL_CAPACITY = 1024;
   private static final int LARGEST_IDLE_CAPACITY = 1 << 20;
   private static final int THAW = -1;

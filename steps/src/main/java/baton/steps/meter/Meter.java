@@ -10,7 +10,7 @@ import baton.steps.bytes.ByteWriter;
 /** The work and memory that the running transaction has left, and whether it has been aborted. */
 public final class Meter {
   /** Work is counted in ticks, so that one element of a JDK loop can cost less than a loop turn. */
-  public static final int TICKS_PER_TURN = 16;
+  static final int TICKS_PER_TURN = 16;
 
   /** Sums and differences of anything up to this cannot overflow. */
   static final long HUGE = Long.MAX_VALUE / 4;
@@ -91,7 +91,7 @@ public final class Meter {
   }
 
   /** Aborts unless that much could still be allocated, and charges nothing. */
-  public void requireRoom(long bytes) {
+  void requireRoom(long bytes) {
     if (bytes > bytesLeft) {
       throw limitExceeded("over " + limits.allocatedBytes() + " bytes allocated");
     }

@@ -27,6 +27,7 @@ public final class Execution extends Context {
   /** Whether the call that has just returned is still waiting for its answer. */
   public boolean suspended;
 
+  /** How many of the application's calls the running code lies beneath, on all workers together. */
   public int depth;
 
   final CompiledProgram program;

@@ -1,7 +1,8 @@
 package baton.steps.run;
 
 import baton.steps.Cell;
-import java.util.Collection;
+import baton.steps.codec.Sizes;
+import java.util.List;
 
 /** Judges what a frame holds, to decide whether it may travel. */
 public final class Luggage {
@@ -41,9 +42,6 @@ public final class Luggage {
 
   /** Spares a loop from examining a long constant list at every hop. */
   private static boolean isLongList(Object value) {
-    return value.getClass().getClassLoader() == null
-        && value instanceof Collection<?> collection
-        && value.getClass().getName().startsWith("java.util.ImmutableCollections")
-        && collection.size() >= MAX_BYTES;
+    return Sizes.isImmutableList(value) && ((List<?>) value).size() >= MAX_BYTES;
   }
 }

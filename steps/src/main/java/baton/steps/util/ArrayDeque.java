@@ -2,6 +2,7 @@ package baton.steps.util;
 
 import baton.steps.journal.Barriers;
 import java.util.Collection;
+import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -124,7 +125,7 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
         throw new NoSuchElementException();
       }
       if (passed + remaining > elements.count()) {
-        throw new java.util.ConcurrentModificationException();
+        throw new ConcurrentModificationException();
       }
       remaining--;
       canRemove = true;

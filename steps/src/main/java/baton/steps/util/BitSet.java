@@ -61,7 +61,7 @@ public class BitSet extends java.util.BitSet implements Tracked, Coded {
     }
     int words = length() / Long.SIZE;
     int end = (int) Math.min(to, Integer.MAX_VALUE);
-    entriesSinceSaved = Math.min(entriesSinceSaved + 1, 1 << 30);
+    entriesSinceSaved = Math.min(entriesSinceSaved + 1, Journal.MOST_COUNTED_ENTRIES);
     if (end - from > length() / 2 + Long.SIZE
         || journal.shouldSaveWhole(words, entriesSinceSaved)) {
       journal.record(this, BITS, Integer.MAX_VALUE, super.get(0, length()));

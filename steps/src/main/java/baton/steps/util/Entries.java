@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.steps.values.Identity;
 import java.util.Map;
 import java.util.SequencedSet;
 
@@ -25,7 +26,7 @@ final class Entries<K, V> extends MapSet<K, V, Map.Entry<K, V>>
   public boolean contains(Object element) {
     return element instanceof Map.Entry<?, ?> entry
         && map.find(entry.getKey()) instanceof Node<K, V> node
-        && baton.steps.values.Identity.equal(node.value, entry.getValue());
+        && Identity.equal(node.value, entry.getValue());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 
 /** Stands in for {@link java.util.EnumMap}. Like the JDK's, its iterators never fail fast. */
 public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
@@ -20,7 +21,7 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
   protected EnumMap() {}
 
   public EnumMap(Class<K> keyType) {
-    this.keyType = java.util.Objects.requireNonNull(keyType);
+    this.keyType = Objects.requireNonNull(keyType);
   }
 
   public EnumMap(EnumMap<K, ? extends V> entries) {
@@ -94,6 +95,7 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
     return index < 0 ? null : nodes.take(index);
   }
 
+  /** Compiled code calls it by the JDK's descriptor, whose key is an {@code Enum}. */
   @Override
   public V put(K key, V value) {
     return store(key, value);
@@ -126,14 +128,14 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
   @Override
   public void writeContents(ValueWriter out) {
     out.writeValue(keyType);
-    writeNodes(out);
+    NodeCodec.write(out, this);
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public void readContents(ValueReader in) {
     keyType = in.read();
-    Node<K, V>[] read = readNodes(in, new Node[in.uncounted().readCount()], Node::new);
+    Node<K, V>[] read = NodeCodec.read(in, Node[]::new, Node::new);
     // A later version may declare the constants in another order.
     Arrays.sort(read, Comparator.comparingInt(EnumMap::ordinalOf));
     nodes.adopt(read);

@@ -200,7 +200,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
 
   @Override
   public void writeContents(ValueWriter out) {
-    writeNodes(out);
+    NodeCodec.write(out, this);
     boolean storesHashes = !table.allMatch(link -> TableKeys.isSimple(link.key));
     out.uncounted().writeBoolean(storesHashes);
     if (storesHashes) {
@@ -214,7 +214,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   @Override
   @SuppressWarnings("unchecked")
   public void readContents(ValueReader in) {
-    Link<K, V>[] links = readNodes(in, new Link[in.uncounted().readCount()], Link::new);
+    Link<K, V>[] links = NodeCodec.read(in, Link[]::new, Link::new);
     boolean storesHashes = in.readBoolean();
     int build = storesHashes ? in.uncounted().readInt() : in.build();
     staleBuild = build == in.build() ? null : build;

@@ -4,6 +4,7 @@ import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Restorable;
 import baton.steps.journal.Tracked;
+import java.security.SecureRandom;
 import java.util.function.Predicate;
 
 /**
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
  */
 final class HashTable<K, V> implements Restorable {
   /** No one can see which bucket a key is in, so it is secret: no client can aim keys at one. */
-  private static final long MULTIPLIER = new java.security.SecureRandom().nextLong() | 1;
+  private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;
 
   private static final int LINK = 0;
   private static final int UNLINK = 1;
@@ -105,7 +106,7 @@ final class HashTable<K, V> implements Restorable {
     if (!journal.isOldOnceTakenBack(owner, owner.batonMark()) || savedEpoch == journal.epoch()) {
       return false;
     }
-    entriesSinceSaved = Math.min(entriesSinceSaved + 1, 1 << 30);
+    entriesSinceSaved = Math.min(entriesSinceSaved + 1, Journal.MOST_COUNTED_ENTRIES);
     if (!journal.shouldSaveWhole(count, entriesSinceSaved)) {
       return true;
     }

@@ -1,5 +1,7 @@
 package baton.steps.util;
 
+import baton.steps.journal.Barriers;
+
 /** The keys of a map. A set that stands alone is the keys of a map of its own. */
 public abstract class KeySet<E> extends MapSet<E, Object, E> {
   @SuppressWarnings("unchecked") // Only a set's own map is ever given values, and they are null.
@@ -41,7 +43,7 @@ public abstract class KeySet<E> extends MapSet<E, Object, E> {
   final Object copyOver(Object mapCopy) {
     try {
       KeySet<E> copy = (KeySet<E>) super.clone();
-      copy.mark = baton.steps.journal.Barriers.newMark();
+      copy.mark = Barriers.newMark();
       copy.map = (TrackedMap<E, Object>) mapCopy;
       return copy;
     } catch (CloneNotSupportedException e) {

@@ -1,7 +1,6 @@
 package baton.steps.util;
 
 import java.util.AbstractMap.SimpleImmutableEntry;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
@@ -18,17 +17,6 @@ public interface OrderedMap<K, V> extends SequencedMap<K, V> {
     return node == null ? null : new SimpleImmutableEntry<>(node);
   }
 
-  private Map.Entry<K, V> poll(boolean last) {
-    self().requireWritable();
-    Iterator<Node<K, V>> nodes = self().nodes(last);
-    if (!nodes.hasNext()) {
-      return null;
-    }
-    Map.Entry<K, V> entry = snapshot(nodes.next());
-    nodes.remove();
-    return entry;
-  }
-
   @Override
   default Map.Entry<K, V> firstEntry() {
     return snapshot(self().end(false));
@@ -41,12 +29,12 @@ public interface OrderedMap<K, V> extends SequencedMap<K, V> {
 
   @Override
   default Map.Entry<K, V> pollFirstEntry() {
-    return poll(false);
+    return self().pollEnd(false);
   }
 
   @Override
   default Map.Entry<K, V> pollLastEntry() {
-    return poll(true);
+    return self().pollEnd(true);
   }
 
   @Override

@@ -152,7 +152,7 @@ public class Sequence<E> extends TrackedList<E> {
     if (!journal.isOldOnceTakenBack(this, mark) || savedEpoch == journal.epoch()) {
       return false;
     }
-    entriesSinceSaved = Math.min(entriesSinceSaved + weight, 1 << 30);
+    entriesSinceSaved = Math.min(entriesSinceSaved + weight, Journal.MOST_COUNTED_ENTRIES);
     if (!journal.shouldSaveWhole(count, entriesSinceSaved)) {
       return true;
     }

@@ -169,7 +169,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
     out.writeBoolean(root == this);
     if (root == this) {
       out.writeValue(order);
-      writeNodes(out);
+      NodeCodec.write(out, this);
       return;
     }
     out.writeValue(root);
@@ -184,7 +184,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
   public void readContents(ValueReader in) {
     if (in.readBoolean()) {
       order = in.read();
-      own.adopt(readNodes(in, new Node[in.uncounted().readCount()], Node::new));
+      own.adopt(NodeCodec.read(in, Node[]::new, Node::new));
       return;
     }
     root = in.read();

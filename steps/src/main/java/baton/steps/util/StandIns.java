@@ -7,10 +7,14 @@ import java.util.AbstractSet;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The stand-ins that can be stored. */
+/**
+ * Lists the stand-ins that can be stored, and answers for the JDK's classes that they do not
+ * extend.
+ */
 public final class StandIns {
   private StandIns() {}
 
+  /** The compiler puts each of these three in place of an {@code instanceof}. */
   public static boolean isAbstractCollection(Object value) {
     return value instanceof AbstractCollection;
   }
@@ -23,7 +27,10 @@ public final class StandIns {
     return value instanceof AbstractSequentialList || value instanceof LinkedList;
   }
 
-  /** Makes a blank of each. Stored state knows them by their place here, so only ever append. */
+  /**
+   * Makes a blank of each. Stored state knows them by their place here. Their range of tags is
+   * full, so another needs one of the gaps in {@code BuiltIns}.
+   */
   public static List<Supplier<? extends Coded>> blanks() {
     return List.of(
         Sequence::new,

@@ -15,6 +15,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -310,8 +312,8 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
   }
 
   @Override
-  public java.util.Spliterator<E> spliterator() {
-    return java.util.Spliterators.spliterator(this, java.util.Spliterator.ORDERED);
+  public Spliterator<E> spliterator() {
+    return Spliterators.spliterator(this, Spliterator.ORDERED);
   }
 
   @Override

@@ -1,10 +1,7 @@
 package baton.steps.util;
 
 import baton.steps.codec.Coded;
-import baton.steps.codec.ValueReader;
-import baton.steps.codec.ValueWriter;
 import baton.steps.jdk.Hashes;
-import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
 import baton.steps.values.Identity;
 import java.util.AbstractMap;
@@ -14,6 +11,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -67,6 +65,17 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
   final Node<K, V> end(boolean last) {
     Iterator<Node<K, V>> nodes = nodes(last);
     return nodes.hasNext() ? nodes.next() : null;
+  }
+
+  final Map.Entry<K, V> pollEnd(boolean last) {
+    requireWritable();
+    Iterator<Node<K, V>> nodes = nodes(last);
+    if (!nodes.hasNext()) {
+      return null;
+    }
+    Map.Entry<K, V> entry = OrderedMap.snapshot(nodes.next());
+    nodes.remove();
+    return entry;
   }
 
   final V store(K key, V value) {
@@ -231,7 +240,7 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
   }
 
   @Override
-  public void forEach(java.util.function.BiConsumer<? super K, ? super V> action) {
+  public void forEach(BiConsumer<? super K, ? super V> action) {
     Objects.requireNonNull(action);
     int expectedChanges = changes();
     nodes(false).forEachRemaining(node -> action.accept(node.key, node.value));
@@ -278,35 +287,5 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
   @Override
   public int hashCode() {
     return Hashes.ofSet(entrySet());
-  }
-
-  /** Writes the keys and values in order, and the marks of any entries that are frozen. */
-  final void writeNodes(ValueWriter out) {
-    out.uncounted().writeUnsigned(count());
-    int frozenCount = 0;
-    for (Iterator<Node<K, V>> nodes = nodes(false); nodes.hasNext(); ) {
-      Node<K, V> node = nodes.next();
-      out.writeValue(node.key);
-      out.writeValue(node.value);
-      frozenCount += Marks.isFrozen(node.mark) ? 1 : 0;
-    }
-    out.uncounted().writeBoolean(frozenCount > 0);
-    if (frozenCount > 0) {
-      nodes(false).forEachRemaining(node -> out.uncounted().writeSigned(Math.min(node.mark, 0)));
-    }
-  }
-
-  static <N extends Node<?, ?>> N[] readNodes(
-      ValueReader in, N[] nodes, java.util.function.Supplier<N> blank) {
-    for (int i = 0; i < nodes.length; i++) {
-      nodes[i] = blank.get();
-      nodes[i].readContents(in);
-    }
-    if (in.readBoolean()) {
-      for (N node : nodes) {
-        node.mark = in.readLong();
-      }
-    }
-    return nodes;
   }
 }

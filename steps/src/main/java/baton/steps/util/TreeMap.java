@@ -78,17 +78,6 @@ public class TreeMap<K, V> extends SortedRange<K, V>
     return node.key;
   }
 
-  private Map.Entry<K, V> poll(boolean last) {
-    requireWritable();
-    java.util.Iterator<Node<K, V>> nodes = nodes(last);
-    if (!nodes.hasNext()) {
-      return null;
-    }
-    Map.Entry<K, V> entry = OrderedMap.snapshot(nodes.next());
-    nodes.remove();
-    return entry;
-  }
-
   @Override
   public Comparator<? super K> comparator() {
     return descending ? Composed.reversed(root.order) : root.order;
@@ -116,12 +105,12 @@ public class TreeMap<K, V> extends SortedRange<K, V>
 
   @Override
   public Map.Entry<K, V> pollFirstEntry() {
-    return poll(false);
+    return pollEnd(false);
   }
 
   @Override
   public Map.Entry<K, V> pollLastEntry() {
-    return poll(true);
+    return pollEnd(true);
   }
 
   @Override

@@ -1,7 +1,10 @@
 package baton.steps.util;
 
+import baton.steps.journal.Barriers;
 import java.io.Serializable;
 import java.util.Collection;
+import java.util.Enumeration;
+import java.util.NoSuchElementException;
 import java.util.RandomAccess;
 
 /** Stands in for {@link java.util.Vector}, whose capacity here is always its size. */
@@ -45,12 +48,12 @@ public class Vector<E> extends Sequence<E> implements RandomAccess, Cloneable, S
 
   public void copyInto(Object[] target) {
     for (int i = 0; i < count(); i++) {
-      baton.steps.journal.Barriers.store(target, i, at(i));
+      Barriers.store(target, i, at(i));
     }
   }
 
-  public java.util.Enumeration<E> elements() {
-    return new java.util.Enumeration<>() {
+  public Enumeration<E> elements() {
+    return new Enumeration<>() {
       private int next;
 
       @Override
@@ -61,7 +64,7 @@ public class Vector<E> extends Sequence<E> implements RandomAccess, Cloneable, S
       @Override
       public E nextElement() {
         if (!hasMoreElements()) {
-          throw new java.util.NoSuchElementException("Vector Enumeration");
+          throw new NoSuchElementException("Vector Enumeration");
         }
         return at(next++);
       }
