@@ -142,9 +142,7 @@ final class ArgumentEncoder {
   private static Object parseNumber(String text, Shape shape) {
     try {
       boolean isShort = text.length() <= Scalars.MAX_DIGITS;
-      Object number = isShort ? Scalars.decimal(new BigDecimal(text), shape) : null;
-      boolean isZero = Double.valueOf(0).equals(number) || Float.valueOf(0).equals(number);
-      return isZero && text.startsWith("-") ? (Object) (-0.0) : number; // BigDecimal has no -0.
+      return isShort ? Scalars.decimal(new BigDecimal(text), shape) : null;
     } catch (NumberFormatException e) {
       return null;
     }

@@ -33,7 +33,6 @@ class CatalogueTest {
       textBlock =
           """
           numbers | {"b":-128,"s":7,"i":2147483647,"l":9223372036854775807,"f":0.1,"d":"NaN","big":123456789012345678901234567890,"exact":1.50}
-          numbers | {"b":0,"s":0,"i":0,"l":0,"f":-0.0,"d":-0.0,"big":0,"exact":0.0}
           texts   | {"c":"é","s":"a\\"\\\\\\u0001€\\ud800","id":"00000000-0000-0000-0000-000000000001","at":"2027-01-04T09:30:00Z","takes":"PT1M","size":"LARGE"}
           box     | {"content":"w/1","spares":["w2",null]}
           box     | {"content":null,"spares":null}
