@@ -16,6 +16,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Counting loops, allocation and the JDK's work](counted-limits.md)
 - [Judging the compiler](judging-the-compiler.md)
 - [An independent check of the compiler](independent-check-compiler.md)
+- [Reading what compiled code runs on](reading-steps.md)
 
 ## Scheduling and speed
 

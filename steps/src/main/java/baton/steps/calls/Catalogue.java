@@ -185,6 +185,7 @@ public final class Catalogue {
         name + (key == null ? " needs the key of an entity" : " is static, and takes no key"));
   }
 
+  /** The compiler refuses overloads, but a class may inherit them from two unrelated types. */
   private static Endpoint byArity(List<Endpoint> overloads, byte[] json, int offset, int length)
       throws IOException {
     int arity = 0;
