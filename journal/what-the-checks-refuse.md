@@ -43,14 +43,17 @@ different answer.
 
 ## What reading the compiler found
 
-After the campaigns had stopped finding anything, one reader went through every file of the compiler, and wrote 18 small programs
+After the campaigns had stopped finding anything, one reader went through every file of the compiler, and wrote 27 small programs
 against what looked doubtful. These gave another answer than plain Java, with no error:
 
 | program | now | case |
 | --- | --- | --- |
-| An initialiser changes another class's static: a class that registers itself, or two that share a counter | refused (B018), unless only the changing class can see the field, as with an enum's private index. Nothing at run time backs this check up, since constants are frozen only after all initialisers have run | `checks/InitialiserWrites` |
+| An initialiser changes another class's static: a class that registers itself, or two that share a counter | refused (B018), unless only the changing class can see the field, as with an enum's private index. Nothing at run time backs this check up, since constants are frozen only after all initialisers have run. So a change through a call with several targets is still missed | `checks/InitialiserWrites` |
 | `Entity.get(..).call(source.poll())`, where `poll` is declared by the application's interface and inherited from the JDK. The poll ran before `NotFound` was thrown | not fused | `calls/lookups-then-computed-arguments` |
+| `toArray(slots)`, declared and inherited in that way, wrote to an entity's array unseen, so an abort did not undo it | such a class declares the method, and the JDK's is an ordinary call again | `fields/jdk-behind-an-interface` |
 | `(cells = new int[2])[0] = other.keep(..)` was taken for an array's initialiser, and had no barrier | has one | `sharing/assigned-as-it-is-made` |
+| `clone()`, called without `super`, kept its original's mark, so `==` took the two for one object | a new object | `values/clones` |
+| `(Crate) Entity.get(type, key)` with another class in `type` skipped the cast if the entity was remote, and cast too early if it was fused | as plain Java | `calls/casts-after-lookups` |
 | `case AbstractSet<?> s` matched every set | refused (B010) | `checks/Library` |
 | `getTypeName`, `getCanonicalName` and `getPackageName` showed a stand-in's name | as the JDK | `fields/jdk-made-collections` |
 | A printed `Class` shows a stand-in's name | documented. Hiding it would take a test in every concatenation | |

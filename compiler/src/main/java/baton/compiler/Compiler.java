@@ -23,7 +23,7 @@ import baton.compiler.jdk.Builders;
 import baton.compiler.jdk.RecordMethods;
 import baton.compiler.jdk.RedirectCalls;
 import baton.compiler.jdk.RenameLibrary;
-import baton.compiler.lower.InheritDefaults;
+import baton.compiler.lower.DeclareInherited;
 import baton.compiler.lower.LowerFieldAccess;
 import baton.compiler.lower.LowerLambdas;
 import baton.compiler.meter.DepthMeter;
@@ -121,7 +121,7 @@ public final class Compiler {
     MarkConstants.run(application);
     LowerLambdas.run(application);
     LowerFieldAccess.run(application);
-    InheritDefaults.run(application);
+    DeclareInherited.run(application);
   }
 
   private SplitProgram split() {

@@ -1,9 +1,6 @@
 package baton.compiler.entities;
 
-import static org.objectweb.asm.Opcodes.IFEQ;
-import static org.objectweb.asm.Opcodes.IFNE;
-import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.*;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
@@ -11,12 +8,14 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Flow;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.Origins;
 import baton.compiler.code.Types;
 import baton.steps.run.Entities;
 import baton.steps.run.Requests;
 import java.util.List;
-import org.objectweb.asm.tree.JumpInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
 
 /** Points look-ups, {@code Request} and {@code ==} on entities at their compiled meaning. */
 public final class BindApi {
@@ -26,10 +25,13 @@ public final class BindApi {
     Hierarchy hierarchy = application.hierarchy();
     for (Method method : application.methods()) {
       compareByName(method, hierarchy);
+      Origins origins = null;
       for (MethodInsnNode call : Instructions.calls(method.node())) {
         if (call.owner.equals("baton/Request")) {
           Instructions.replace(method.node(), call, new Code().call(Requests.class, call.name));
         } else if (isLookup(call, hierarchy)) {
+          origins = origins != null ? origins : new Origins(method, true);
+          divertFailingCast(method, call, origins.ofOperand(call, 1), hierarchy);
           Instructions.replace(method.node(), call, new Code().call(Entities.class, call.name));
         }
       }
@@ -43,6 +45,34 @@ public final class BindApi {
     }
     Method resolved = hierarchy.resolve(call);
     return resolved != null && resolved.owner().name.equals(Hierarchy.ENTITY);
+  }
+
+  /**
+   * Later stages count on the cast after a look-up to succeed. Where the class is not in plain
+   * sight, one that would fail it takes a path of its own.
+   */
+  private static void divertFailingCast(
+      Method method,
+      MethodInsnNode lookup,
+      Set<AbstractInsnNode> classOrigins,
+      Hierarchy hierarchy) {
+    if (lookup.getNext() instanceof TypeInsnNode cast
+        && cast.getOpcode() == CHECKCAST
+        && lookup.name.equals("get")
+        && !classOrigins.stream().allMatch(origin -> namesSubtype(origin, cast.desc, hierarchy))) {
+      Type wanted = Type.getObjectType(cast.desc);
+      LabelNode fits = new LabelNode();
+      Code code = new Code().op(DUP2, POP).constant(wanted).op(SWAP);
+      code.call(Class.class, "isAssignableFrom").jump(IFNE, fits);
+      code.call(Entities.class, "get").op(DUP).cast(wanted).op(ACONST_NULL, ATHROW).add(fits);
+      method.node().instructions.insertBefore(lookup, code.instructions());
+    }
+  }
+
+  private static boolean namesSubtype(AbstractInsnNode origin, String of, Hierarchy hierarchy) {
+    return origin instanceof LdcInsnNode literal
+        && literal.cst instanceof Type type
+        && hierarchy.isSubtype(type.getInternalName(), of);
   }
 
   private static void compareByName(Method method, Hierarchy hierarchy) {

@@ -1,2 +1,5 @@
-/** Rewrites lambdas and access to other entities' fields as plain classes and calls. */
+/**
+ * Rewrites lambdas, access to other entities' fields, and some inherited methods as plain classes
+ * and calls.
+ */
 package baton.compiler.lower;

@@ -27,6 +27,7 @@ import org.objectweb.asm.tree.MethodNode;
 public final class FieldBarriers {
   private static final int ACCESS = ACC_PUBLIC | ACC_SYNTHETIC;
   private static final String RESTORE = "(IJLjava/lang/Object;)V";
+  private static final String CLONE = "()Ljava/lang/Object;";
   private static final String SAVE = "(" + Type.getDescriptor(Journal.class) + ")V";
 
   private final StateClasses classes;
@@ -104,6 +105,16 @@ public final class FieldBarriers {
     Code same = new Code().self().load(Code.OBJECT, 1).call(Identity.class, "same").op(IRETURN);
     overrideIfInherited(root, same, "equals", "(Ljava/lang/Object;)Z");
     overrideIfInherited(root, new Code().op(ICONST_0, IRETURN), "hashCode", "()I");
+    if (hierarchy.subtypes(root.name).stream().anyMatch(this::isCloneable)) {
+      // Object.clone copies the mark too, which would make the clone pass for its original.
+      Code clone = new Code().self().invokeSuper(root, "clone", CLONE);
+      overrideIfInherited(
+          root, clone.op(DUP).call(Barriers.class, "born").op(ARETURN), "clone", CLONE);
+    }
+  }
+
+  private boolean isCloneable(ClassNode type) {
+    return hierarchy.isSubtype(type.name, "java/lang/Cloneable");
   }
 
   private void overrideIfInherited(ClassNode root, Code code, String name, String descriptor) {

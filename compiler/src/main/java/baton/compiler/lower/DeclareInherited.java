@@ -1,0 +1,78 @@
+package baton.compiler.lower;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Has a class declare two kinds of method that it only inherits, each as a call of {@code super}.
+ * An entity's default methods then run inside it, like its others. And where a method of the JDK's
+ * implements the application's interface, the stages that guard calls into the JDK see the call.
+ */
+public final class DeclareInherited {
+  private record Inherited(ClassNode heir, Method method, String through) {}
+
+  private DeclareInherited() {}
+
+  public static void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    Set<Inherited> found = new LinkedHashSet<>();
+    for (ClassNode heir : hierarchy.concreteSubtypes(Hierarchy.OBJECT)) {
+      for (Method declared : interfaceMethodsOf(heir, application)) {
+        Method selected = hierarchy.select(heir.name, declared);
+        if (hierarchy.isEntity(heir.name)
+            && declared.equals(selected)
+            && !selected.is(ACC_ABSTRACT)) {
+          found.add(new Inherited(heir, selected, through(heir, selected, hierarchy)));
+        } else if (selected != null && isOverridableInTheJdk(selected, application)) {
+          found.add(new Inherited(heir, selected, heir.superName));
+        }
+      }
+    }
+    found.forEach(inherited -> declare(inherited, hierarchy));
+  }
+
+  /** Those of the application's own interfaces. */
+  private static List<Method> interfaceMethodsOf(ClassNode type, Application application) {
+    return application.hierarchy().supertypes(type.name).stream()
+        .map(application::find)
+        .filter(supertype -> supertype != null && (supertype.access & ACC_INTERFACE) != 0)
+        .flatMap(owner -> owner.methods.stream().map(node -> new Method(owner, node)))
+        .filter(method -> !method.is(ACC_STATIC | ACC_PRIVATE))
+        .toList();
+  }
+
+  /** Object's own are replaced wherever they are called. */
+  private static boolean isOverridableInTheJdk(Method method, Application application) {
+    return !application.contains(method.owner().name)
+        && !method.owner().name.equals(Hierarchy.OBJECT)
+        && (method.owner().access & ACC_INTERFACE) == 0
+        && !method.is(ACC_FINAL | ACC_ABSTRACT);
+  }
+
+  /** The direct supertype by way of which the class has the method. */
+  private static String through(ClassNode entity, Method method, Hierarchy hierarchy) {
+    return entity.interfaces.stream()
+        .filter(direct -> hierarchy.isSubtype(direct, method.owner().name))
+        .findFirst()
+        .orElse(entity.superName);
+  }
+
+  private static void declare(Inherited inherited, Hierarchy hierarchy) {
+    MethodNode original = inherited.method().node();
+    Code code = new Code().self().loadAll(Type.getArgumentTypes(original.desc), 1);
+    code.invoke(INVOKESPECIAL, hierarchy.find(inherited.through()), original.name, original.desc);
+    code.returnValue(Type.getReturnType(original.desc));
+    int access = ACC_PUBLIC | ACC_SYNTHETIC | ACC_BRIDGE;
+    code.define(inherited.heir(), access, original.name, original.desc);
+  }
+}
