@@ -1,0 +1,7 @@
+package baton;
+
+public class AlreadyExists extends RuntimeException {
+  AlreadyExists(String entity) {
+    super(entity);
+  }
+}

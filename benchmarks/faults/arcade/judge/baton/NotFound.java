@@ -1,0 +1,7 @@
+package baton;
+
+public class NotFound extends RuntimeException {
+  NotFound(String entity) {
+    super(entity);
+  }
+}

@@ -1,0 +1,3 @@
+package baton;
+
+public @interface Workflow {}

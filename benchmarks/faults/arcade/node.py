@@ -1,0 +1,148 @@
+#!/usr/bin/env python3
+"""One node, with TLS and tokens, and what can be done to its process and its files.
+
+As a command it serves runs on several hosts, where the network, the power and the clocks are struck by other means.
+"""
+import argparse
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from tools import BATON, run
+
+
+class Node:
+    """Its data is under `disk`, and its pid, output and clock under `home`."""
+
+    def __init__(self, name, address, logs, kit, home, disk, flags=()):
+        self.name, self.address, self.logs, self.kit, self.flags = name, address, logs, kit, list(flags)
+        self.home, self.disk, self.data = home, disk, disk / "data"
+        self.output, self.is_log = home / "output.txt", name.startswith("log")
+        self.heap, self.group = "1g", None
+        home.mkdir(parents=True, exist_ok=True)
+        if not (home / "clock").exists():
+            (home / "clock").write_bytes(bytes(8))
+
+    def command(self):
+        common = ["--address", self.address, "--log", self.logs, "--dir", self.data, *self.flags]
+        common += ["--kafka-config", self.kit / "secrets" / ("log.properties" if self.is_log else "worker.properties")]
+        if self.is_log:
+            return ["log", "--open", *common]
+        files = {"call-token-file": "call.tokens", "admin-token-file": "admin.tokens", "tls-cert": "api.pem",
+                 "tls-key": "api.key", "peer-cert": "peer.pem", "peer-key": "peer.key", "peer-ca": "peer-ca.pem"}
+        return ["worker", "--name", self.name, "--app", self.kit / "edition-0.jar", *common,
+                *(f"--{flag}={self.kit}/secrets/{file}" for flag, file in files.items())]
+
+    def start(self):
+        if self.is_alive():
+            return
+        environment = {"LD_PRELOAD": f"{self.kit}/clock.so", "CLOCK_FILE": f"{self.home}/clock",
+                       "BATON_JAVA_OPTS": f"-Xms{self.heap} -Xmx{self.heap} -XX:ActiveProcessorCount=4"}
+        with self.output.open("a") as output:
+            print(time.strftime("==== started at %T"), file=output, flush=True)
+            process = subprocess.Popen([BATON, *map(str, self.command())], env=os.environ | environment,
+                                       group=self.group, start_new_session=True,
+                                       stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        (self.home / "pid").write_text(str(process.pid))
+
+    def since_start(self):
+        return self.output.read_text(errors="replace").rpartition("==== started")[2]
+
+    def pid(self):
+        return int((self.home / "pid").read_text())
+
+    def is_alive(self):
+        with suppress(OSError):
+            state, threads = Path(f"/proc/{self.pid()}/stat").read_text().rpartition(")")[2].split()[0:18:17]
+            return state != "Z" or threads != "1"
+        return False
+
+    def send(self, number):
+        if self.is_alive():
+            os.kill(self.pid(), number)
+
+    def pause(self):
+        self.send(signal.SIGSTOP)
+
+    def resume(self):
+        self.send(signal.SIGCONT)
+
+    def kill(self, how=signal.SIGKILL):
+        self.send(how)
+        while self.is_alive():
+            time.sleep(0.02)
+        (self.home / "pid").unlink(missing_ok=True)
+
+    def wipe(self):
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def save(self):
+        self.pause()
+        time.sleep(0.1)
+        run("cp", "-a", "--sparse=always", self.data, self.home / "earlier")
+        self.resume()
+
+    def restore(self):
+        self.wipe()
+        run("cp", "-a", "--sparse=always", self.home / "earlier", self.data)
+        run("sync", "--file-system", self.data)  # Or the next loss of power would empty the copies.
+        shutil.rmtree(self.home / "earlier")
+
+    def fill(self):
+        """Space that the node frees meanwhile is its own, so call this again and again."""
+        subprocess.run(f"fallocate -l {max(1, shutil.disk_usage(self.disk).free - 2**20)} $(mktemp filler.XXXXXX);"
+                       "cat /dev/zero >> filler", shell=True, cwd=self.disk, stderr=subprocess.DEVNULL)
+
+    def unfill(self):
+        for filler in self.disk.glob("filler*"):
+            filler.unlink()
+
+    def set_clock(self, offset_seconds):
+        with open(self.home / "clock", "r+b") as clock:
+            clock.write(offset_seconds.to_bytes(8, "little", signed=True))
+
+    def files(self):
+        """All but the two files of a log node whose damage the guarantees exclude."""
+        found = []
+        for file in sorted(self.data.rglob("*")):
+            with suppress(OSError):
+                if file.is_file() and file.stat().st_size and "damaged-" not in str(file):
+                    found.append(file)
+        return [file for file in found if file.name not in ("quorum-state", "meta.properties")]
+
+    def damage(self, rng=random, how="flip"):
+        """Strikes about half of the files, in the part that has been written."""
+        files = self.files()
+        for file in rng.sample(files, (len(files) + 1) // 2):
+            with suppress(OSError, ValueError), open(file, "r+b", buffering=0) as content:
+                length = len(content.read().rstrip(b"\0"))
+                if how == "delete":
+                    file.unlink()
+                elif how == "truncate":
+                    content.truncate(rng.randrange(length))
+                for _ in range({"flip": min(200, 1 + length // 100_000), "zero": 1}.get(how, 0)):
+                    at = rng.randrange(length)
+                    old = os.pread(content.fileno(), 1 if how == "flip" else 4096, at)
+                    new = bytes([old[0] ^ 1 << rng.randrange(8)]) if how == "flip" else bytes(len(old))
+                    os.pwrite(content.fileno(), new, at)
+                os.fsync(content.fileno())
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("actions", help="any of start,kill,pause,resume,wipe,save,restore,fill,unfill,damage")
+    parser.add_argument("name", help="log-N or worker-N")
+    parser.add_argument("address")
+    parser.add_argument("logs")
+    for folder in "kit", "home", "disk":
+        parser.add_argument(folder, type=Path)
+    parser.add_argument("flags", nargs=argparse.REMAINDER)
+    arguments = vars(parser.parse_args())
+    actions, node = arguments.pop("actions"), Node(**arguments)
+    for action in actions.split(","):
+        getattr(node, action)()
