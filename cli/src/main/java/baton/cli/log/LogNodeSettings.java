@@ -84,7 +84,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("controller.quorum.append.linger.ms", "2");
     kafka.put("controller.socket.timeout.ms", "500");
     kafka.put("request.timeout.ms", "1000");
-    // By default one attempt lasts 10 to 30 s, and TCP pauses for up to half of that after a cut heals.
+    // By default one attempt lasts 10 to 30 s, and TCP pauses for up to half of that after a cut
+    // heals.
     kafka.put("socket.connection.setup.timeout.ms", "1000");
     kafka.put("socket.connection.setup.timeout.max.ms", "1000");
     kafka.put("replica.lag.time.max.ms", "1000");
