@@ -55,6 +55,8 @@ differ from a plain run there.
 | `differ --programs 10000` at 79f087b | 225,930 runs of a request, 1.9 million messages, 689 s. No different reply or state. One crash of the compiler (9545, since fixed) |
 | `differ --programs 1000 --seed 20001` and `differ` at 4d9fabc | No difference, in those programs or in the 154 applications of the suite |
 | `differ --programs 1500 --sharing` | No difference. 219 programs refused, 2,172 requests `Unsupported`, 33,662 committed |
+| `differ --programs 2000 --seed 500000` at 1574780 | No different reply or state in 41,979 requests. **One program was refused** (501683, B017), as it is at 067daac: javac wrote 39 KB for one of its methods, and compiled it is over the JVM's 64 KB. Not fixed |
+| `differ --programs 500 --seed 500000 --sharing` at 1574780 | No difference. 136 of those programs refused, 644 requests `Unsupported` |
 | the 63 cases that Java 17 can express, built with `--release 17 -g:none` | No difference (run once, by hand) |
 
 ## What compiling costs

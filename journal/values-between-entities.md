@@ -92,9 +92,12 @@ deploy they are computed afresh at the first look-up, inside a transaction.
     comes back with another type, which cannot be decoded, and for a `@Renamed` that is taken off, which silently drops values. Two
     remedies were dropped on paper: refusing to remove the code that makes a sorted collection would refuse harmless deploys, and carrying
     the old digests forward in the jar would change its hash and cover orders only. The log keeps all earlier code anyway, for
-    [late retries](retries-after-a-deploy.md), so a deploy is now checked against each of them. It takes longer with every version.
+    [late retries](retries-after-a-deploy.md), so a deploy is now checked against each of them. It takes longer with every version: on two
+    workers and a busy machine, a tiny application's second to sixth deploys took 0.25 to 0.33 s, and its 36th to 40th 0.40 to 0.48 s.
   - *A stored view.* `Escapes` now follows views, copies and fields, and a collection that escapes guards every field that could hold it
     or a view of it. That errs towards refusing.
+- A field that is removed, and comes back with the same type, has its old value in objects that nothing wrote in between. Refusing
+  that would refuse going back a version and forward again.
 - A stored lambda is known by its method and its place in that method. A deploy that adds or removes one
   there is refused, but one that swaps two of the same shape is not. Lambdas held as `Object`, or given to a
   sorted collection from outside its holder's constructor, are not checked.
