@@ -42,6 +42,7 @@ public final class Meters {
   private void meter(Method method) {
     MethodNode code = method.node();
     boolean paysOnEntry = paysOnEntry(method);
+    LoopTails.copy(code);
     LoopMeter.insert(code);
     int firstScratchSlot = code.maxLocals;
     for (AbstractInsnNode instruction : code.instructions.toArray()) {
