@@ -219,6 +219,11 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   @Override
+  public void assist(Runnable errand) {
+    household.environment().effects.assist(errand);
+  }
+
+  @Override
   public void settled(Settlement settlement) {
     asLeader(leader -> leader.settled(settlement));
     duties.agenda().settled(settlement);

@@ -1,4 +1,6 @@
 package baton.engine.schedule;
+import baton.Entity;
+import java.util.Collections;
 
 import baton.engine.state.StateKey;
 import baton.steps.EntityType;
@@ -23,8 +25,8 @@ final class Belongings {
   /** A visit looks for its belongings one by one. */
   private static final int MOST_IN_HAND = 32;
 
-  /** Where a loan lies in its packet. {@code ticket} is the lender's number for the object. */
-  private record Packed(byte[] packet, int offset, int lender, int ticket, Packed next) {}
+  /** In a smaller huddle, the other workers are likely to be as busy, and no core is free. */
+  private static final int LEAST_ERRANDS = 3;
 
   private final Worksite site;
   private final Outbox outbox;
@@ -37,10 +39,15 @@ final class Belongings {
   private final List<Timeline> inHand = new ArrayList<>();
 
   /** Null until the first has come. */
-  private Packed[] byTransaction;
+  private Belonging[] byTransaction;
 
   /** Built only once somebody else asks for one. */
   private Map<StateKey, Integer> holders;
+
+  /** Null except in the pass that runs a large huddle. */
+  private Valet valet;
+
+  private boolean haveJustCome;
 
   Belongings(Worksite site, Outbox outbox, int transactionCount) {
     this.transactionCount = transactionCount;
@@ -55,16 +62,38 @@ final class Belongings {
     int ticket = in.readBelow(Integer.MAX_VALUE);
     int offset = in.skip(in.readUnsigned());
     if (byTransaction == null) {
-      byTransaction = new Packed[transactionCount];
+      byTransaction = new Belonging[transactionCount];
     }
-    byTransaction[transaction] = new Packed(in.array(), offset, lender, ticket, of(transaction));
+    byTransaction[transaction] = new Belonging(in.array(), offset, lender, ticket, of(transaction));
     present.set(transaction);
+    haveJustCome = true;
+  }
+
+  /** A pass runs transactions in ascending order, and {@link #endPass} must follow it. */
+  void beginPass() {
+    int leastCount = LEAST_ERRANDS * site.assistant().transactionsPerErrand();
+    if (haveJustCome && present.cardinality() >= leastCount) {
+      valet = new Valet(site, outbox, byTransaction, present.stream().toArray());
+      site.counters().increment(Counter.ASSISTED_HUDDLES);
+    }
+    haveJustCome = false;
+  }
+
+  void endPass() {
+    if (valet != null) {
+      valet.finish();
+      valet = null;
+    }
   }
 
   /** For the first run of a transaction's first visit, which {@link #putAway} must follow. */
   List<Timeline> takeOut(int transaction) {
-    for (Packed packed = of(transaction); packed != null; packed = packed.next) {
-      inHand.add(unpack(packed, transaction));
+    if (valet != null && present.get(transaction)) {
+      Collections.addAll(inHand, valet.take(transaction));
+    } else {
+      for (Belonging belonging = of(transaction); belonging != null; belonging = belonging.next()) {
+        inHand.add(belonging.unpack(site.entityTypes(), transaction));
+      }
     }
     if (inHand.size() > MOST_IN_HAND) {
       keep(transaction);
@@ -93,9 +122,9 @@ final class Belongings {
 
   /** Makes them ordinary loans in their settled state, so the transaction must start again. */
   void recall(int transaction) {
-    for (Packed packed = of(transaction); packed != null; packed = packed.next) {
-      inHand.add(unpack(packed, transaction));
-      outbox.recall(packed.lender, packed.ticket);
+    for (Belonging belonging = of(transaction); belonging != null; belonging = belonging.next()) {
+      inHand.add(belonging.unpack(site.entityTypes(), transaction));
+      outbox.recall(belonging.lender(), belonging.ticket());
       site.counters().increment(Counter.RECALLS);
     }
     returned.clear(transaction);
@@ -120,43 +149,40 @@ final class Belongings {
     return holder != NOBODY && present.get(holder) ? holder : NOBODY;
   }
 
-  private Packed of(int transaction) {
+  private Belonging of(int transaction) {
     return present.get(transaction) ? byTransaction[transaction] : null;
   }
 
   private void index(int transaction) {
-    for (Packed packed = of(transaction); packed != null; packed = packed.next) {
-      holders.put(unpack(packed, transaction).name(), transaction);
+    for (Belonging belonging = of(transaction); belonging != null; belonging = belonging.next()) {
+      holders.put(belonging.unpack(site.entityTypes(), transaction).name(), transaction);
     }
   }
 
   private void giveBack(Stay stay) {
-    Packed packed = of(stay.transaction);
+    Belonging belonging = of(stay.transaction);
     for (Timeline timeline : inHand) {
       if (timeline.lastWrite != null && timeline.entity != null) {
-        outbox.giveBack(packed.lender, packed.ticket, site.timelines().encodeLive(timeline));
+        giveBack(belonging, timeline.entity);
       }
-      packed = packed.next;
+      belonging = belonging.next();
     }
     stay.forgetWritesTo(inHand);
     returned.set(stay.transaction);
     inHand.clear();
   }
 
+  private void giveBack(Belonging belonging, Entity entity) {
+    if (valet != null) {
+      valet.giveBack(belonging, entity);
+    } else {
+      outbox.giveBack(belonging.lender(), belonging.ticket(), site.runner().encode(entity));
+    }
+  }
+
   private void keep(int transaction) {
     inHand.forEach(site.timelines()::adopt);
     inHand.clear();
     present.clear(transaction);
-  }
-
-  private Timeline unpack(Packed packed, int transaction) {
-    ByteReader in =
-        new ByteReader(packed.packet, packed.offset, packed.packet.length - packed.offset);
-    List<EntityType> types = site.entityTypes();
-    Timeline timeline = new Timeline(types.get(in.readBelow(types.size())), in.readString());
-    timeline.setEncoded(in.readBytes());
-    timeline.isBorrowed = true;
-    timeline.visitors.add(transaction);
-    return timeline;
   }
 }

@@ -40,6 +40,8 @@ public enum Counter {
   LOANS,
   /** Objects lent for one transaction alone that had to become ordinary loans. */
   RECALLS,
+  /** Huddles so large that a second thread was offered their decoding and encoding. */
+  ASSISTED_HUDDLES,
   /** Copies lent of objects that the guess only read. */
   COPIES,
   /** Constant entities that were sent to every worker, to keep. */

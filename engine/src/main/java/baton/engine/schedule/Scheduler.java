@@ -39,6 +39,9 @@ public final class Scheduler {
 
     default void hostsLargeHuddle() {}
 
+    /** Offers work to one other thread, always the same, which may do it late or never. */
+    default void assist(Runnable errand) {}
+
     /** May call {@link #begin} and {@link #cut}. */
     void settled(Settlement settlement);
   }

@@ -96,6 +96,7 @@ final class Speculation {
     stays.endArrivals();
     recallStrays();
     site.timelines().readExpected();
+    belongings.beginPass();
     for (int at = stays.due.nextSetBit(0);
         at >= 0 && !isOverfull();
         at = stays.due.nextSetBit(at + 1)) {
@@ -103,6 +104,7 @@ final class Speculation {
         run(stay, newHops);
       }
     }
+    belongings.endPass();
     stays.due.clear();
   }
 

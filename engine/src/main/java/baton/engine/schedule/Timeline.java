@@ -1,4 +1,5 @@
 package baton.engine.schedule;
+import baton.steps.Runner;
 
 import baton.engine.state.StateKey;
 import baton.steps.Cell;
@@ -71,6 +72,12 @@ final class Timeline extends Cell {
   void setEncoded(byte[] state) {
     encoded = state == null || state.length == 0 ? ABSENT : state;
     encodedBytes = encoded.length;
+  }
+
+  /** From the settled state, which must have been read. */
+  void decode(Runner runner) {
+    entity = encoded == ABSENT ? null : runner.decode(type, key, encoded);
+    isDecoded = true;
   }
 
   /** Whether it is cheaper to decode again than to keep. */

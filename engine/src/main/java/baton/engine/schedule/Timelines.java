@@ -82,9 +82,8 @@ final class Timelines {
     if (timeline.isDecoded) {
       return;
     }
-    byte[] state = encode(timeline);
-    timeline.entity = state.length == 0 ? null : runner.decode(timeline.type, timeline.key, state);
-    timeline.isDecoded = true;
+    encode(timeline);
+    timeline.decode(runner);
   }
 
   /** The settled state. The timeline must have no writes. */

@@ -19,6 +19,7 @@ record Worksite(
     Wanderers wanderers,
     Replicas replicas,
     Hosting hosting,
+    Assistant assistant,
     SchedulerCounters counters) {
 
   static Worksite of(
@@ -46,6 +47,7 @@ record Worksite(
         new Wanderers(program.entityTypes().size()),
         replicas,
         new Hosting(effects, self, placement.workerCount(), tuning),
+        new Assistant(program, effects, tuning),
         counters);
   }
 }

@@ -1,4 +1,7 @@
 package baton.server.worker;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import baton.steps.RunnerThread;
 
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Delay;
@@ -20,11 +23,14 @@ import org.slf4j.LoggerFactory;
 final class ProcessEffects implements Effects {
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
+  private static final int MOST_WAITING_ERRANDS = 16;
+
   private final Engine engine;
   private final BiConsumer<String, byte[]> sender;
   private final SecureRandom random = new SecureRandom();
   private final RecentEvents events = new RecentEvents();
   private final Executor jobs;
+  private final Executor assistant = newAssistant();
   private final Releases releases;
 
   ProcessEffects(Engine engine, BiConsumer<String, byte[]> sender, Releases releases) {
@@ -38,6 +44,21 @@ final class ProcessEffects implements Effects {
                 .daemon()
                 .uncaughtExceptionHandler((_, problem) -> engine.fail(problem))
                 .factory());
+  }
+
+  private static Executor newAssistant() {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(MOST_WAITING_ERRANDS),
+        errands -> {
+          Thread thread = new RunnerThread("assistant", errands);
+          thread.setDaemon(true);
+          return thread;
+        },
+        new ThreadPoolExecutor.DiscardOldestPolicy());
   }
 
   RecentEvents events() {
@@ -56,6 +77,11 @@ final class ProcessEffects implements Effects {
           Runnable result = job.run();
           engine.post(_ -> result.run());
         });
+  }
+
+  @Override
+  public void assist(Runnable errand) {
+    assistant.execute(errand);
   }
 
   @Override

@@ -53,6 +53,14 @@ final class SimulatedWorker implements Scheduler.Effects {
     return bid % 4 == 0 ? OptionalLong.empty() : OptionalLong.of(bid);
   }
 
+  /** Some errands are done as soon as they are offered, and the rest as late as can be. */
+  @Override
+  public void assist(Runnable errand) {
+    if ((number + scheduler.counters().get(Counter.VISITS)) % 2 == 0) {
+      errand.run();
+    }
+  }
+
   @Override
   public void settled(Settlement settlement) {
     this.settlement = settlement;

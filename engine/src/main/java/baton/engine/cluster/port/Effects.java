@@ -15,6 +15,9 @@ public interface Effects {
   /** Runs the job at once on another thread. A worker has a dozen at most, in no order. */
   void start(Job job);
 
+  /** Offers work to one other thread, always the same, which may do it late or never. */
+  default void assist(Runnable errand) {}
+
   /** Runs the event on the worker's thread after that long, for waits shorter than a tick. */
   void after(long nanos, Runnable event);
 

@@ -1,0 +1,37 @@
+package baton.engine.schedule;
+
+import baton.steps.Runner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/**
+ * Decoding or encoding that is done once, by whichever thread comes to it first. Its result is the
+ * same either way, so another thread changes nothing but the speed.
+ */
+final class Errand<T> {
+  private final Function<Runner, T> work;
+  private final AtomicBoolean isTaken = new AtomicBoolean();
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+
+  Errand(Function<Runner, T> work) {
+    this.work = work;
+  }
+
+  /** The runner must be the calling thread's own. */
+  void runUnlessTaken(Runner runner) {
+    if (isTaken.compareAndSet(false, true)) {
+      try {
+        result.complete(work.apply(runner));
+      } catch (RuntimeException | Error failure) {
+        result.completeExceptionally(failure);
+      }
+    }
+  }
+
+  /** Waits only if the other thread is in the middle of it. Its failure is thrown here. */
+  T finish(Runner runner) {
+    runUnlessTaken(runner);
+    return result.join();
+  }
+}
