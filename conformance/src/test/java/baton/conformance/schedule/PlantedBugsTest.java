@@ -27,6 +27,7 @@ class PlantedBugsTest {
         "Rewinder.undoAborted",
         "Rewinder.rewindReaders",
         "Timeline.rollBack",
+        "Valet.finish",
         "Lending.sendHome"
       })
   void isCaught(String emptiedMethod) throws ReflectiveOperationException {

@@ -24,6 +24,7 @@ class ScheduleCampaignTest {
           Counter.LATE_REPAIRS,
           Counter.SHORTCUTS,
           Counter.RECALLS,
+          Counter.ASSISTED_HUDDLES,
           Counter.COPIES,
           Counter.SPOILED_PREFIXES,
           Counter.OVERFULL_PREFIXES,

@@ -28,17 +28,17 @@ final class Assistant {
 
   private final Scheduler.Effects effects;
   private final Runner runner;
-  private final int errandCount;
+  private final int errandSize;
 
   Assistant(Program program, Scheduler.Effects effects, Tuning tuning) {
     this.effects = effects;
     runner = program.newRunner(new NoHost());
-    errandCount = tuning.tellingCount;
+    errandSize = tuning.tellingCount;
   }
 
   /** How many transactions make one errand worth the waking of a thread. */
-  int transactionsPerErrand() {
-    return errandCount;
+  int errandSize() {
+    return errandSize;
   }
 
   <T> Errand<T> offer(Function<Runner, T> work) {

@@ -1,13 +1,12 @@
 package baton.engine.schedule;
-import baton.Entity;
-import java.util.Collections;
 
+import baton.Entity;
 import baton.engine.state.StateKey;
-import baton.steps.EntityType;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +70,7 @@ final class Belongings {
 
   /** A pass runs transactions in ascending order, and {@link #endPass} must follow it. */
   void beginPass() {
-    int leastCount = LEAST_ERRANDS * site.assistant().transactionsPerErrand();
+    int leastCount = LEAST_ERRANDS * site.assistant().errandSize();
     if (haveJustCome && present.cardinality() >= leastCount) {
       valet = new Valet(site, outbox, byTransaction, present.stream().toArray());
       site.counters().increment(Counter.ASSISTED_HUDDLES);
@@ -162,7 +161,7 @@ final class Belongings {
   private void giveBack(Stay stay) {
     Belonging belonging = of(stay.transaction);
     for (Timeline timeline : inHand) {
-      if (timeline.lastWrite != null && timeline.entity != null) {
+      if (timeline.isChanged()) {
         giveBack(belonging, timeline.entity);
       }
       belonging = belonging.next();

@@ -34,4 +34,11 @@ final class Errand<T> {
     runUnlessTaken(runner);
     return result.join();
   }
+
+  /** Once this returns, the other thread reads nothing more for it. */
+  void cancel() {
+    if (!isTaken.compareAndSet(false, true)) {
+      result.exceptionally(_ -> null).join();
+    }
+  }
 }

@@ -65,7 +65,7 @@ final class Lending {
   /** An object that was not written need not travel: its owner still has that state. */
   void sendHome() {
     for (Timeline timeline : site.timelines().inPrefix()) {
-      if (timeline.isBorrowed && timeline.lastWrite != null && timeline.entity != null) {
+      if (timeline.isBorrowed && timeline.isChanged()) {
         int owner = site.placement().ownerOf(timeline.key);
         outbox.homecoming(owner, timeline, site.timelines().encodeLive(timeline));
       }

@@ -1,9 +1,9 @@
 package baton.engine.schedule;
-import baton.steps.Runner;
 
 import baton.engine.state.StateKey;
 import baton.steps.Cell;
 import baton.steps.EntityType;
+import baton.steps.Runner;
 import baton.steps.Undo;
 import java.util.List;
 
@@ -38,6 +38,9 @@ final class Timeline extends Cell {
 
   /** The state that its borrower left it in, if that was changed. */
   byte[] givenBack;
+
+  /** Its state at the end of the prefix, if a {@link Packer} has encoded that. */
+  byte[] packed;
 
   /** What was given back as a belonging is void, even if it has yet to arrive. */
   boolean isRecalled;
@@ -83,6 +86,16 @@ final class Timeline extends Cell {
   /** Whether it is cheaper to decode again than to keep. */
   boolean isSmall() {
     return encodedBytes < SMALL_BYTES;
+  }
+
+  /** Whether it should stay decoded for the next prefix. */
+  boolean isWorthCaching() {
+    return visitors.count() > 1 || !isSmall();
+  }
+
+  /** Whether this prefix leaves it with a state to store. */
+  boolean isChanged() {
+    return lastWrite != null && entity != null;
   }
 
   void addWrite(Stay stay, Visit visit, int fromMark, int toMark) {

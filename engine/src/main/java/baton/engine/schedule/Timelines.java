@@ -22,6 +22,7 @@ final class Timelines {
   private final Placement placement;
   private final Overlay overlay;
   private final Runner runner;
+  private final Packer packer;
   private final Map<StateKey, Timeline> cache = new HashMap<>();
   private final List<Timeline> inPrefix = new ArrayList<>();
   private final List<Timeline> unread = new ArrayList<>();
@@ -30,7 +31,8 @@ final class Timelines {
   private long prefixBytes;
   private long cachedBytes;
 
-  Timelines(int self, Placement placement, Overlay overlay, Runner runner) {
+  Timelines(int self, Placement placement, Overlay overlay, Runner runner, Packer packer) {
+    this.packer = packer;
     this.self = self;
     this.placement = placement;
     this.overlay = overlay;
@@ -168,8 +170,20 @@ final class Timelines {
         .toList();
   }
 
+  /**
+   * Bets that nothing more will run in this prefix. If anything does, {@link #unpack} comes first.
+   */
+  void pack() {
+    packer.start(inPrefix);
+  }
+
+  void unpack() {
+    packer.cancel();
+  }
+
   /** Makes the prefix's writes the settled state. Lent objects must be home. */
   void commit(long cacheBytes) {
+    List<Timeline> own = new ArrayList<>();
     for (Timeline timeline : inPrefix) {
       if (timeline.lastWrite != null && timeline.encoded != Timeline.ABSENT) {
         changedTypes.set(timeline.type.number());
@@ -177,9 +191,11 @@ final class Timelines {
       if (timeline.givenBack != null) {
         commitGivenBack(timeline);
       } else if (!timeline.isBorrowed) {
-        commit(timeline);
+        own.add(timeline);
       }
     }
+    packer.finish(); // Only now, so that the assistant has had longer.
+    own.forEach(this::commit);
     table = new TimelineTable(inPrefix.size());
     inPrefix.clear();
     prefixBytes = 0;
@@ -190,6 +206,7 @@ final class Timelines {
   }
 
   void rollBack() {
+    unpack();
     for (Timeline timeline : inPrefix) {
       timeline.rollBack(runner.undo());
       timeline.givenBack = null;
@@ -223,10 +240,10 @@ final class Timelines {
 
   private void commit(Timeline timeline) {
     if (timeline.lastWrite != null) {
-      timeline.encoded = null;
+      timeline.encoded = timeline.packed;
       timeline.isDirty = true;
     }
-    if (timeline.visitors.count() <= 1 && timeline.isSmall()) {
+    if (!timeline.isWorthCaching()) {
       flush(timeline);
       if (timeline.isCached) {
         cache.remove(timeline.name());

@@ -40,7 +40,7 @@ final class Valet {
     this.outbox = outbox;
     this.byTransaction = byTransaction;
     this.transactions = transactions;
-    errandSize = site.assistant().transactionsPerErrand();
+    errandSize = site.assistant().errandSize();
     for (int i = 0; i < ERRANDS_UNDER_WAY; i++) {
       decodeAhead();
     }
@@ -68,7 +68,7 @@ final class Valet {
   /** Leaves the assistant with nothing of this pass in hand. */
   void finish() {
     encodeBehind(0);
-    decodings.forEach(errand -> errand.finish(site.runner()));
+    decodings.forEach(Errand::cancel);
   }
 
   private void decodeAhead() {

@@ -32,7 +32,9 @@ record Worksite(
       SchedulerCounters counters) {
     Tracker tracker = new Tracker(self);
     Runner runner = program.newRunner(tracker);
-    Timelines timelines = new Timelines(self, placement, overlay, runner);
+    Assistant assistant = new Assistant(program, effects, tuning);
+    Timelines timelines =
+        new Timelines(self, placement, overlay, runner, new Packer(assistant, runner));
     Replicas replicas =
         new Replicas(program.entityTypes(), runner, placement.workerCount(), tuning.cacheBytes);
     tracker.attach(timelines, replicas, runner.undo());
@@ -47,7 +49,7 @@ record Worksite(
         new Wanderers(program.entityTypes().size()),
         replicas,
         new Hosting(effects, self, placement.workerCount(), tuning),
-        new Assistant(program, effects, tuning),
+        assistant,
         counters);
   }
 }

@@ -1,7 +1,4 @@
 package baton.server.worker;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import baton.steps.RunnerThread;
 
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.port.Delay;
@@ -10,10 +7,13 @@ import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
 import baton.steps.Program;
+import baton.steps.RunnerThread;
 import java.security.SecureRandom;
 import java.util.Locale;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;

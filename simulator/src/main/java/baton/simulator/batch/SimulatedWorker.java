@@ -13,10 +13,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.ObjIntConsumer;
 
 /** A scheduler, and the snapshots that it has cut but its store has not yet applied. */
 final class SimulatedWorker implements Scheduler.Effects {
+  private static final Executor ASSISTANT =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("assistant").daemon().factory());
+
   final Scheduler scheduler;
   private final int number;
   private final Placement placement;
@@ -53,11 +58,13 @@ final class SimulatedWorker implements Scheduler.Effects {
     return bid % 4 == 0 ? OptionalLong.empty() : OptionalLong.of(bid);
   }
 
-  /** Some errands are done as soon as they are offered, and the rest as late as can be. */
+  /** Errands are done at once, or as late as can be, or in a real race that must change nothing. */
   @Override
   public void assist(Runnable errand) {
-    if ((number + scheduler.counters().get(Counter.VISITS)) % 2 == 0) {
-      errand.run();
+    switch (number % 3) {
+      case 0 -> errand.run();
+      case 1 -> ASSISTANT.execute(errand);
+      default -> {}
     }
   }
 
