@@ -83,3 +83,9 @@ for it. At `2d980d9`, three freezes on two cores stalled for 3.0 to 5.9 s.
 
 The stalls of 3 to 4 s that we looked into were freezes of the leading controller. Its successor is elected after 1.5 s, and then
 gives the frozen broker a whole new session of 1 s.
+
+## A log node whose clock is behind
+
+An independent check set one log node's clock back by two hours, and nobody was served until it was mended. Kafka refuses a
+record whose time is an hour ahead of the broker's, and ours carried the worker's. A setting of the topic lifts that limit, but
+only for new topics. Nothing reads that time, so records now carry zero.

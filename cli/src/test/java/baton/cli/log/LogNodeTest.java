@@ -9,11 +9,14 @@ import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.Topic;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,7 @@ class LogNodeTest {
   @Test
   void anOldDiskAndALaggardCannotOutvoteTheOnlyCopy() throws Exception {
     refusesAnUnsafeTopic(); // It needs a Kafka, and starting one takes longer than the check.
+    recordsCarryNoClock(); // Likewise.
     nodes.copyDisk(1);
     nodes.kill(2);
     writers.awaitProgress();
@@ -102,6 +106,19 @@ class LogNodeTest {
       assertThat(nodes.damagedSegments()).isEmpty();
     }
     writers.assertNothingLost();
+  }
+
+  /** Or a log node whose clock is an hour behind a worker's would refuse them. */
+  private void recordsCarryNoClock() throws Exception {
+    KafkaSettings log = nodes.settings();
+    Map<TopicPartition, OffsetSpec> newest = new HashMap<>();
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      newest.put(new TopicPartition(log.topic(), stream), OffsetSpec.maxTimestamp());
+    }
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", log.bootstrapServers()))) {
+      var found = admin.listOffsets(newest).all().get().values();
+      assertThat(found.stream().mapToLong(each -> each.timestamp()).max()).hasValue(0);
+    }
   }
 
   private void refusesAnUnsafeTopic() throws Exception {

@@ -17,6 +17,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One Kafka producer, made when it is first used. Safe for several threads. */
 final class Appender implements AutoCloseable {
+  /** A broker refuses a time that is an hour ahead of its own, and nothing here reads it. */
+  private static final long NO_TIME = 0;
+
   private final KafkaSettings settings;
   private final Cargo cargo;
   private final Runnable late;
@@ -33,7 +36,8 @@ final class Appender implements AutoCloseable {
     try {
       List<Future<RecordMetadata>> sent = new ArrayList<>(records.size());
       for (byte[] record : records) {
-        sent.add(producer().send(new ProducerRecord<>(settings.topic(), stream, null, record)));
+        sent.add(
+            producer().send(new ProducerRecord<>(settings.topic(), stream, NO_TIME, null, record)));
         if (sent.getLast().isDone()) {
           sent.getLast().get(); // Sending blocks before it fails, so do not wait for each in turn.
         }

@@ -92,6 +92,7 @@ public final class Topic {
         Map<String, String> settings = new HashMap<>(EXACTLY);
         settings.put("min.insync.replicas", "2");
         settings.put("max.message.bytes", Integer.toString(4 << 20));
+        settings.put("message.timestamp.before.max.ms", Long.toString(Long.MAX_VALUE));
         settings.put("segment.bytes", Integer.toString(64 << 20)); // Trimming frees whole ones.
         settings.put("segment.index.bytes", Integer.toString(256 << 10));
         NewTopic topic = placed(name, admin.describeCluster().nodes().get()).configs(settings);
