@@ -225,7 +225,7 @@ final class Generation implements Channel, Scheduler.Effects {
 
   @Override
   public void settled(Settlement settlement) {
-    asLeader(leader -> leader.settled(settlement));
+    asLeader(leader -> leader.settled(settlement, duties.agenda().runningNanos()));
     duties.agenda().settled(settlement);
     defer(duties.agenda()::advance);
   }

@@ -93,8 +93,8 @@ final class Leadership {
     sequencer.closing(endPosition);
   }
 
-  void settled(Settlement settlement) {
-    sequencer.settled(settlement.batch().endPosition(), settlement.digest());
+  void settled(Settlement settlement, long runNanos) {
+    sequencer.settled(settlement, runNanos);
     archivist.advance();
   }
 

@@ -126,6 +126,10 @@ final class PolicyChooser {
     return running == favourite ? transactionCount : Math.min(transactionCount, mostInTrial);
   }
 
+  boolean favoursRepair() {
+    return favourite.policy.isRepair();
+  }
+
   /** What was last picked, for a prefix of that size. */
   Choice choice(int transactionCount) {
     double usualCost = cost(favourite, transactionCount);

@@ -93,6 +93,10 @@ final class Prefix {
     return wasTiedByChance;
   }
 
+  boolean beganWithRepair() {
+    return approach.choice().first().isRepair();
+  }
+
   Guess guess() {
     return guess;
   }

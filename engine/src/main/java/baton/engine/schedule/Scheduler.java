@@ -66,6 +66,7 @@ public final class Scheduler {
   private Window window;
   private long digest;
   private int roundCount;
+  private long work;
   private int fittingCount;
   private boolean isClosing;
 
@@ -89,6 +90,7 @@ public final class Scheduler {
     Reply[] replies = new Reply[Math.toIntExact(batch.endPosition() - batch.firstPosition())];
     digest = 0;
     roundCount = 0;
+    work = 0;
     isClosing = false;
     window = new Window(batch, pieces, replies, batch.firstPosition(), 0);
     fittingCount = replies.length;
@@ -220,19 +222,23 @@ public final class Scheduler {
     counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
     sizer.learn(window.count(), prefix.wasTiedByChance());
-    horizon.learn(prefix.guess(), window.count(), rounds);
+    if (!prefix.beganWithRepair()) { // That comes to objects in other rounds than a guess does.
+      horizon.learn(prefix.guess(), window.count(), rounds);
+    }
     counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
     counters.add(Counter.SHORTCUTS, prefix.guess().tookShortcut() ? 1 : 0);
     site.wanderers().prefixSettled();
     site.replicas().prefixSettled();
     digest += prefix.digest();
+    work += prefix.criticalPathWork();
     if (!window.endsBatch()) {
       int remainingCount = (int) (window.batch().endPosition() - window.endPosition());
       startPrefix(window.endPosition(), Math.min(fittingCount, sizer.nextCount(remainingCount)));
       return;
     }
     List<List<Reply>> replies = window.pieces().stream().map(this::repliesTo).toList();
-    Settlement settlement = new Settlement(window.batch(), replies, digest, roundCount);
+    Settlement.Effort effort = new Settlement.Effort(work, chooser.favoursRepair());
+    Settlement settlement = new Settlement(window.batch(), replies, digest, roundCount, effort);
     prefix = null;
     window = null;
     counters.increment(Counter.BATCHES);

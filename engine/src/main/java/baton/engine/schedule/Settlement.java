@@ -11,4 +11,11 @@ import java.util.List;
  * @param digest of every first reply; the same on all workers and under any placement, and the
  *     wrapping sum of the digests of the batches that were joined into this one
  */
-public record Settlement(Batch batch, List<List<Reply>> replies, long digest, int rounds) {}
+public record Settlement(
+    Batch batch, List<List<Reply>> replies, long digest, int rounds, Effort effort) {
+  /**
+   * @param work of the busiest worker, added up round by round
+   * @param favoursRepair whether this traffic is usually run without huddles
+   */
+  public record Effort(long work, boolean favoursRepair) {}
+}

@@ -111,6 +111,10 @@ public final class Agenda {
     return running.batch.endPosition();
   }
 
+  public long runningNanos() {
+    return environment.effects.monotonicNanos() - runningSinceNanos;
+  }
+
   /** A worker that is told of rounds reports its slow batches. One such worker is enough. */
   public void roundEnded() {
     roundTimes.ended(environment.realMillis());

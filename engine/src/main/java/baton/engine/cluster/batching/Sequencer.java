@@ -18,6 +18,7 @@ import baton.engine.cluster.wire.Message.Logged;
 import baton.engine.cluster.wire.Message.Offer;
 import baton.engine.cluster.wire.Message.Open;
 import baton.engine.cluster.wire.Message.Seal;
+import baton.engine.schedule.Settlement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class Sequencer {
   private final Marks marks;
   private final ReplayPlan replay;
   private final int fullBatchCount;
+  private final SizeLadder sizes;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
 
   /** By settled position, the sum of all digests up to there. */
@@ -96,6 +98,7 @@ public final class Sequencer {
     this.marks = marks;
     replay = new ReplayPlan(history);
     fullBatchCount = Quotas.of(environment.settings, channel.roster().size()).batchCount();
+    sizes = new SizeLadder(fullBatchCount);
     mostInBatch = Math.ceilDiv(fullBatchCount, FIRST_BATCH_DIVISOR);
     opened = closing = settled = snapshotted = snapshot.position();
     digests.put(settled, snapshot.digest());
@@ -157,8 +160,10 @@ public final class Sequencer {
     sealIfDue();
   }
 
-  public void settled(long endPosition, long batchDigest) {
-    digests.put(endPosition, digest() + batchDigest);
+  public void settled(Settlement settlement, long runNanos) {
+    long endPosition = settlement.batch().endPosition();
+    sizes.learn((int) (endPosition - settled), settlement.effort(), runNanos);
+    digests.put(endPosition, digest() + settlement.digest());
     settled = endPosition;
     replay.check(settled, digest());
     closing(endPosition);
@@ -183,7 +188,7 @@ public final class Sequencer {
     int count = offer.count();
     needsCut = offer.needsCut() && count > 0;
     sealing = false;
-    int taken = Math.min(count, mostInBatch);
+    int taken = Math.min(count, Math.min(mostInBatch, sizes.limit()));
     if (taken > 0) {
       open(taken);
       mostInBatch = (int) Math.min(fullBatchCount, 2L * mostInBatch);
