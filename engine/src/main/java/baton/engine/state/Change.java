@@ -5,7 +5,11 @@ package baton.engine.state;
  * bytes with the high one first, so a partition is one range of a sorted store.
  */
 public record Change(byte[] key, byte[] value) {
-  public int partition() {
+  public static int partitionOf(byte[] key) {
     return (key[0] & 0xFF) << 8 | (key[1] & 0xFF);
+  }
+
+  public int partition() {
+    return partitionOf(key);
   }
 }

@@ -20,6 +20,9 @@ import java.util.List;
 public final class BaseWriter {
   private static final int CHUNKS_IN_A_STEP = 4;
 
+  /** A step copies whole partitions, and those grow without end. */
+  private static final int MOST_CHUNKS_IN_MEMORY = 2 * CHUNKS_IN_A_STEP;
+
   /** {@code nextPartition} is negative after the last. */
   private record Step(List<Part> parts, int nextPartition) {}
 
@@ -83,12 +86,21 @@ public final class BaseWriter {
   /** Runs in a job. */
   private Step copy(int firstPartition, int stream) {
     Chunk.Packer packer = new Chunk.Packer();
+    List<Part> written = new ArrayList<>();
+    Runnable append = () -> written.addAll(Chunk.appendAll(environment.log, stream, packer.take()));
     int partition = firstPartition;
-    for (;
-        partition >= 0 && packer.fullChunks() < CHUNKS_IN_A_STEP;
-        partition = owned.nextSetBit(partition + 1)) {
-      environment.disk.scan(partition, packer::add);
+    while (partition >= 0 && written.size() + packer.fullChunks() < CHUNKS_IN_A_STEP) {
+      environment.disk.scan(
+          partition,
+          change -> {
+            packer.add(change);
+            if (packer.fullChunks() == MOST_CHUNKS_IN_MEMORY) {
+              append.run();
+            }
+          });
+      partition = owned.nextSetBit(partition + 1);
     }
-    return new Step(Chunk.appendAll(environment.log, stream, packer.take()), partition);
+    append.run();
+    return new Step(written, partition);
   }
 }

@@ -1,9 +1,12 @@
 package baton.server.disk.hash;
 
+import static baton.engine.state.Change.partitionOf;
+
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Halt;
 import baton.engine.state.Change;
 import baton.server.disk.CacheFolder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,27 +17,23 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /**
- * Writers take turns, and a reader waits for nobody. Once over half of the bytes are outdated,
- * writers also copy what is current from the oldest file, and drop it.
+ * Writers and scans take turns, and a reader waits for nobody. Once over half of the bytes are
+ * outdated, writers also copy what is current from the oldest file, and drop it.
  */
 public final class HashDisk implements Disk, Closeable {
   private static final int PARTITION_LIMIT = 1 << 16;
   private static final int FILE_BITS = 26;
   private static final int CHANGES_IN_A_WRITE = 4_096;
   private static final int RECLAIMED_BYTES_IN_A_WRITE = 256 << 10;
-  private static final int MOST_READ_ATTEMPTS = 100;
+  private static final int SCANNED_KEYS_IN_A_TURN = 4_096;
+  private static final int SCANNED_BYTES_IN_A_TURN = 1 << 20;
+  private static final int READ_ATTEMPTS_WITHOUT_LOCK = 100;
 
   /** An entry with this key erases partitions. Every real key begins with two bytes. */
   private static final byte[] ERASURE = {0};
-
-  private interface Reading<T> {
-    T run() throws Damage;
-  }
 
   private interface Writing {
     void run() throws IOException;
@@ -42,9 +41,9 @@ public final class HashDisk implements Disk, Closeable {
 
   private final CacheFolder folder;
   private final Segments segments;
-  private final Slots memory;
+  private final TableSpace space;
+  private final Upheavals upheavals = new Upheavals();
   private final AtomicReferenceArray<Table> tables = new AtomicReferenceArray<>(PARTITION_LIMIT);
-  private final ReadWriteLock scans = new ReentrantReadWriteLock(true);
   private final long slackBytes;
   private long currentBytes;
   private Halt failure;
@@ -52,7 +51,7 @@ public final class HashDisk implements Disk, Closeable {
   private HashDisk(CacheFolder folder, long heapBytes, int fileBits) throws IOException {
     this.folder = folder;
     segments = new Segments(folder.path(), fileBits);
-    memory = new Slots(folder.path(), heapBytes);
+    space = new TableSpace(folder.path(), heapBytes);
     slackBytes = 2L << fileBits;
     try {
       segments.open(this::reapply);
@@ -82,7 +81,7 @@ public final class HashDisk implements Disk, Closeable {
     List<byte[]> values = new ArrayList<>(keys.size());
     for (int from = 0; from < keys.size(); from += Lookups.MOST_KEYS) {
       List<byte[]> few = keys.subList(from, Math.min(keys.size(), from + Lookups.MOST_KEYS));
-      Collections.addAll(values, readUndisturbed(() -> readFew(few)));
+      Collections.addAll(values, readUndisturbed(few));
     }
     return values;
   }
@@ -94,21 +93,10 @@ public final class HashDisk implements Disk, Closeable {
 
   @Override
   public void scan(int partition, Consumer<Change> visitor) {
-    scans.readLock().lock();
-    try {
-      long[] addresses =
-          readUndisturbed(
-              () -> tables.get(partition) instanceof Table table ? table.addresses() : new long[0]);
-      for (int i = 0; i < addresses.length; i++) {
-        if (i % Lookups.MOST_KEYS == 0) {
-          Lookups.touch(segments, addresses, i, Math.min(addresses.length, i + Lookups.MOST_KEYS));
-        }
-        visitor.accept(segments.entryAt(addresses[i]).toChange());
-      }
-    } catch (Damage damage) {
-      throw folder.damaged(damage);
-    } finally {
-      scans.readLock().unlock();
+    List<Change> found = new ArrayList<>();
+    for (int tag = Slot.FIRST_TAG; tag < Slot.END_TAG; found.clear()) {
+      tag = scanFrom(partition, tag, found);
+      found.forEach(visitor);
     }
   }
 
@@ -130,29 +118,69 @@ public final class HashDisk implements Disk, Closeable {
     segments.close();
   }
 
-  /** Looks again if a writer has dropped a file or a table from under the reading. */
-  private <T> T readUndisturbed(Reading<T> reading) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return reading.run();
-      } catch (Damage damage) {
-        throw folder.damaged(damage);
-      } catch (IllegalStateException dropped) {
-        if (attempt == MOST_READ_ATTEMPTS) {
-          throw dropped;
-        }
-      }
+  /** Returns the tag to go on from. The keys of one tag are found together. */
+  private synchronized int scanFrom(int partition, int fromTag, List<Change> found) {
+    Table table = tables.get(partition);
+    if (table == null) {
+      return Slot.END_TAG;
+    }
+    int tagCount = Slot.TAG_COUNT / (table.keyCount() / SCANNED_KEYS_IN_A_TURN + 1);
+    int toTag = Math.min(Slot.END_TAG, fromTag + tagCount);
+    try {
+      LongArrayList slots = new LongArrayList();
+      table.visitLatest(fromTag, toTag, slots::add);
+      int readCount = readSome(slots.toLongArray(), found);
+      return readCount < slots.size() ? Slot.tagIn(slots.getLong(readCount)) : toTag;
+    } catch (IOException damage) {
+      throw folder.damaged(damage);
     }
   }
 
-  private byte[][] readFew(List<byte[]> keys) throws Damage {
+  private int readSome(long[] slots, List<Change> found) throws Damage {
+    long foundBytes = 0;
+    for (int i = 0; i < slots.length; i++) {
+      if (foundBytes >= SCANNED_BYTES_IN_A_TURN
+          && Slot.tagIn(slots[i]) != Slot.tagIn(slots[i - 1])) {
+        return i;
+      }
+      if (i % Lookups.MOST_KEYS == 0) {
+        Lookups.touchEntries(segments, slots, i, Math.min(slots.length, i + Lookups.MOST_KEYS));
+      }
+      found.add(segments.entryAt(Slot.addressIn(slots[i])).toChange());
+      foundBytes += found.getLast().value().length;
+    }
+    return slots.length;
+  }
+
+  private byte[][] readUndisturbed(List<byte[]> keys) {
+    for (int attempt = 0; attempt < READ_ATTEMPTS_WITHOUT_LOCK; attempt++) {
+      long upheavalCount = upheavals.beforeReading();
+      try {
+        byte[][] values = readFew(keys);
+        if (upheavals.noneSince(upheavalCount)) {
+          return values;
+        }
+      } catch (IllegalStateException _) {
+        // A writer has dropped a file from under the reading.
+      }
+    }
+    synchronized (this) {
+      return readFew(keys);
+    }
+  }
+
+  private byte[][] readFew(List<byte[]> keys) {
     Table[] found = new Table[keys.size()];
     Arrays.setAll(found, i -> tables.get(partitionOf(keys.get(i))));
-    int[] tags = Lookups.prepare(keys, found, segments);
+    long[] slots = Lookups.of(keys, found, segments).firstSlots();
     byte[][] values = new byte[found.length][];
-    for (int i = 0; i < values.length; i++) {
-      Entry entry = found[i] == null ? null : found[i].entryOf(keys.get(i), tags[i]);
-      values[i] = entry == null ? null : entry.value();
+    try {
+      for (int i = 0; i < values.length; i++) {
+        Entry entry = slots[i] == Slot.EMPTY ? null : found[i].entryOf(keys.get(i), slots[i]);
+        values[i] = entry == null ? null : entry.value();
+      }
+    } catch (Damage damage) {
+      throw folder.damaged(damage);
     }
     return values;
   }
@@ -195,7 +223,7 @@ public final class HashDisk implements Disk, Closeable {
       for (int i = 0; i < found.length; i++) {
         found[i] = tableFor(few.get(i));
       }
-      int[] tags = Lookups.prepare(few, found, segments);
+      int[] tags = Lookups.of(few, found, segments).tags();
       for (int i = 0; i < found.length; i++) {
         currentBytes += found[i].put(few.get(i), tags[i], addresses[from + i], sizes[from + i]);
       }
@@ -213,10 +241,10 @@ public final class HashDisk implements Disk, Closeable {
     }
   }
 
-  private Table tableFor(byte[] key) throws IOException {
+  private Table tableFor(byte[] key) {
     int partition = partitionOf(key);
     if (tables.get(partition) == null) {
-      tables.set(partition, new Table(segments, memory));
+      tables.set(partition, new Table(segments, upheavals, space));
     }
     return tables.get(partition);
   }
@@ -247,15 +275,7 @@ public final class HashDisk implements Disk, Closeable {
           }
         });
     append(current);
-    scans.writeLock().lock(); // A scan under way may still hold addresses in that file.
-    try {
-      segments.dropOldestFile();
-    } finally {
-      scans.writeLock().unlock();
-    }
-  }
-
-  private static int partitionOf(byte[] key) {
-    return new Change(key, null).partition();
+    upheavals.announce();
+    segments.dropOldestFile();
   }
 }

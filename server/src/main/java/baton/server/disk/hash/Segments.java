@@ -52,7 +52,7 @@ final class Segments implements Closeable {
   private Shortener shortener;
   private HugePages pages;
   private FileChannel last;
-  private long start;
+  private volatile long start;
   private long end;
   private long synced;
 
@@ -87,6 +87,11 @@ final class Segments implements Closeable {
     last.truncate(positionOf(end)); // What lay beyond the tear must never come back.
     last.write(ByteBuffer.allocate(1), (1L << fileBits) - 1);
     sync();
+  }
+
+  /** Where the oldest file begins. */
+  long start() {
+    return start;
   }
 
   long sizeBytes() {
@@ -153,7 +158,7 @@ final class Segments implements Closeable {
     entryAt(visitFile(start, visitor)); // Only the seal may end it.
   }
 
-  /** Nobody may be reading that file, and what is still wanted of it must have been appended. */
+  /** What is still wanted of it must have been appended. */
   void dropOldestFile() throws IOException {
     long dropped = start;
     start = nextFile(start);

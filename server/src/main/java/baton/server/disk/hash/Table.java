@@ -2,44 +2,61 @@ package baton.server.disk.hash;
 
 import baton.steps.bytes.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
-import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /**
- * Where the latest entry of each key of one partition lies. A slot holds 24 bits of the key's hash
- * above the entry's address, or zero. Those bits also choose the slot, so growing reads no keys,
- * and a miss seldom reads any.
+ * Where the latest entry of each key of one partition lies. Recent writes have slots on the heap,
+ * and when those are full they are merged with the older ones into a new {@link SlotFile}.
  *
- * <p>One thread at a time changes it. Readers take no lock, and get an {@link
- * IllegalStateException} if their memory has just been given back.
+ * <p>One thread at a time changes it. Readers take no lock. What they find stands only if there
+ * were no {@link Upheavals} meanwhile, and they may get an {@link IllegalStateException} instead.
  */
 final class Table {
-  static final long NOWHERE = -1;
-
-  private static final int TAG_BITS = Long.SIZE - Segments.ADDRESS_BITS;
-  private static final long ADDRESS_MASK = (1L << Segments.ADDRESS_BITS) - 1;
   private static final int LEAST_CAPACITY = 32;
 
+  /** How far most searches go, which may be into the next line of the cache. */
+  private static final int USUAL_STEPS = 3;
+
+  private static final int PLACES_IN_A_COPY = 1_024;
+
+  interface SlotVisitor {
+    void visit(long slot) throws IOException;
+  }
+
+  private record Match(long slot, Entry entry) {}
+
   private final Segments segments;
-  private final Slots memory;
+  private final Upheavals upheavals;
+  private final TableSpace space;
 
   /** Secret, so that neither a client nor the order of a scan can crowd the keys together. */
   private final long seed = ThreadLocalRandom.current().nextLong();
 
-  private Slots.Block block;
-  private volatile LongBuffer slots;
-  private int count;
+  private volatile long[] recent;
+  private volatile SlotFile older = SlotFile.NONE;
+
+  /** The older slots whose keys have recent ones. Readers do without, by looking there first. */
+  private LongArrayList outdated = new LongArrayList();
+
+  private int recentCount;
+  private int keyCount;
   private long entryBytes;
 
-  Table(Segments segments, Slots memory) throws IOException {
+  Table(Segments segments, Upheavals upheavals, TableSpace space) {
     this.segments = segments;
-    this.memory = memory;
-    // Partitions fill evenly, so tables of one size would all grow in the same second.
-    block = memory.allocate(LEAST_CAPACITY + ThreadLocalRandom.current().nextInt(LEAST_CAPACITY));
-    slots = block.longs();
+    this.upheavals = upheavals;
+    this.space = space;
+    // Partitions fill evenly, so tables of one size would all grow and merge in the same second.
+    recent = new long[LEAST_CAPACITY + ThreadLocalRandom.current().nextInt(LEAST_CAPACITY)];
+    space.tableAdded();
+  }
+
+  int keyCount() {
+    return keyCount;
   }
 
   int tagOf(byte[] key) {
@@ -52,127 +69,177 @@ final class Table {
     while (in.hasMore()) {
       tail = tail << Byte.SIZE | in.readByte();
     }
-    return (int) Math.max(1, HashCommon.murmurHash3(hash ^ tail) >>> Segments.ADDRESS_BITS);
+    int tag = Slot.tagIn(HashCommon.murmurHash3(hash ^ tail));
+    return tag == 0 ? 1 : tag;
   }
 
-  /** Brings the first slot for that tag into the processor's cache. */
+  /** Brings the first places for that tag into the processor's cache. */
   long touch(int tag) {
-    LongBuffer seen = slots;
-    return seen.get(homeOf(tag, seen));
+    long[] slots = recent;
+    SlotFile file = older;
+    int home = RecentSlots.homeOf(slots, tag);
+    int homeInFile = file.homeOf(tag);
+    return slots[home]
+        + slots[Math.min(home + USUAL_STEPS, slots.length - 1)]
+        + file.slots().get(homeInFile)
+        + file.slots().get(Math.min(homeInFile + USUAL_STEPS, file.homeCount() - 1));
   }
 
-  /** The address of the first entry with that tag, which is nearly always the key's, if any. */
-  long likelyAddress(int tag) {
-    LongBuffer seen = slots;
-    long slot;
-    for (int at = homeOf(tag, seen); (slot = seen.get(at)) != 0; at = after(at, seen)) {
-      if (tagIn(slot) == tag) {
-        return slot & ADDRESS_MASK;
+  /**
+   * The first slot with that tag. It is the latest of its key, which is nearly always the one that
+   * is wanted. If it is {@link Slot#EMPTY}, no key has that tag.
+   */
+  long firstWith(int tag) {
+    long slot = RecentSlots.firstWith(recent, tag);
+    if (slot != Slot.EMPTY) {
+      return slot;
+    }
+    SlotFile file = older;
+    slot = file.slots().get(file.placeOf(tag));
+    return Slot.tagIn(slot) == tag ? slot : Slot.EMPTY;
+  }
+
+  /** Returns null if there is no such key. {@code firstSlot} is from {@link #firstWith}. */
+  Entry entryOf(byte[] key, long firstSlot) throws Damage {
+    Match match = match(key, firstSlot);
+    if (match == null) {
+      match = find(key, Slot.tagIn(firstSlot));
+    }
+    return match == null ? null : match.entry();
+  }
+
+  /** Returns by how many bytes the partition has grown. */
+  int put(byte[] key, int tag, long address, int sizeBytes) throws IOException {
+    if (recentCount >= mostRecentIn(recent.length)) {
+      makeRoom();
+    }
+    Match replaced = findRecent(key, tag);
+    VarHandle.releaseFence(); // A reader that sees the slot must see what it points to.
+    RecentSlots.replace(
+        recent, replaced == null ? Slot.EMPTY : replaced.slot(), Slot.of(tag, address));
+    if (replaced == null) {
+      recentCount++;
+      replaced = findOlder(key, tag);
+      if (replaced == null) {
+        keyCount++;
+      } else {
+        outdated.add(replaced.slot());
       }
     }
-    return NOWHERE;
+    int growthBytes = replaced == null ? sizeBytes : sizeBytes - replaced.entry().sizeBytes();
+    entryBytes += growthBytes;
+    return growthBytes;
   }
 
-  /** Returns null if there is no such key. */
-  Entry entryOf(byte[] key, int tag) throws Damage {
-    LongBuffer seen = slots;
+  boolean isLatest(byte[] key, long address) throws Damage {
+    int tag = tagOf(key);
+    long slot = Slot.of(tag, address);
+    return firstWith(tag) == slot || (find(key, tag) instanceof Match it && it.slot() == slot);
+  }
+
+  /** In order, and only for the thread that may change the table. */
+  void visitLatest(int fromTag, int toTag, SlotVisitor visitor) throws IOException {
+    long[] added = RecentSlots.sortedBetween(recent, fromTag, toTag);
+    long[] gone = outdated.longStream().filter(it -> Slot.isBetween(it, fromTag, toTag)).toArray();
+    Arrays.sort(gone);
+    int nextAdded = 0;
+    int nextGone = 0;
+    SlotFile file = older;
+    long[] copied = new long[PLACES_IN_A_COPY];
+    int endPlace = toTag == Slot.END_TAG ? file.slots().capacity() : file.placeOf(toTag);
+    for (int place = file.placeOf(fromTag); place < endPlace; place += copied.length) {
+      for (int i = 0, count = file.copy(place, endPlace, copied); i < count; i++) {
+        while (nextAdded < added.length && added[nextAdded] < copied[i]) {
+          visitor.visit(added[nextAdded++]);
+        }
+        if (nextGone < gone.length && gone[nextGone] == copied[i]) {
+          nextGone++;
+        } else {
+          visitor.visit(copied[i]);
+        }
+      }
+    }
+    while (nextAdded < added.length) {
+      visitor.visit(added[nextAdded++]);
+    }
+  }
+
+  /** Ends the table, and returns the bytes of the entries that it held. */
+  long free() {
+    older.free();
+    space.tableRemoved();
+    return entryBytes;
+  }
+
+  private Match find(byte[] key, int tag) throws Damage {
+    return findRecent(key, tag) instanceof Match match ? match : findOlder(key, tag);
+  }
+
+  private Match findRecent(byte[] key, int tag) throws Damage {
+    long[] slots = recent;
     long slot;
-    for (int at = homeOf(tag, seen); (slot = seen.get(at)) != 0; at = after(at, seen)) {
-      Entry entry = entryIfMatch(slot, tag, key);
-      if (entry != null) {
-        return entry;
+    for (int at = RecentSlots.homeOf(slots, tag);
+        (slot = slots[at]) != Slot.EMPTY;
+        at = RecentSlots.after(slots, at)) {
+      if (Slot.tagIn(slot) == tag && match(key, slot) instanceof Match match) {
+        return match;
       }
     }
     return null;
   }
 
-  /** Returns by how many bytes the partition has grown. */
-  int put(byte[] key, int tag, long address, int size) throws IOException {
-    if (count >= slots.capacity() / 4 * 3) {
-      grow();
-    }
-    LongBuffer seen = slots;
-    int at = homeOf(tag, seen);
-    Entry replaced = null;
-    while (seen.get(at) != 0 && (replaced = entryIfMatch(seen.get(at), tag, key)) == null) {
-      at = after(at, seen);
-    }
-    VarHandle.releaseFence(); // A reader that sees the slot must see what it points to.
-    seen.put(at, slotOf(tag, address));
-    count += replaced == null ? 1 : 0;
-    int growth = replaced == null ? size : size - replaced.sizeBytes();
-    entryBytes += growth;
-    return growth;
-  }
-
-  boolean isLatest(byte[] key, long address) {
-    LongBuffer seen = slots;
-    int tag = tagOf(key);
-    int at = homeOf(tag, seen);
-    while (seen.get(at) != 0 && seen.get(at) != slotOf(tag, address)) {
-      at = after(at, seen);
-    }
-    return seen.get(at) != 0;
-  }
-
-  long[] addresses() {
-    LongBuffer seen = slots;
-    long[] addresses =
-        IntStream.range(0, seen.capacity())
-            .mapToLong(seen::get)
-            .filter(slot -> slot != 0)
-            .map(slot -> slot & ADDRESS_MASK)
-            .toArray();
-    VarHandle.acquireFence();
-    return addresses;
-  }
-
-  /** Ends the table, and returns the bytes of the entries that it held. */
-  long free() {
-    memory.free(block);
-    return entryBytes;
-  }
-
-  private Entry entryIfMatch(long slot, int tag, byte[] key) throws Damage {
-    if (tagIn(slot) != tag) {
-      return null;
-    }
-    VarHandle.acquireFence();
-    Entry entry = segments.entryAt(slot & ADDRESS_MASK);
-    return entry.hasKey(key) ? entry : null;
-  }
-
-  private void grow() throws IOException {
-    Slots.Block old = block;
-    block = memory.allocate(2 * slots.capacity());
-    LongBuffer larger = block.longs();
-    for (int from = 0; from < old.longs().capacity(); from++) {
-      long slot = old.longs().get(from);
-      if (slot != 0) {
-        int at = homeOf(tagIn(slot), larger);
-        while (larger.get(at) != 0) {
-          at = after(at, larger);
-        }
-        larger.put(at, slot);
+  /** It may pass another key's outdated slot, whose entry is gone. */
+  private Match findOlder(byte[] key, int tag) throws Damage {
+    SlotFile file = older;
+    long slot;
+    for (int at = file.placeOf(tag); Slot.tagIn(slot = file.slots().get(at)) == tag; at++) {
+      if (file.wholeAddressIn(slot) >= segments.start() && match(key, slot) instanceof Match it) {
+        return it;
       }
     }
-    slots = larger;
-    memory.free(old);
+    return null;
   }
 
-  private static long slotOf(int tag, long address) {
-    return (long) tag << Segments.ADDRESS_BITS | address & ADDRESS_MASK;
+  private Match match(byte[] key, long slot) throws Damage {
+    VarHandle.acquireFence();
+    Entry entry = segments.entryAt(Slot.addressIn(slot));
+    return entry.hasKey(key) ? new Match(slot, entry) : null;
   }
 
-  private static int tagIn(long slot) {
-    return (int) (slot >>> Segments.ADDRESS_BITS);
+  private void makeRoom() throws IOException {
+    int mostSlots = space.recentSlotsFor(keyCount);
+    int capacity = recent.length;
+    if (older == SlotFile.NONE && 2 * capacity <= mostSlots) {
+      recent = RecentSlots.doubled(recent);
+      return;
+    }
+    SlotFile previous = older;
+    try (SlotFileWriter writer = space.newFile(keyCount)) {
+      visitLatest(Slot.FIRST_TAG, Slot.END_TAG, writer::add);
+      older = writer.finish(segments.start());
+    }
+    upheavals.announce();
+    previous.free();
+    boolean suits = capacity <= mostSlots && capacity >= mostSlots / 4 * 3;
+    forgetRecent(suits ? capacity : mostSlots - ThreadLocalRandom.current().nextInt(mostSlots / 8));
   }
 
-  private static int homeOf(int tag, LongBuffer slots) {
-    return (int) ((long) tag * slots.capacity() >>> TAG_BITS);
+  /** Keeps the arrays if it can, since the collector would have to move new ones. */
+  private void forgetRecent(int capacity) {
+    if (capacity == recent.length) {
+      Arrays.fill(recent, Slot.EMPTY);
+    } else {
+      recent = new long[capacity];
+    }
+    if (outdated.elements().length == mostRecentIn(capacity)) {
+      outdated.clear();
+    } else {
+      outdated = new LongArrayList(mostRecentIn(capacity));
+    }
+    recentCount = 0;
   }
 
-  private static int after(int at, LongBuffer slots) {
-    return at + 1 == slots.capacity() ? 0 : at + 1;
+  private static int mostRecentIn(int capacity) {
+    return capacity / 4 * 3;
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,50 @@ class HashDiskTest {
         all.forEach(change -> assertThat(disk.read(change.key())).isEqualTo(change.value()));
       }
       writer.join();
+    }
+  }
+
+  /** Enough keys that some share a tag, and that slots in files outlive their entries. */
+  @Test
+  void aReaderSeesEveryFinishedWriteWhileSlotsMoveToFiles() throws IOException {
+    int keyCount = 12_000;
+    AtomicInteger writtenCount = new AtomicInteger();
+    try (HashDisk disk = HashDisk.open(folder, 0, 17)) {
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int from = 0; from < 5 * keyCount; from += 100) {
+                  disk.write(
+                      IntStream.range(from, from + 100)
+                          .mapToObj(i -> new Change(key(0, i % keyCount), key(0, i)))
+                          .toList());
+                  writtenCount.set(from + 100);
+                }
+              });
+      while (!writer.isDone()) {
+        int end = writtenCount.get();
+        int[] writes = IntStream.range(Math.max(0, end - 200), end).toArray();
+        List<byte[]> values =
+            disk.readAll(IntStream.of(writes).mapToObj(i -> key(0, i % keyCount)).toList());
+        for (int i = 0; i < writes.length; i++) {
+          assertThat(ByteBuffer.wrap(values.get(i)).getInt(2)).isGreaterThanOrEqualTo(writes[i]);
+        }
+      }
+      writer.join();
+      for (int i = 0; i < keyCount; i++) {
+        assertThat(disk.read(key(0, i))).isEqualTo(key(0, 4 * keyCount + i));
+      }
+      assertThat(contents(disk)).hasSize(keyCount);
+      assertThat(files()).doesNotContain(folder.resolve("0.entries"));
+    }
+  }
+
+  @Test
+  void aScanOfLargeValuesVisitsEachOnce() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 0, 20)) {
+      byte[] value = new byte[20_000];
+      disk.write(IntStream.range(0, 400).mapToObj(i -> new Change(key(0, i), value)).toList());
+      assertThat(contents(disk)).hasSize(400);
     }
   }
 
