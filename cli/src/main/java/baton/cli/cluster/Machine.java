@@ -58,8 +58,12 @@ record Machine(int cores, long memoryMegabytes) {
         "-XX:MaxTenuringThreshold=2");
   }
 
-  /** Where workers queue for cores, silence means less, and every ping takes a core from work. */
   List<String> workerFlags(int workerCount) {
+    // With more, a thread that stays awake takes a core from the log, the fronts or the snapshots.
+    if (workerCount > 1 && 8 * workerCount <= 3 * cores) {
+      return List.of("--set=vigilTimesWork=5");
+    }
+    // Where workers queue for cores, silence means less, and every ping takes a core from work.
     return workerCount <= 2 * cores
         ? List.of()
         : List.of(

@@ -7,6 +7,7 @@ import baton.engine.cluster.port.Settings;
 import baton.server.net.Sockets;
 import baton.server.timing.Delays;
 import baton.server.timing.Pacer;
+import baton.server.timing.Vigil;
 import baton.server.timing.Watchdog;
 import baton.steps.RunnerThread;
 import io.netty.channel.EventLoop;
@@ -41,10 +42,12 @@ final class Engine {
 
   private final Watchdog watchdog;
   private final Delays delays;
+  private final Vigil vigil;
   private final Pacer pacer = new Pacer();
   private volatile Status status;
 
   Engine(Settings settings) {
+    vigil = new Vigil(settings.vigilTimesWork, System.nanoTime());
     delays = new Delays(settings.delayMillis);
     watchdog = new Watchdog(delays, settings.delayMillis);
   }
@@ -101,23 +104,31 @@ final class Engine {
   private void run(Worker worker) {
     long tickDueNanos = System.nanoTime();
     while (!end.isDone()) {
-      long waitNanos = tickDueNanos - System.nanoTime();
-      if (waitNanos > 0) {
-        sockets.run(waitNanos);
-        pacer.waited(waitNanos, System.nanoTime() - (tickDueNanos - waitNanos));
-      } else {
-        sockets.runNow();
-      }
+      pollSockets(tickDueNanos);
       // Read before the events run, so that a tick never passes over frames that came before it.
       long polledNanos = System.nanoTime();
       watchdog.leftSockets();
       drainInbox(worker);
+      vigil.worked(polledNanos, System.nanoTime());
       if (polledNanos - tickDueNanos >= 0) {
         tick(worker);
         tickDueNanos = polledNanos + TICK_NANOS;
       }
       worker.flush();
       watchdog.backAtSockets();
+    }
+  }
+
+  private void pollSockets(long deadlineNanos) {
+    long nowNanos = System.nanoTime();
+    long waitNanos = deadlineNanos - nowNanos;
+    if (waitNanos <= 0) {
+      sockets.runNow();
+    } else if (vigil.lastsAt(nowNanos)) {
+      vigil.keep(() -> sockets.runNow() > 0 || !inbox.isEmpty(), deadlineNanos);
+    } else {
+      sockets.run(waitNanos);
+      pacer.waited(waitNanos, System.nanoTime() - nowNanos);
     }
   }
 

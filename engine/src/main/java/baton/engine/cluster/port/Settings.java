@@ -25,6 +25,12 @@ public final class Settings {
   /** A piece or a queue of this size holds nobody up, however small an even share is. */
   public int harmlessPieceSize = 2_048;
 
+  /**
+   * After a long round the engine thread polls, and does not sleep, for up to this many times as
+   * long. It pays where cores would otherwise be idle.
+   */
+  public int vigilTimesWork;
+
   /** Batches that may be open while their manifests are not yet durable. */
   public int maxUndurableBatches = 3;
 
