@@ -35,7 +35,7 @@ import org.rocksdb.WriteOptions;
  * and those it follows as a standby), half of them new keys.
  *
  * <p>Arguments: an empty folder, then any of sorted, ingest, leveled, lz4, nobloom, multiget, mmap;
- * or hash, which is not RocksDB, and then spill.
+ * or hash, which is not RocksDB.
  */
 public final class StoreTrial {
   private static final int LOADED_KEYS = 8_000_000;
@@ -55,7 +55,7 @@ public final class StoreTrial {
     this.choices = choices;
     options = options();
     rocks = RocksDB.open(options, folder.toString());
-    hash = HashDisk.open(folder.resolve("hash"), choices.contains("spill") ? 0 : 1 << 30);
+    hash = HashDisk.open(folder.resolve("hash"), 1 << 30);
   }
 
   public static void main(String[] arguments) throws Exception {

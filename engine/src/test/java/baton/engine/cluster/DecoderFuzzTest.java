@@ -13,8 +13,8 @@ import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Label;
 import baton.engine.cluster.storage.Part;
-import baton.engine.cluster.storage.Stamps;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.Pulse;
@@ -123,9 +123,9 @@ class DecoderFuzzTest {
 
   @Test
   void stamps() throws Exception {
-    Codec<Stamps.Label> codec = Codec.of(Stamps.Label.class);
+    Codec<Label> codec = Codec.of(Label.class);
     fuzz(
-        List.of(codec.encode(new Stamps.Label(9, List.of(new Stamps.Group(4, PARTITIONS))))),
+        List.of(codec.encode(new Label(9, List.of(new Label.Group(4, PARTITIONS))))),
         codec::decode);
   }
 

@@ -6,18 +6,12 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Notice;
-import baton.engine.cluster.storage.Stamps.Label;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
-import baton.engine.state.Change;
-import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * Keeps the wanted partitions of this worker's disk at the latest counted snapshot, from deltas in
@@ -25,9 +19,6 @@ import java.util.stream.Stream;
  * writer of the disk. No two of its jobs touch the same partition.
  */
 public final class Shelf {
-  private static final int HELD_SNAPSHOTS = 3;
-  private static final int CHANGES_IN_A_WRITE = 4_096;
-
   /** How long a standby waits for its copy of a delta before it turns to the log. */
   private static final long GRACE_MILLIS = 250;
 
@@ -36,8 +27,7 @@ public final class Shelf {
   private final Environment environment;
   private final Jobs jobs;
   private final Runnable progressed;
-  private final List<HeldDelta> held = new ArrayList<>();
-  private final TreeMap<Long, Long> generationOfCounted = new TreeMap<>();
+  private final HeldDeltas held = new HeldDeltas();
   private final BitSet inUse = new BitSet();
   private final RestoreLane restoringOwned;
   private final RestoreLane restoringOthers;
@@ -102,19 +92,12 @@ public final class Shelf {
     if (target == null || snapshot.number() > target.number()) {
       target = snapshot;
       targetSince = environment.now();
-      generationOfCounted.put(snapshot.number(), snapshot.generation());
-      generationOfCounted.headMap(snapshot.number() - HELD_SNAPSHOTS).clear();
-      held.removeIf(delta -> delta.number() < snapshot.number() - HELD_SNAPSHOTS);
+      held.snapshotCounted(snapshot);
     }
     advance();
   }
 
   public void hold(HeldDelta delta) {
-    held.removeIf(
-        other ->
-            other.number() == delta.number()
-                && other.generation() <= delta.generation()
-                && other.partitions().intersects(delta.partitions()));
     held.add(delta);
     advance();
   }
@@ -152,23 +135,14 @@ public final class Shelf {
 
   private void open(long clusterId) {
     jobs.insist(
-        _ -> {
-          Optional<Label> found = Label.readFrom(environment.disk);
-          if (found.isEmpty() || found.get().clusterId() != clusterId) {
-            new Label(~clusterId, List.of()).writeTo(environment.disk);
-            environment.disk.erase(0, Partitions.COUNT);
-            new Label(clusterId, List.of()).writeTo(environment.disk);
-          }
-          return found;
-        },
+        _ -> Label.claim(environment.disk, clusterId),
         found -> {
           Optional<Label> ours = found.filter(label -> label.clusterId() == clusterId);
           if (found.isPresent() && ours.isEmpty()) {
             environment.notice(Notice.WIPED_DISK, "it held another cluster's data");
           }
-          stamps = new Stamps(ours.orElse(new Label(clusterId, List.of())));
-          advance();
-          progressed.run();
+          stamps = new Stamps(ours.orElse(Label.blank(clusterId)));
+          finished();
         });
   }
 
@@ -176,28 +150,27 @@ public final class Shelf {
     if (stamps == null) {
       return;
     }
-    held.removeIf(delta -> stamps.lowestOf(delta.partitions()) >= delta.number());
+    held.dropThoseIn(stamps);
     if (!isApplying) {
       applyHeld();
     }
-    BitSet behind = free(stamps.between(0, target.number()));
-    mayHaveWork = !behind.isEmpty();
-    held.stream().filter(this::hasCounted).forEach(delta -> behind.andNot(readyFor(delta)));
-    BitSet urgent = (BitSet) behind.clone();
-    urgent.and(owned);
-    restore(restoringOwned, urgent);
-    behind.andNot(owned);
-    if (environment.now() - targetSince < GRACE_MILLIS) {
-      behind.and(stamps.between(0, target.number() - 1));
-    }
-    restore(restoringOthers, areOthersSuspended() ? new BitSet() : behind);
+    restoreTheRest();
     if (stampsChanged && !isStamping) {
       stampAndTidy();
     }
   }
 
-  private boolean hasCounted(HeldDelta delta) {
-    return Long.valueOf(delta.generation()).equals(generationOfCounted.get(delta.number()));
+  /** Turns to the log for whatever is behind, and has no delta waiting in memory. */
+  private void restoreTheRest() {
+    BitSet behind = free(stamps.between(0, target.number()));
+    mayHaveWork = !behind.isEmpty();
+    held.counted().forEach(delta -> behind.andNot(readyFor(delta)));
+    BitSet others = without(behind, owned);
+    restore(restoringOwned, without(behind, others));
+    if (environment.now() - targetSince < GRACE_MILLIS) {
+      others.and(stamps.between(0, target.number() - 1));
+    }
+    restore(restoringOthers, areOthersSuspended() ? new BitSet() : others);
   }
 
   private BitSet readyFor(HeldDelta delta) {
@@ -215,8 +188,8 @@ public final class Shelf {
   private void applyHeld() {
     record Application(HeldDelta delta, BitSet partitions) {}
     List<Application> applications = new ArrayList<>();
-    for (HeldDelta delta : held) {
-      BitSet ready = hasCounted(delta) ? readyFor(delta) : new BitSet();
+    for (HeldDelta delta : held.counted()) {
+      BitSet ready = readyFor(delta);
       if (!ready.isEmpty()) {
         applications.add(new Application(delta, ready));
         inUse.or(ready);
@@ -228,7 +201,7 @@ public final class Shelf {
     isApplying = true;
     jobs.insist(
         _ -> {
-          applications.forEach(each -> write(each.delta().changes().get(), each.partitions()));
+          applications.forEach(each -> each.delta().writeTo(environment.disk, each.partitions()));
           return applications;
         },
         applied -> {
@@ -236,14 +209,6 @@ public final class Shelf {
           isApplying = false;
           finished();
         });
-  }
-
-  /** A little at a time, so that the collector never has a whole delta's objects to copy. */
-  private void write(Stream<Change> changes, BitSet partitions) {
-    changes
-        .filter(change -> partitions.get(change.partition()))
-        .gather(Gatherers.windowFixed(CHANGES_IN_A_WRITE))
-        .forEach(environment.disk::write);
   }
 
   private void restore(RestoreLane lane, BitSet partitions) {
@@ -270,7 +235,7 @@ public final class Shelf {
   private void restored(Restore restore) {
     long number = restore.target.number();
     environment.count("restored_bytes", restore.readBytes());
-    if (restore.usesBase() || stamps.lowestOf(restore.partitions) < number - HELD_SNAPSHOTS) {
+    if (restore.usesBase() || stamps.lowestOf(restore.partitions) < number - HeldDeltas.REACH) {
       environment.notice(
           restore.usesBase() ? Notice.RESTORED_FROM_BASE : Notice.RESTORED_FROM_DELTAS,
           "%d partitions to snapshot %d, from %d bytes"

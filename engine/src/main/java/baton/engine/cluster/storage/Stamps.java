@@ -1,42 +1,19 @@
 package baton.engine.cluster.storage;
 
-import baton.engine.cluster.format.Codec;
 import baton.engine.cluster.format.Ranges;
-import baton.engine.cluster.port.Disk;
-import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * For each partition of a disk, a snapshot whose every change it is known to hold. Stamps are
  * written after the data, so they may be behind but never ahead. An empty disk holds snapshot zero.
  */
-public final class Stamps {
-  private static final byte[] KEY = {(byte) 0xFF, (byte) 0xFF, 's'};
-  private static final Codec<Label> CODEC = Codec.of(Label.class);
-
-  /** The stamps as a disk holds them. */
-  public record Label(long clusterId, List<Group> groups) {
-    /** Blocks. */
-    static Optional<Label> readFrom(Disk disk) {
-      return Optional.ofNullable(disk.read(KEY)).map(CODEC::decode);
-    }
-
-    /** Blocks. */
-    void writeTo(Disk disk) {
-      disk.write(List.of(new Change(KEY, CODEC.encode(this))));
-    }
-  }
-
-  /** The partitions that have one stamp. */
-  public record Group(long number, BitSet partitions) {}
-
+final class Stamps {
   private final long clusterId;
   private final TreeMap<Long, BitSet> partitionsByNumber = new TreeMap<>();
 
@@ -84,9 +61,9 @@ public final class Stamps {
   }
 
   Label toLabel() {
-    List<Group> groups = new ArrayList<>();
+    List<Label.Group> groups = new ArrayList<>();
     partitionsByNumber.forEach(
-        (number, partitions) -> groups.add(new Group(number, (BitSet) partitions.clone())));
+        (number, partitions) -> groups.add(new Label.Group(number, (BitSet) partitions.clone())));
     return new Label(clusterId, groups);
   }
 }

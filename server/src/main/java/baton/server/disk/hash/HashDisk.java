@@ -6,7 +6,6 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Halt;
 import baton.engine.state.Change;
 import baton.server.disk.CacheFolder;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,8 +27,6 @@ public final class HashDisk implements Disk, Closeable {
   private static final int FILE_BITS = 26;
   private static final int CHANGES_IN_A_WRITE = 4_096;
   private static final int RECLAIMED_BYTES_IN_A_WRITE = 256 << 10;
-  private static final int SCANNED_KEYS_IN_A_TURN = 4_096;
-  private static final int SCANNED_BYTES_IN_A_TURN = 1 << 20;
   private static final int READ_ATTEMPTS_WITHOUT_LOCK = 100;
 
   /** An entry with this key erases partitions. Every real key begins with two bytes. */
@@ -61,7 +58,11 @@ public final class HashDisk implements Disk, Closeable {
     }
   }
 
-  /** Starts empty if what the folder holds is damaged. No other process may be using it. */
+  /**
+   * Starts empty if what the folder holds is damaged. No other process may be using it.
+   *
+   * @param heapBytes the most that its tables may take, however many keys there are
+   */
   public static HashDisk open(Path path, long heapBytes) throws IOException {
     return open(path, heapBytes, FILE_BITS);
   }
@@ -93,10 +94,8 @@ public final class HashDisk implements Disk, Closeable {
 
   @Override
   public void scan(int partition, Consumer<Change> visitor) {
-    List<Change> found = new ArrayList<>();
-    for (int tag = Slot.FIRST_TAG; tag < Slot.END_TAG; found.clear()) {
-      tag = scanFrom(partition, tag, found);
-      found.forEach(visitor);
+    for (Scan scan = new Scan(segments); !scan.isDone(); ) {
+      step(scan, partition).forEach(visitor);
     }
   }
 
@@ -118,38 +117,12 @@ public final class HashDisk implements Disk, Closeable {
     segments.close();
   }
 
-  /** Returns the tag to go on from. The keys of one tag are found together. */
-  private synchronized int scanFrom(int partition, int fromTag, List<Change> found) {
-    Table table = tables.get(partition);
-    if (table == null) {
-      return Slot.END_TAG;
-    }
-    int tagCount = Slot.TAG_COUNT / (table.keyCount() / SCANNED_KEYS_IN_A_TURN + 1);
-    int toTag = Math.min(Slot.END_TAG, fromTag + tagCount);
+  private synchronized List<Change> step(Scan scan, int partition) {
     try {
-      LongArrayList slots = new LongArrayList();
-      table.visitLatest(fromTag, toTag, slots::add);
-      int readCount = readSome(slots.toLongArray(), found);
-      return readCount < slots.size() ? Slot.tagIn(slots.getLong(readCount)) : toTag;
+      return scan.step(tables.get(partition));
     } catch (IOException damage) {
       throw folder.damaged(damage);
     }
-  }
-
-  private int readSome(long[] slots, List<Change> found) throws Damage {
-    long foundBytes = 0;
-    for (int i = 0; i < slots.length; i++) {
-      if (foundBytes >= SCANNED_BYTES_IN_A_TURN
-          && Slot.tagIn(slots[i]) != Slot.tagIn(slots[i - 1])) {
-        return i;
-      }
-      if (i % Lookups.MOST_KEYS == 0) {
-        Lookups.touchEntries(segments, slots, i, Math.min(slots.length, i + Lookups.MOST_KEYS));
-      }
-      found.add(segments.entryAt(Slot.addressIn(slots[i])).toChange());
-      foundBytes += found.getLast().value().length;
-    }
-    return slots.length;
   }
 
   private byte[][] readUndisturbed(List<byte[]> keys) {

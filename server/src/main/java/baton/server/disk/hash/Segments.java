@@ -14,8 +14,6 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.List;
 
 /**
  * One long run of entries, cut into files of equal size. An address counts bytes from the start of
@@ -36,9 +34,6 @@ final class Segments implements Closeable {
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int CACHE_LINE_BYTES = 64;
 
-  /** The rest of a phrasebook is allowed as its file fills, so that later kinds find room too. */
-  private static final int FIRST_SAMPLE_BYTES = 4 << 10;
-
   interface Visitor {
     void visit(long address, Entry entry) throws IOException;
   }
@@ -49,7 +44,7 @@ final class Segments implements Closeable {
   private final int fileBits;
   private final Mapping[] mappings = new Mapping[MAX_FILES];
   private ByteWriter unwritten = new ByteWriter();
-  private Shortener shortener;
+  private EntryWriter writer;
   private HugePages pages;
   private FileChannel last;
   private volatile long start;
@@ -64,7 +59,9 @@ final class Segments implements Closeable {
 
   /** Visits every entry up to where a crash tore them, and appends there from now on. */
   void open(Visitor visitor) throws IOException {
-    long promisedEnd = readBounds();
+    Bounds bounds = Bounds.readFrom(folder, fileBytes());
+    start = bounds.start();
+    Files.deleteIfExists(pathOf(start - fileBytes()));
     for (end = start; ; end = nextFile(end)) {
       map();
       Phrasebook book = mappingAt(end).book();
@@ -81,11 +78,11 @@ final class Segments implements Closeable {
         break; // There is no seal.
       }
     }
-    if (end < promisedEnd || Files.exists(pathOf(nextFile(end)))) {
+    if (end < bounds.promisedEnd() || Files.exists(pathOf(nextFile(end)))) {
       throw new Damage("an entry in " + pathOf(end) + " fails its checksum");
     }
     last.truncate(positionOf(end)); // What lay beyond the tear must never come back.
-    last.write(ByteBuffer.allocate(1), (1L << fileBits) - 1);
+    last.write(ByteBuffer.allocate(1), fileBytes() - 1);
     sync();
   }
 
@@ -163,12 +160,9 @@ final class Segments implements Closeable {
     long dropped = start;
     start = nextFile(start);
     sync();
-    Path draft = Files.writeString(folder.resolve("bounds.draft"), start + "\n" + end + "\n");
-    sync(draft);
-    Files.move(draft, folder.resolve("bounds"), StandardCopyOption.ATOMIC_MOVE);
-    sync(folder);
-    mappings[slotOf(dropped)].arena().close();
-    mappings[slotOf(dropped)] = null;
+    new Bounds(start, end).writeTo(folder);
+    mappings[indexOf(dropped)].arena().close();
+    mappings[indexOf(dropped)] = null;
     Files.delete(pathOf(dropped));
   }
 
@@ -182,21 +176,6 @@ final class Segments implements Closeable {
     if (last != null) {
       last.close();
     }
-  }
-
-  /** Sets the start, and returns the end below which entries were moved from dropped files. */
-  private long readBounds() throws IOException {
-    Path file = folder.resolve("bounds");
-    List<String> bounds = Files.exists(file) ? Files.readAllLines(file) : List.of("0", "0");
-    if (bounds.size() != 2 || !bounds.stream().allMatch(line -> line.matches("\\d{1,18}"))) {
-      throw new Damage(file + " is unreadable");
-    }
-    start = Long.parseLong(bounds.getFirst());
-    if (positionOf(start) != 0) {
-      throw new Damage(file + " is unreadable");
-    }
-    Files.deleteIfExists(pathOf(start - (1L << fileBits)));
-    return Long.parseLong(bounds.getLast());
   }
 
   /** Returns the address of the seal, or of the first entry that is not sound. */
@@ -216,31 +195,14 @@ final class Segments implements Closeable {
     return Entry.read(mapping.bytes(), positionOf(address), mapping.book());
   }
 
-  /** A value that the samples do not halve becomes one itself, while there is room. */
   private void add(byte[] key, byte[] value) {
     int before = unwritten.size();
-    boolean isAccepted = Shortener.accepts(key, value);
-    int shortBytes = isAccepted ? shortener.shorten(key, value) : value.length;
-    if (isAccepted && 2 * shortBytes > value.length && hasRoomForSample(value)) {
-      mappingAt(end).book().add(value);
-      Entry.write(unwritten, Entry.Form.SAMPLE, key, value);
-    } else if (shortBytes < value.length) {
-      Entry.writeShortened(unwritten, key, value.length, shortener.steps(), shortBytes);
-    } else {
-      Entry.write(unwritten, Entry.Form.PLAIN, key, value);
-    }
+    writer.write(unwritten, key, value, positionOf(end));
     end += unwritten.size() - before;
   }
 
-  private boolean hasRoomForSample(byte[] value) {
-    long earnedBytes =
-        (long) positionOf(end) * (Phrasebook.KEY_AT - FIRST_SAMPLE_BYTES) >> fileBits;
-    int freeBytes = FIRST_SAMPLE_BYTES + (int) earnedBytes - mappingAt(end).book().size();
-    return 4 * value.length <= freeBytes; // A few large ones must not crowd out the small.
-  }
-
   private void map() throws IOException {
-    if (mappings[slotOf(end)] != null) {
+    if (mappings[indexOf(end)] != null) {
       throw new IOException("it has grown to " + MAX_FILES + " files, so more workers are needed");
     }
     if (last != null) {
@@ -249,12 +211,12 @@ final class Segments implements Closeable {
     }
     last = FileChannel.open(pathOf(end), CREATE, READ, WRITE);
     Arena arena = Arena.ofShared();
-    var mapped = last.map(FileChannel.MapMode.READ_ONLY, 0, 1L << fileBits, arena);
+    var mapped = last.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes(), arena);
     pages = new HugePages(mapped);
     ByteBuffer bytes = mapped.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-    mappings[slotOf(end)] = new Mapping(arena, bytes, new Phrasebook());
-    shortener = new Shortener(mappingAt(end).book());
-    sync(folder);
+    mappings[indexOf(end)] = new Mapping(arena, bytes, new Phrasebook());
+    writer = new EntryWriter(mappingAt(end).book(), fileBytes());
+    Bounds.sync(folder);
   }
 
   private void sync() throws IOException {
@@ -263,21 +225,19 @@ final class Segments implements Closeable {
     synced = end;
   }
 
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
-    }
-  }
-
   private Mapping mappingAt(long address) {
-    Mapping mapping = mappings[slotOf(address)];
+    Mapping mapping = mappings[indexOf(address)];
     if (mapping == null) {
       throw new IllegalStateException("the file at " + address + " has been dropped");
     }
     return mapping;
   }
 
-  private int slotOf(long address) {
+  private long fileBytes() {
+    return 1L << fileBits;
+  }
+
+  private int indexOf(long address) {
     return (int) (address >>> fileBits) & (MAX_FILES - 1);
   }
 

@@ -1,0 +1,42 @@
+package baton.engine.cluster.storage;
+
+import baton.engine.cluster.control.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The deltas that wait in memory for their snapshot to count, or for their turn at the disk. */
+final class HeldDeltas {
+  /** A disk that is further behind than this many snapshots reads the log. */
+  static final int REACH = 3;
+
+  private final List<HeldDelta> deltas = new ArrayList<>();
+  private final TreeMap<Long, Long> generationOfCounted = new TreeMap<>();
+
+  /** It replaces any that an earlier generation cut for the same snapshot. */
+  void add(HeldDelta delta) {
+    deltas.removeIf(
+        other ->
+            other.number() == delta.number()
+                && other.generation() <= delta.generation()
+                && other.partitions().intersects(delta.partitions()));
+    deltas.add(delta);
+  }
+
+  void snapshotCounted(Snapshot snapshot) {
+    generationOfCounted.put(snapshot.number(), snapshot.generation());
+    generationOfCounted.headMap(snapshot.number() - REACH).clear();
+    deltas.removeIf(delta -> delta.number() < snapshot.number() - REACH);
+  }
+
+  void dropThoseIn(Stamps stamps) {
+    deltas.removeIf(delta -> stamps.lowestOf(delta.partitions()) >= delta.number());
+  }
+
+  /** Those whose snapshot has counted in the generation that cut them. */
+  List<HeldDelta> counted() {
+    return deltas.stream()
+        .filter(it -> Long.valueOf(it.generation()).equals(generationOfCounted.get(it.number())))
+        .toList();
+  }
+}
