@@ -126,6 +126,10 @@ final class PolicyChooser {
     return running == favourite ? transactionCount : Math.min(transactionCount, mostInTrial);
   }
 
+  double workPerRound() {
+    return workPerRound;
+  }
+
   boolean favoursRepair() {
     return favourite.policy.isRepair();
   }

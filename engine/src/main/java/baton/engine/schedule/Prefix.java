@@ -58,7 +58,7 @@ final class Prefix {
 
   private int roundsSinceHuddle;
   private long roundWork;
-  private long criticalPathWork;
+  private Labour labour = Labour.NONE;
   private long digest;
   private boolean wasTiedByChance;
 
@@ -85,8 +85,8 @@ final class Prefix {
     return lastBusyRound;
   }
 
-  long criticalPathWork() {
-    return criticalPathWork;
+  Labour labour() {
+    return labour;
   }
 
   boolean wasTiedByChance() {
@@ -142,7 +142,10 @@ final class Prefix {
     Tally tally = delivery.tally();
     roundCount++;
     roundsSinceHuddle++;
-    criticalPathWork += tally.peakWork();
+    // The loans take a round, the huddle runs in the next, and its tally comes in the third.
+    labour =
+        labour.plus(
+            tally.peakWork(), huddleCount > 1 || (huddleCount == 1 && roundsSinceHuddle > 2));
     if (phase == Phase.ANSWERING) {
       inbox.readMessages(delivery, false);
       return Progress.SETTLED;
@@ -338,7 +341,7 @@ final class Prefix {
   }
 
   private Policy policy() {
-    return approach.choice().policyAfter(roundCount, criticalPathWork);
+    return approach.choice().policyAfter(roundCount, labour.total());
   }
 
   private Hop firstHop(Submission.Call call, int transaction) {

@@ -76,7 +76,7 @@ public final class Scheduler {
     this.effects = effects;
     exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
     chooser = new PolicyChooser(tuning.policies, tuning.tellingCount, placement.workerCount());
-    sizer = new PrefixSizer(tuning.prefixCount, placement.workerCount());
+    sizer = new PrefixSizer(tuning.prefixCount, tuning.tellingCount, placement.workerCount());
     horizon = new Horizon(tuning.tellingCount / 4);
     site = Worksite.of(program, self, placement, new Overlay(store), tuning, effects, counters);
   }
@@ -133,6 +133,7 @@ public final class Scheduler {
   public byte[] lessons() {
     ByteWriter out = new ByteWriter().writeBytes(chooser.lessons());
     horizon.writeTo(out);
+    out.writeUnsigned(sizer.lesson());
     out.writeBytes(site.timelines().changedTypes().toByteArray());
     return out.writeSigned(finale.expectedRound()).toByteArray();
   }
@@ -143,6 +144,7 @@ public final class Scheduler {
     if (in.hasMore()) {
       chooser.resume(in.readBytes());
       horizon.readFrom(in);
+      sizer.resume(in.readBelow(Integer.MAX_VALUE));
       site.timelines().changedTypes().or(BitSet.valueOf(in.readBytes()));
       finale.expect((int) in.readSigned());
     }
@@ -218,10 +220,11 @@ public final class Scheduler {
     finale.learn(prefix.lastBusyRound());
     // Whether an early offer saved one is luck, and no merit of the policy or the guess.
     int rounds = prefix.lastBusyRound() + ROUNDS_TO_SETTLE;
-    chooser.learn(window.count(), rounds, prefix.criticalPathWork(), prefix.guess().hasHuddled());
-    counters.add(Counter.CRITICAL_PATH_WORK, prefix.criticalPathWork());
+    chooser.learn(window.count(), rounds, prefix.labour().total(), prefix.guess().hasHuddled());
+    counters.add(Counter.CRITICAL_PATH_WORK, prefix.labour().total());
     prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
-    sizer.learn(window.count(), prefix.wasTiedByChance());
+    sizer.learn(
+        window.count(), prefix.wasTiedByChance(), prefix.labour(), rounds * chooser.workPerRound());
     if (!prefix.beganWithRepair()) { // That comes to objects in other rounds than a guess does.
       horizon.learn(prefix.guess(), window.count(), rounds);
     }
@@ -230,7 +233,7 @@ public final class Scheduler {
     site.wanderers().prefixSettled();
     site.replicas().prefixSettled();
     digest += prefix.digest();
-    work += prefix.criticalPathWork();
+    work += prefix.labour().total();
     if (!window.endsBatch()) {
       int remainingCount = (int) (window.batch().endPosition() - window.endPosition());
       startPrefix(window.endPosition(), Math.min(fittingCount, sizer.nextCount(remainingCount)));
