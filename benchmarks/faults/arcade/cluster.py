@@ -29,9 +29,11 @@ def enter_namespaces():
 
 class Cluster:
     def __init__(self, folder, workers, cleanup, heap="1g", worker_flags=()):
+        """No workers means one `baton dev`."""
         self.kit, self.problems = folder / "kit", []
         self.trust = ssl.create_default_context(cafile=self.kit / "secrets/ca.pem")
-        logs = [f"127.0.0.1:{27900 + 3 * i}" for i in range(3)]
+        logs = [f"127.0.0.1:{27900 + 3 * i}" for i in range(3 if workers else 0)]
+        worker_flags = [*worker_flags, "--expect-workers", workers] if workers else worker_flags
 
         def make(name, address, flags=()):
             node = Node(name, address, ",".join(logs), self.kit, folder / name, folder / name / "disk", flags)
@@ -40,8 +42,8 @@ class Cluster:
             cleanup.callback(node.kill)
             return node
         self.logs = [make(f"log-{i}", address) for i, address in enumerate(logs)]
-        self.workers = [make(f"worker-{i}", f"127.0.0.1:{27300 + 2 * i}",
-                             ["--port", 27000 + i, "--expect-workers", workers, *worker_flags]) for i in range(workers)]
+        self.workers = [make(f"worker-{i}", f"127.0.0.1:{27300 + 2 * i}", ["--port", 27000 + i, *worker_flags])
+                        for i in range(workers or 1)]
         self.urls = {worker: f"https://127.0.0.1:{27000 + i}" for i, worker in enumerate(self.workers)}
         self.nodes = self.logs + self.workers
         for worker in self.workers:

@@ -19,7 +19,8 @@ class Faults:
         self.cluster, self.rng, self.deploys = cluster, rng, 0
 
     def victims(self, kind):
-        cluster, worker, log = self.cluster, self.rng.choice(self.cluster.workers), self.rng.choice(self.cluster.logs)
+        cluster = self.cluster
+        worker, log = self.rng.choice(cluster.workers), self.rng.choice(cluster.logs or [None])
         if kind in ("hot", "leader"):
             return [cluster.worker_with("baton_hot_key_transactions" if kind == "hot" else "baton_leader 1") or worker]
         return {"worker": [worker], "log": [log], "minority": [worker, log], "workers": cluster.workers,

@@ -29,14 +29,19 @@ class Node:
             (home / "clock").write_bytes(bytes(8))
 
     def command(self):
-        common = ["--address", self.address, "--log", self.logs, "--dir", self.data, *self.flags]
-        common += ["--kafka-config", self.kit / "secrets" / ("log.properties" if self.is_log else "worker.properties")]
+        def secrets(**files):
+            return [f"--{flag.replace('_', '-')}={self.kit}/secrets/{file}" for flag, file in files.items()]
+        common = ["--dir", self.data, *self.flags]
+        member = ["--address", self.address, "--log", self.logs]
+        front = secrets(call_token_file="call.tokens", admin_token_file="admin.tokens", tls_cert="api.pem",
+                        tls_key="api.key")
         if self.is_log:
-            return ["log", "--open", *common]
-        files = {"call-token-file": "call.tokens", "admin-token-file": "admin.tokens", "tls-cert": "api.pem",
-                 "tls-key": "api.key", "peer-cert": "peer.pem", "peer-key": "peer.key", "peer-ca": "peer-ca.pem"}
-        return ["worker", "--name", self.name, "--app", self.kit / "edition-0.jar", *common,
-                *(f"--{flag}={self.kit}/secrets/{file}" for flag, file in files.items())]
+            return ["log", "--open", *common, *member, *secrets(kafka_config="log.properties")]
+        if not self.logs:
+            return ["dev", self.kit / "edition-0.jar", *common, *front]
+        return ["worker", "--name", self.name, "--app", self.kit / "edition-0.jar", *common, *member, *front,
+                *secrets(peer_cert="peer.pem", peer_key="peer.key", peer_ca="peer-ca.pem",
+                         kafka_config="worker.properties")]
 
     def start(self):
         if self.is_alive():

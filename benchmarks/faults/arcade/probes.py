@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Tries what the documents say of tokens, TLS, HTTP, the Java client and backups, on an idle cluster. See run.py."""
+"""Tries what the documents say of tokens, TLS, HTTP, the Java client, deploys and backups. See run.py."""
 import argparse
 import json
+import shutil
 import socket
 import ssl
 import subprocess
@@ -137,6 +138,35 @@ class Probes:
                     not self.cluster.serves(twin) and self.cluster.serves(self.worker))
         twin.kill()
 
+    def deploy(self, claim, is_allowed, field, value):
+        """Deploys the arcade, with a class Memo that has that field."""
+        app = shutil.copytree(tools.HERE / "app", self.folder / "memo", dirs_exist_ok=True)
+        (app / "Memo.java").write_text(f"""import baton.*; public class Memo extends Entity {{
+            {field}; Memo(String key) {{ super(key); }}
+            @Workflow public static void make(String key) {{ new Memo(key); }}
+            @Workflow public String read() {{ return "" + {value}; }} }}""")
+        seen = subprocess.run([tools.BATON, "deploy", app, "--url", self.cluster.urls[self.worker], "--ca",
+                               self.secrets / "ca.pem", "--token-file", self.secrets / "admin.tokens"],
+                              capture_output=True, text=True)
+        is_refused = "Memo" in seen.stderr and "error" not in seen.stderr
+        self.expect(claim, seen.returncode == 0 if is_allowed else is_refused, seen.stdout + seen.stderr)
+
+    def upgrades(self):
+        def expect_memo(claim, text):
+            seen = self.call("call/Memo/old/read", "[]")
+            self.expect(claim, seen[1].get("result") == text, seen)
+        self.deploy("a new class", True, "int a = 5; long b = 6", "a")
+        self.call("call/Memo/make", '["old"]')
+        self.deploy("a rename and a removal", True, '@Renamed("a") int c', "c")
+        expect_memo("a renamed field keeps its value", "5")
+        self.deploy("a new field", True, '@Renamed("a") int c; String d = "new"', "c + d")
+        self.restart(lambda node: node.is_log or node.wipe())
+        expect_memo("the deploy outlives the workers' disks, and a new field is null", "5null")
+        self.deploy("@Renamed has to stay", False, "int c; String d", "c")
+        self.deploy("a removed field with another type", False, '@Renamed("a") int c; String b', "b")
+        self.deploy("a removed field with its own type", True, '@Renamed("a") int c; long b', "b")
+        expect_memo("which still has its value", "6")
+
     def backup(self):
         audit = self.call("call/Machine/m0/audit", "[]", "before")
         self.restart(lambda node: node.is_log and node.save())
@@ -161,7 +191,8 @@ def main(folder, cleanup):
     probes = Probes(cluster, folder)
     probes.call("call/Arcade/open", "[]", "open")
     probes.call("call/Arcade/install", '["m0", 10]')
-    for group in probes.tls, probes.http, probes.java_client, probes.tokens, probes.namesake, probes.backup:
+    for group in (probes.tls, probes.http, probes.java_client, probes.tokens, probes.namesake, probes.upgrades,
+                  probes.backup):
         group()
     print(f"{probes.count} probes, {len(cluster.problems)} failed")
     return bool(cluster.problems)

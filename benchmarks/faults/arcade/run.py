@@ -52,7 +52,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, default=5000, help="requests a second, at most")
     parser.add_argument("--rest", type=int, default=5, help="seconds between faults")
-    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--workers", type=int, default=4, help="0 for `baton dev`")
     parser.add_argument("--heap", default="1g", help="of each worker")
     parser.add_argument("--worker-flag", action="append", default=[])
     flags = parser.parse_args()
@@ -60,6 +60,6 @@ if __name__ == "__main__":
     tools.prepare(flags.dir / "kit")
     with ExitStack() as stack:
         problems = record(flags, stack)
-    status = tools.judge(flags.dir / "kit", flags.dir / "history.tsv").returncode
+    status = tools.judge(flags.dir / "kit", flags.dir / "history.tsv", is_dev=not flags.workers).returncode
     print(f"{len(flags.faults) + 1} faults, and {len(problems)} problems with nodes", *problems, sep="\n")
     sys.exit(status or bool(problems))

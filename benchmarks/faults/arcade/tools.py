@@ -67,9 +67,9 @@ def drive_command(kit, folder, urls, seed, rate):
             str(rate)]
 
 
-def judge(kit, history, **options):
+def judge(kit, history, is_dev=False, **options):
     with open(history) as record:
-        return subprocess.run([*JAVA, "-cp", f"{kit}/judge:{JACKSON}", "Judge", kit / "plain"],
+        return subprocess.run([*JAVA, f"-Ddev={is_dev}", "-cp", f"{kit}/judge:{JACKSON}", "Judge", kit / "plain"],
                               stdin=record, text=True, **options)
 
 

@@ -1,4 +1,5 @@
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -19,6 +20,9 @@ public final class Judge {
   /** These workflows break a rule or a limit, which plain Java does not notice. */
   private static final Map<String, String> BATON_ABORTS =
       Map.of("jam", "baton.Unsupported", "hoard", "baton.LimitExceeded");
+
+  /** Only `baton dev` may add a trace to an abort. */
+  private static final boolean IS_DEV = Boolean.getBoolean("dev");
 
   private static final class Request {
     String call;
@@ -165,6 +169,9 @@ public final class Judge {
       count("requests " + reply.get("status").asText(), 1);
       JsonNode draw = reply.path("result").path("draw");
       require(draw.isMissingNode() || draws.add(draw.asLong()), "random", reply);
+      if (IS_DEV && reply.get("error") instanceof ObjectNode error) {
+        error.remove("trace");
+      }
       JsonNode expected = plain.run(call, reply);
       String abort = expected.has("type") ? null : BATON_ABORTS.get(call.get("method").asText());
       if (abort != null) {

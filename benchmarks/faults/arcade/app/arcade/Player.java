@@ -26,7 +26,8 @@ public final class Player extends Entity {
 
   void note(long outcome) {
     history = Mix.of(history, outcome);
-    if (++plays % 17 == 0) {
+    plays++;
+    if (history % 17 == 0) {
       throw new IllegalStateException(key() + " needs a rest at " + history);
     }
   }
