@@ -37,7 +37,7 @@ The last could have been imitated, by storing and undoing the spare room. That c
 
 ## Left as it is
 
-- `map.keySet() == map.keySet()` and `map.values().equals(map.values())` are false, since a view is made afresh each time. The JDK happens to keep its views.
+- `map.keySet() == map.keySet()` and `map.values().equals(map.values())` were false, since a view is made afresh each time. That was [closed later](closing-the-corners.md).
 - `run` (33 files) and `util` (50) were not split further. Jars in the log name the classes of the first, and the second hides its inner operations
   from applications' subclasses by being one package.
 - The stand-ins' range of stored tags is full. Another must take one of the gaps among the built-in kinds.

@@ -48,7 +48,7 @@ against what looked doubtful. These gave another answer than plain Java, with no
 
 | program | now | case |
 | --- | --- | --- |
-| An initialiser changes another class's static: a class that registers itself, or two that share a counter | refused (B018), unless only the changing class can see the field, as with an enum's private index. Nothing at run time backs this check up, since constants are frozen only after all initialisers have run. So a change through a call with several targets is still missed | `checks/InitialiserWrites` |
+| An initialiser changes another class's static: a class that registers itself, or two that share a counter | refused (B018), unless only the changing class can see the field, as with an enum's private index. What it cannot trace is [found by a trial run](closing-the-corners.md) | `checks/InitialiserWrites` |
 | `Entity.get(..).call(source.poll())`, where `poll` is declared by the application's interface and inherited from the JDK. The poll ran before `NotFound` was thrown | not fused | `calls/lookups-then-computed-arguments` |
 | `toArray(slots)`, declared and inherited in that way, wrote to an entity's array unseen, so an abort did not undo it | such a class declares the method, and the JDK's is an ordinary call again | `fields/jdk-behind-an-interface` |
 | `(cells = new int[2])[0] = other.keep(..)` was taken for an array's initialiser, and had no barrier | has one | `sharing/assigned-as-it-is-made` |
@@ -56,6 +56,6 @@ against what looked doubtful. These gave another answer than plain Java, with no
 | `(Crate) Entity.get(type, key)` with another class in `type` skipped the cast if the entity was remote, and cast too early if it was fused | as plain Java | `calls/casts-after-lookups` |
 | `case AbstractSet<?> s` matched every set | refused (B010) | `checks/Library` |
 | `getTypeName`, `getCanonicalName` and `getPackageName` showed a stand-in's name | as the JDK | `fields/jdk-made-collections` |
-| A printed `Class` shows a stand-in's name | documented. Hiding it would take a test in every concatenation | |
-| A view answers `instanceof` as its collection would, so `treeMap.keySet()` is a `TreeSet`, and every map's key set is a `SequencedSet` | documented. The JDK does not promise those classes | |
-| A record whose `equals` holds only through `this == other`, as with a NaN | documented. `Record.equals` must hold of a copy, and giving such records an identity would slow them all | |
+| A printed `Class` shows a stand-in's name | [closed later](closing-the-corners.md) | |
+| A view answers `instanceof` as its collection would, so `treeMap.keySet()` is a `TreeSet`, and every map's key set is a `SequencedSet` | the same | |
+| A record whose `equals` holds only through `this == other`, as with a NaN | the same | |

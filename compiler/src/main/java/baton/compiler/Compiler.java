@@ -3,6 +3,7 @@ package baton.compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.check.Checks;
+import baton.compiler.check.statics.InitialiserTrial;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.emit.FrameClasses;
@@ -20,6 +21,7 @@ import baton.compiler.exceptions.SteadyExceptions;
 import baton.compiler.explain.Explanation;
 import baton.compiler.fuse.FuseLookups;
 import baton.compiler.jdk.Builders;
+import baton.compiler.jdk.HideStandIns;
 import baton.compiler.jdk.RecordMethods;
 import baton.compiler.jdk.RedirectCalls;
 import baton.compiler.jdk.RenameLibrary;
@@ -88,6 +90,7 @@ public final class Compiler {
     check();
     lower();
     Orders orders = SortOrders.of(application);
+    HideStandIns.run(application);
     Meters.insert(application);
 
     // These must see only the application's own code, with its own types.
@@ -159,8 +162,10 @@ public final class Compiler {
     SteadyExceptions.run(application);
     RecordComponents.run(application);
     HoistContext.run(application);
+    InitialiserTrial.prepare(application);
     byte[] jar = JarWriter.write(application, resources);
     Linkage.check(jar);
+    InitialiserTrial.run(application, jar);
     return jar;
   }
 }

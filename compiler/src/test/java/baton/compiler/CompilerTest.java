@@ -9,6 +9,8 @@ import baton.steps.run.Programs;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompilerTest {
   private static final String SOURCE =
@@ -85,15 +87,23 @@ class CompilerTest {
         .containsSubsequence("m0start --> m0s0", "m0s0 --> m0s1", "m0s1 --> m0end");
   }
 
-  @Test
-  void aConstantMayNotHideAGenerator() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new java.util.Random(1)::nextInt",
+        "new java.text.DecimalFormat()::getGroupingSize",
+        "java.util.regex.Pattern.compile(\"a\").matcher(\"aa\")::start",
+        "new StringBuilder()::length"
+      })
+  void aConstantMayNotHideWhatChangesAsItIsUsed(String supplier) {
     String source =
         """
         public class Dice {
-          static final java.util.function.IntSupplier NEXT = new java.util.Random(1)::nextInt;
+          static final java.util.function.IntSupplier NEXT = %s;
           @baton.Workflow public static int roll() { return NEXT.getAsInt(); }
         }
-        """;
+        """
+            .formatted(supplier);
     byte[] jar = Compiler.compile(ApplicationReader.fromSources(Map.of("Dice.java", source)));
     assertThatThrownBy(() -> Programs.load(jar)).hasMessageContaining("Dice.NEXT");
   }

@@ -61,6 +61,11 @@ public final class Application {
     return Collections.unmodifiableSortedMap(originalBytes);
   }
 
+  /** The application as it was before any pass changed it. */
+  public Application original() {
+    return new Application(originalBytes.values(), sources);
+  }
+
   public Hierarchy hierarchy() {
     return hierarchy;
   }

@@ -6,23 +6,16 @@ import baton.compiler.application.Locations;
 import baton.compiler.application.Method;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Rule;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.LocalDateTime;
+import baton.steps.jar.Jars;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Writes the classes and resources, as the same bytes whenever and wherever it runs. */
 public final class JarWriter {
-  private static final LocalDateTime FIXED_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
-
   private JarWriter() {}
 
   public static byte[] write(Application application, Map<String, byte[]> resources) {
@@ -39,7 +32,7 @@ public final class JarWriter {
       }
     }
     diagnostics.throwIfAny();
-    return zip(entries);
+    return Jars.of(entries);
   }
 
   private static byte[] classFile(ClassNode type, Hierarchy hierarchy) {
@@ -54,20 +47,5 @@ public final class JarWriter {
     type.methods.forEach(WideJumps::insert);
     type.accept(writer);
     return writer.toByteArray();
-  }
-
-  private static byte[] zip(SortedMap<String, byte[]> entries) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
-      for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
-        ZipEntry header = new ZipEntry(entry.getKey());
-        header.setTimeLocal(FIXED_TIME);
-        zip.putNextEntry(header);
-        zip.write(entry.getValue());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
   }
 }

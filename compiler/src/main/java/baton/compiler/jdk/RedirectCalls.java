@@ -16,6 +16,7 @@ import baton.steps.jdk.Factories;
 import baton.steps.jdk.Hashes;
 import baton.steps.jdk.RawBits;
 import baton.steps.jdk.Replaces;
+import baton.steps.util.Views;
 import baton.steps.values.Identity;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,7 +129,8 @@ public final class RedirectCalls {
             Composing.class,
             Defaults.class,
             RawBits.class,
-            Exceptions.class)
+            Exceptions.class,
+            Views.class)
         .flatMap(type -> Arrays.stream(type.getMethods()))
         .filter(method -> method.isAnnotationPresent(Replaces.class))
         .sorted(Comparator.comparing(Object::toString))

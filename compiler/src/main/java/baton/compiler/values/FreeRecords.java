@@ -3,6 +3,7 @@ package baton.compiler.values;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
 import baton.compiler.application.Application;
+import baton.compiler.code.Instructions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,11 +14,13 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 
 /**
  * Finds the records that need no identity, and so pass between entities at no cost. Such a record
  * is written out wherever it occurs, so one that can contain itself is left out: a tree of those
- * with shared branches would grow without bound.
+ * with shared branches would grow without bound. So is one with an {@code equals} of its own, which
+ * may be false of a copy.
  */
 public final class FreeRecords {
   private static final Pattern CLASS_NAME = Pattern.compile("L([^;<:]+)[;<]");
@@ -29,6 +32,7 @@ public final class FreeRecords {
     for (ClassNode type : application.classes()) {
       if (isRecord(type)
           && !comparedByIdentity.contains(type.name)
+          && !hasOwnEquals(type)
           && !containsItself(application, type)) {
         free.add(type.name);
       }
@@ -38,6 +42,15 @@ public final class FreeRecords {
 
   private static boolean isRecord(ClassNode type) {
     return "java/lang/Record".equals(type.superName);
+  }
+
+  private static boolean hasOwnEquals(ClassNode record) {
+    return record.methods.stream()
+        .filter(method -> (method.name + method.desc).equals("equals(Ljava/lang/Object;)Z"))
+        .anyMatch(
+            method ->
+                Instructions.of(method, InvokeDynamicInsnNode.class).stream()
+                    .noneMatch(site -> site.bsm.getOwner().endsWith("/ObjectMethods")));
   }
 
   private static boolean containsItself(Application application, ClassNode record) {

@@ -40,9 +40,12 @@ final class OneWorker implements Host {
 
   /** The source declares a public class {@code Main}, and whatever else it needs. */
   static Program compile(String source) {
-    return Programs.load(
-        Compiler.compile(
-            ApplicationReader.fromSources(Map.of("shop/Main.java", IMPORTS + source))));
+    return Programs.load(jarOf(source));
+  }
+
+  static byte[] jarOf(String source) {
+    return Compiler.compile(
+        ApplicationReader.fromSources(Map.of("shop/Main.java", IMPORTS + source)));
   }
 
   /** Runs a workflow of {@code Main}, and returns the JSON of its result or its error. */

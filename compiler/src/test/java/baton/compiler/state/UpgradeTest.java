@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.steps.Program;
 import baton.steps.run.Compatibility;
+import baton.steps.run.Programs;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeTest {
   private static final String FIRST =
@@ -211,6 +213,49 @@ class UpgradeTest {
     assertThat(Compatibility.check(versions.get(0), versions.get(2)))
         .anyMatch(reason -> reason.contains("DOWN has changed how it compares, but Book.keys"))
         .anyMatch(reason -> reason.contains("Book.copy was Queue<Integer> and is now String"));
+  }
+
+  private static final String TOTALS =
+      """
+      public class Main {
+        @Workflow public static void open(String key) { new Cart(key); }
+        @Workflow public static String show(String key) { return Entity.get(Cart.class, key).show(); }
+      }
+      class Note {
+        int total = 8;
+        public int hashCode() { return total; }
+        String show() { return "" + total; }
+      }
+      class Cart extends Entity {
+        int total = 7;
+        int kept = 9;
+        Note note = new Note();
+        Set<Note> notes = new HashSet<>(Set.of(note));
+        Cart(String key) { super(key); }
+        String show() { return total + note.show() + kept + notes.contains(note); }
+      }
+      """;
+
+  /** No object is written between its making and the end, so each still holds its old values. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"static final int total", "@Renamed(\"total\") int sum = 1; static int total"})
+  void aFieldThatComesBackIsEmptyInEveryOlderObject(String removal) {
+    byte[] with = OneWorker.jarOf(TOTALS);
+    byte[] without = OneWorker.jarOf(TOTALS.replace("int total", removal));
+    byte[] jar = with;
+    Map<String, byte[]> stored = Map.of();
+    for (String key : List.of("[\"first\"]", "[\"second\"]")) {
+      OneWorker worker = new OneWorker(Programs.load(jar), stored);
+      worker.run("open", key);
+      stored = worker.store();
+      assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
+          .isEqualTo("\"789true\"");
+
+      jar = Compatibility.successor(Compatibility.successor(jar, without), with);
+      assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
+          .isEqualTo("\"009true\"");
+    }
   }
 
   @Test

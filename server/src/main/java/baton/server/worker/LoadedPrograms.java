@@ -19,4 +19,9 @@ final class LoadedPrograms implements Programs {
     var reasons = Compatibility.check(earlierCode, nextCode);
     return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", reasons));
   }
+
+  @Override
+  public byte[] successor(byte[] presentCode, byte[] nextCode) {
+    return Compatibility.successor(presentCode, nextCode);
+  }
 }

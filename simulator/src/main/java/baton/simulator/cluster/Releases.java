@@ -30,4 +30,10 @@ record Releases(List<Program> programs) implements Programs {
         Arrays.equals(nextCode, INCOMPATIBLE) || Arrays.equals(nextCode, stranding(earlierCode[0]));
     return strands ? Optional.of("It would strand stored data.") : Optional.empty();
   }
+
+  /** Every other release is amended, as a jar is once a deploy has removed a field. */
+  @Override
+  public byte[] successor(byte[] presentCode, byte[] nextCode) {
+    return nextCode[0] % 2 == 0 ? nextCode : new byte[] {nextCode[0], presentCode[0]};
+  }
 }

@@ -5,11 +5,14 @@ import baton.steps.bytes.ByteWriter;
 import baton.steps.journal.Marks;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.security.MessageDigest;
+import java.text.Format;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.Enumeration;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
@@ -21,6 +24,7 @@ import java.util.Spliterator;
 import java.util.StringJoiner;
 import java.util.StringTokenizer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
 import java.util.stream.BaseStream;
 import java.util.zip.Checksum;
 
@@ -33,11 +37,16 @@ final class Constants implements Walk {
       List.of(
           RandomGenerator.class,
           Iterator.class,
+          Enumeration.class,
           Spliterator.class,
           BaseStream.class,
           Checksum.class,
+          MessageDigest.class,
+          Matcher.class,
+          Format.class,
           StringJoiner.class,
           StringBuffer.class,
+          StringBuilder.class,
           StringTokenizer.class,
           IntSummaryStatistics.class,
           LongSummaryStatistics.class,

@@ -33,12 +33,20 @@ public final class KindTable {
   private final Map<ByteBuffer, Kind> byDescription = new ConcurrentHashMap<>();
   private final Map<String, Object> constantNames = new TreeMap<>();
   private final List<Class<?>> classes;
+  private final RetiredFields retired;
   private final Kind[] stateKinds;
   private final Kind[] referenceKinds;
   private int build;
 
+  /** Has only the built-in kinds. */
+  public KindTable() {
+    this(List.of(), List.of(), RetiredFields.NONE);
+  }
+
   /** The classes' static initialisers must have run. Whatever their statics hold is frozen. */
-  public KindTable(List<Class<?>> applicationClasses, List<EntityType> entityTypes) {
+  public KindTable(
+      List<Class<?>> applicationClasses, List<EntityType> entityTypes, RetiredFields retired) {
+    this.retired = retired;
     stateKinds = new Kind[entityTypes.size()];
     referenceKinds = new Kind[entityTypes.size()];
     classes = new ArrayList<>(applicationClasses);
@@ -56,13 +64,14 @@ public final class KindTable {
   }
 
   static String nameForPeople(Class<?> type) {
-    return Defaults.getName(type).replaceFirst("/0x.*", "");
+    return Defaults.nameForPeople(type).replaceFirst("/0x.*", "");
   }
 
   private void addEntity(EntityType type, Class<?> javaClass) {
     Build annotation = javaClass.getAnnotation(Build.class);
-    build = annotation == null ? 0 : annotation.value();
-    stateKinds[type.number()] = Layout.ofEntity(javaClass);
+    // The same code hashes a stored key differently once one of its fields has come back empty.
+    build = annotation == null ? 0 : annotation.value() + retired.digest();
+    stateKinds[type.number()] = Layout.ofEntity(javaClass, retired);
     byName.put(new Description(Sort.STATE, type.name()), stateKinds[type.number()]);
     Kind reference =
         new SimpleKind<Entity>(
@@ -73,7 +82,8 @@ public final class KindTable {
 
   private void addClass(Class<?> type) {
     boolean concrete = !Modifier.isAbstract(type.getModifiers());
-    Layout layout = concrete && Coded.class.isAssignableFrom(type) ? Layout.of(type) : null;
+    Layout layout =
+        concrete && Coded.class.isAssignableFrom(type) ? Layout.of(type, retired) : null;
     if (layout != null) {
       byClass.put(type, layout);
       add(layout, Sort.OBJECT, StoredClasses.namesOf(type));
@@ -100,6 +110,10 @@ public final class KindTable {
 
   public List<Class<?>> classes() {
     return classes;
+  }
+
+  public RetiredFields retired() {
+    return retired;
   }
 
   /** The constants by the names that they are stored under. */
@@ -172,7 +186,7 @@ public final class KindTable {
       default ->
           current != null && Arrays.equals(bytes, current.description)
               ? current
-              : new Migration(stored, (Layout) current);
+              : new Migration(stored, (Layout) current, retired);
     };
   }
 

@@ -21,7 +21,7 @@ class Layout extends Kind {
   }
 
   /** Null if the class cannot be encoded. */
-  static Layout of(Class<?> type) {
+  static Layout of(Class<?> type, RetiredFields retired) {
     try {
       Coded prototype = (Coded) type.getConstructor(Blank.class).newInstance(Blank.PLAIN);
       if (prototype instanceof CodedThrowable own && !ThrowableKind.canBeFilled(own)) {
@@ -33,7 +33,7 @@ class Layout extends Kind {
             case CodedThrowable _ -> Sort.THROWABLE;
             default -> Sort.OBJECT;
           };
-      return new Layout(type, sort, prototype).describedAs(type.getName());
+      return new Layout(type, sort, prototype).describedAs(type.getName(), retired);
     } catch (NoSuchMethodException e) {
       return null;
     } catch (ReflectiveOperationException e) {
@@ -41,14 +41,16 @@ class Layout extends Kind {
     }
   }
 
-  static Layout ofEntity(Class<?> type) {
-    return new Layout(type, Sort.STATE, null).describedAs(type.getSimpleName());
+  static Layout ofEntity(Class<?> type, RetiredFields retired) {
+    return new Layout(type, Sort.STATE, null).describedAs(type.getSimpleName(), retired);
   }
 
-  private Layout describedAs(String name) {
+  private Layout describedAs(String name, RetiredFields retired) {
     List<Member> members = new ArrayList<>();
     StoredClasses.fieldsOf(type)
-        .forEach((key, field) -> members.add(new Member(letterOf(field), key)));
+        .forEach(
+            (key, field) ->
+                members.add(new Member(letterOf(field), retired.storedName(type, key))));
     description = new Description(sort, name, BuiltIns.baseTagOf(type), members).toBytes();
     return this;
   }

@@ -4,6 +4,7 @@ import baton.steps.bytes.MalformedBytes;
 import baton.steps.codec.Description.Member;
 import baton.steps.codec.Description.Sort;
 import java.lang.reflect.Field;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -15,16 +16,17 @@ final class Migration extends Layout {
   record Gone(String name) implements Coded {}
 
   private final Description stored;
-  private final Map<String, Field> fields;
+  private final Map<String, Field> fields = new HashMap<>();
 
   /** {@code current} is null if the class is gone. */
-  Migration(Description stored, Layout current) {
+  Migration(Description stored, Layout current, RetiredFields retired) {
     super(
         current == null ? null : current.type,
         stored.sort(),
         current == null ? null : current.prototype());
     this.stored = stored;
-    fields = StoredClasses.fieldsByAnyName(type);
+    StoredClasses.fieldsByAnyName(type)
+        .forEach((name, field) -> fields.put(retired.storedName(type, name), field));
   }
 
   @Override

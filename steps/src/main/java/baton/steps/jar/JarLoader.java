@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -30,6 +32,13 @@ public final class JarLoader extends ClassLoader {
   /** Null if there is no such entry. */
   public byte[] entry(String name) {
     return entries.get(name);
+  }
+
+  /** A jar like this one, but for that entry. */
+  public byte[] with(String name, byte[] content) {
+    SortedMap<String, byte[]> all = new TreeMap<>(entries);
+    all.put(name, content);
+    return Jars.of(all);
   }
 
   Set<String> entryNames() {

@@ -1,5 +1,7 @@
 package baton.steps.jdk;
 
+import baton.steps.Context;
+import baton.steps.util.Views;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.format.DateTimeFormatter;
@@ -63,17 +65,19 @@ public final class Defaults {
 
   @Replaces(Class.class)
   public static String getName(Class<?> type) {
-    return asInTheJdk(type.getName());
+    return nameForPeople(requireNamed(type));
   }
 
   @Replaces(Class.class)
   public static String getTypeName(Class<?> type) {
-    return asInTheJdk(type.getTypeName());
+    return asInTheJdk(requireNamed(type).getTypeName());
   }
 
   @Replaces(Class.class)
   public static String getCanonicalName(Class<?> type) {
-    return type.getCanonicalName() == null ? null : asInTheJdk(type.getCanonicalName());
+    return type.getCanonicalName() == null
+        ? null
+        : asInTheJdk(requireNamed(type).getCanonicalName());
   }
 
   @Replaces(Class.class)
@@ -81,6 +85,36 @@ public final class Defaults {
     return type.getPackageName().equals("baton.steps.util")
         ? asInTheJdk(type.getTypeName()).replaceFirst("\\.[^.]*$", "")
         : type.getPackageName();
+  }
+
+  @Replaces(Class.class)
+  public static String getSimpleName(Class<?> type) {
+    return requireNamed(type).getSimpleName();
+  }
+
+  /** What printing a class gives, or null if there is none. */
+  public static String textOf(Class<?> type) {
+    return type == null ? null : asInTheJdk(requireNamed(type).toString());
+  }
+
+  /** Whether the JDK would print the class by another name than the application knows. */
+  public static boolean isStandIn(Class<?> type) {
+    return !nameForPeople(type).equals(type.getName());
+  }
+
+  /** For Baton's own messages, which may name any class. */
+  public static String nameForPeople(Class<?> type) {
+    return asInTheJdk(type.getName());
+  }
+
+  private static Class<?> requireNamed(Class<?> type) {
+    if (Views.isNameless(type)) {
+      throw Context.current()
+          .meter
+          .unsupported(
+              "the name of the class of a view, an entry or an immutable set or map, which is the JDK's own affair");
+    }
+    return type;
   }
 
   /** A stand-in goes by the name of the class that it stands in for. */

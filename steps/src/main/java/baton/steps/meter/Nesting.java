@@ -1,6 +1,7 @@
 package baton.steps.meter;
 
 import baton.Entity;
+import baton.steps.jdk.Defaults;
 import baton.steps.jdk.MethodTest;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
@@ -105,6 +106,7 @@ public final class Nesting {
       elements(value, depth);
     } else {
       refuseIdentity(value.getClass());
+      refuseStandIn(value);
       parts(value).forEach(part -> walk(part, value, depth + 1));
     }
   }
@@ -143,6 +145,12 @@ public final class Nesting {
           "the default "
               + method
               + " of an object shows its identity, which differs on every worker");
+    }
+  }
+
+  private void refuseStandIn(Object value) {
+    if (purpose == Purpose.PRINT && value instanceof Class<?> type && Defaults.isStandIn(type)) {
+      throw meter.unsupported("printing the Class of a collection. Print its getName()");
     }
   }
 

@@ -1,8 +1,12 @@
 package baton.steps.run;
 
 import baton.steps.Program;
+import baton.steps.codec.RetiredFields;
+import baton.steps.jar.JarLoader;
 import baton.steps.upgrade.Orders;
+import baton.steps.upgrade.Retirement;
 import baton.steps.upgrade.Upgrade;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -23,6 +27,19 @@ public final class Compatibility {
         ordersOf(old),
         ((CompiledProgram) next).kinds(),
         ordersOf(next));
+  }
+
+  /**
+   * The jar that takes over: the new one, with the fields that this and earlier deploys removed.
+   */
+  public static byte[] successor(byte[] presentJar, byte[] newJar) {
+    CompiledProgram next = (CompiledProgram) Programs.load(newJar);
+    byte[] retired =
+        Retirement.after(((CompiledProgram) Programs.load(presentJar)).kinds(), next.kinds())
+            .toBytes();
+    return Arrays.equals(retired, next.kinds().retired().toBytes())
+        ? newJar
+        : new JarLoader(newJar).with(RetiredFields.RESOURCE, retired);
   }
 
   private static Orders ordersOf(Program program) {

@@ -11,6 +11,7 @@ import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.codec.KindTable;
+import baton.steps.codec.RetiredFields;
 import baton.steps.jar.JarLoader;
 import baton.steps.jar.ProgramIndex;
 import baton.steps.meter.Meter;
@@ -50,7 +51,8 @@ final class CompiledProgram implements Program {
     Context outer = Context.install(new Execution(this, null));
     try {
       List<Class<?>> classes = index.classes().stream().<Class<?>>map(this::initialise).toList();
-      kinds = new KindTable(classes, entityTypes);
+      RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
+      kinds = new KindTable(classes, entityTypes, retired);
       catalogue = Catalogue.of(classes, entityTypes);
     } finally {
       Context.install(outer);

@@ -87,6 +87,10 @@ public final class Upgrade {
       obstacles.add(
           "%s may be in %s, and is known only by its place among its neighbours, which have changed. Leave them as they were."
               .formatted(describe(type), holder));
+    } else if (!Retirement.canShare(succession, type)) {
+      obstacles.add(
+          "%s and another class would become one, but different fields have been removed from them. Keep both."
+              .formatted(describe(type)));
     } else if (!type.isEnum()) {
       checkFields(type, successor);
     }

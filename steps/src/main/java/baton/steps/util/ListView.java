@@ -7,15 +7,16 @@ import baton.steps.journal.Journal;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Objects;
+import java.util.RandomAccess;
 
 /** Part of a list, a list backwards, or a list that cannot be changed through this view. */
-public final class ListView<E> extends TrackedList<E> {
+public final class ListView<E> extends TrackedList<E> implements RandomAccess {
   private static final int WHOLE = -1;
 
   /** Each view of a view adds frames to every use, so their nesting is counted. */
   private static final int DEEPEST = 200;
 
-  private List<E> backing;
+  List<E> backing;
   private int offset;
   private int length = WHOLE;
   private boolean backwards;
@@ -47,6 +48,10 @@ public final class ListView<E> extends TrackedList<E> {
     ListView<E> view = new ListView<>(list);
     view.readOnly = true;
     return view;
+  }
+
+  boolean isRangeOfReversed() {
+    return length != WHOLE && backing instanceof ListView<E> view && view.backwards;
   }
 
   public static <E> List<E> reversed(List<E> list) {

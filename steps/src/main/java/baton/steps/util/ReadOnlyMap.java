@@ -14,7 +14,7 @@ import java.util.Set;
 /** A map that cannot be changed through this view, or at all. */
 public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements SequencedMap<K, V> {
   private long mark = Barriers.newMark();
-  private Map<K, V> backing;
+  Map<K, V> backing;
 
   /** True of what {@code Map.of} gives: nothing else has the entries, and null is refused. */
   private boolean immutable;

@@ -1,10 +1,11 @@
 package baton.steps.util;
 
 import baton.steps.journal.Barriers;
+import java.io.Serializable;
 import java.util.Map;
 
 /** Stands in for {@link java.util.AbstractMap.SimpleEntry}. */
-public final class SimpleEntry<K, V> extends Node<K, V> {
+public final class SimpleEntry<K, V> extends Node<K, V> implements Serializable {
   SimpleEntry() {}
 
   public SimpleEntry(K key, V value) {

@@ -16,11 +16,13 @@ public final class StandIns {
 
   /** The compiler puts each of these three in place of an {@code instanceof}. */
   public static boolean isAbstractCollection(Object value) {
-    return value instanceof AbstractCollection;
+    return Views.extendsSkeleton(
+        value, AbstractCollection.class, value instanceof AbstractCollection);
   }
 
   public static boolean isAbstractSet(Object value) {
-    return value instanceof AbstractSet || value instanceof MapSet;
+    return Views.extendsSkeleton(
+        value, AbstractSet.class, value instanceof AbstractSet || value instanceof MapSet);
   }
 
   public static boolean isAbstractSequentialList(Object value) {

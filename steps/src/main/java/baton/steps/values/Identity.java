@@ -8,6 +8,7 @@ import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
 import baton.steps.util.Sequence;
 import baton.steps.util.TrackedMap;
+import baton.steps.util.Views;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -35,14 +36,18 @@ public final class Identity {
     } else if (first instanceof Entity) {
       return first.equals(second);
     } else if (hasIdentity(first)) {
-      return isCopy(first, second);
+      return isCopy(first, second)
+          || (first.getClass() == second.getClass() && Views.areOne(first, second));
     }
     return sameValue(first, second);
   }
 
   /** For a test that only saves work. It is false of anything without an identity of its own. */
   public static boolean isSurelySame(Object first, Object second) {
-    return first instanceof Tracked && same(first, second);
+    return first instanceof Tracked
+        && second != null
+        && (first == second
+            || (first instanceof Entity ? first.equals(second) : isCopy(first, second)));
   }
 
   /** {@code Objects.equals}, knowing that arrays and the JDK's exceptions may be copies. */

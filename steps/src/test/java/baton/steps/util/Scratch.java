@@ -15,7 +15,7 @@ final class Scratch implements AutoCloseable {
   final Journal journal = context.journal;
 
   Scratch() {
-    context.values.open(new KindTable(List.of(), List.of()));
+    context.values.open(new KindTable());
   }
 
   byte[] encode(Object value) {

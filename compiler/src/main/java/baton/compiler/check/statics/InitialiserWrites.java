@@ -47,11 +47,24 @@ public final class InitialiserWrites {
       if (writer != field.owner()
           && Initialisers.of(writer) instanceof Method initialiser
           && reach.contains(initialiser)
-          && initialisers.sitesOf(writer).contains(path.getLast())
-          && !isSeenOnlyThrough(writer, field)) {
-        String what = "%s is changed by %s, which plain Java runs only once that class is used";
-        findings.code(Rule.INITIALISER_ORDER, path, what.formatted(field, initialiser), FIX);
+          && initialisers.sitesOf(writer).contains(path.getLast())) {
+        judge(field, initialiser, path);
       }
+    }
+  }
+
+  /**
+   * For a change that was seen to happen, at some instruction that the writer's initialiser ran.
+   */
+  void checkSeen(Field field, ClassNode writer) {
+    Method initialiser = Initialisers.of(writer);
+    judge(field, initialiser, List.of(new Site(initialiser, null)));
+  }
+
+  private void judge(Field field, Method initialiser, List<Site> path) {
+    if (!isSeenOnlyThrough(initialiser.owner(), field)) {
+      String what = "%s is changed by %s, which plain Java runs only once that class is used";
+      findings.code(Rule.INITIALISER_ORDER, path, what.formatted(field, initialiser), FIX);
     }
   }
 

@@ -29,8 +29,9 @@ public final class StaticsCheck {
   private static final Pattern ALWAYS_MUTABLE =
       Pattern.compile(
           "Ljava/(util/(Random|SplittableRandom|random/.*|concurrent/atomic/.*|StringJoiner"
-              + "|.*Iterator|Spliterator|.*SummaryStatistics|regex/Matcher|stream/.*Stream.*"
-              + "|zip/.*)|lang/StringBuffer|text/.*Format|security/MessageDigest);");
+              + "|.*Iterator.*|Spliterator.*|Enumeration|StringTokenizer|.*SummaryStatistics"
+              + "|regex/Matcher|stream/.*Stream.*|zip/.*)"
+              + "|lang/StringBuffer|text/.*Format|security/MessageDigest);");
 
   private final Application application;
   private final Hierarchy hierarchy;
@@ -77,11 +78,13 @@ public final class StaticsCheck {
       writes.check(field, List.of(site));
     } else if (opcode == PUTFIELD && ofEnum && inRequest) {
       refuse(site, field, "%s (%s) belongs to an enum constant, and is assigned during a request");
-    } else if (opcode == GETSTATIC
-        && inRequest
-        && ALWAYS_MUTABLE.matcher(field.node().desc).matches()) {
+    } else if (opcode == GETSTATIC && inRequest && changesAsItIsUsed(field.node().desc)) {
       refuse(site, field, "the static field %s (%s) holds an object that changes as it is used");
     }
+  }
+
+  static boolean changesAsItIsUsed(String descriptor) {
+    return ALWAYS_MUTABLE.matcher(descriptor).matches();
   }
 
   private void checkInitialiser(Site site, Call call) {

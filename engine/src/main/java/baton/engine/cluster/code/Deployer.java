@@ -45,7 +45,7 @@ public final class Deployer {
     String hash = library.startHash();
     if (library.startCode().isEmpty()
         || hash.equals(roster.code().startHash())
-        || hash.equals(roster.code().hash())) {
+        || hash.equals(roster.code().givenHash())) {
       return false;
     }
     if (isBusy() && giveUpAt != Environment.NEVER) {

@@ -94,7 +94,7 @@ final class Deployment {
   /** Runs in a job. */
   private Verdict prepare(Code present, byte[] presentBytes) {
     String hash = Library.hashOf(bytes);
-    if (hash.equals(present.hash())) {
+    if (hash.equals(present.givenHash())) {
       return new Accepted(present);
     }
     Optional<String> refusal =
@@ -102,10 +102,11 @@ final class Deployment {
     if (refusal.isPresent()) {
       return new Refused(refusal.get());
     }
+    byte[] logged = environment.programs.successor(presentBytes, bytes);
     return new Accepted(
         new Code(
-            Blobs.write(environment.log, Streams.CODE, bytes),
-            hash,
+            Blobs.write(environment.log, Streams.CODE, logged),
+            Code.joinHashes(hash, Library.hashOf(logged)),
             isStart ? hash : present.startHash()));
   }
 

@@ -7,17 +7,30 @@ import java.util.stream.Stream;
 /**
  * A compiled application in the log.
  *
+ * @param hash of the code as it was given and, if the deploy amended it, as it was logged
  * @param startHash the code that the cluster was last started with. Starting with that again is no
  *     deploy, so a power cut does not take back what was deployed since.
  * @param ancestors all that deploys have replaced, oldest first. Only they can read a late retry,
  *     and new code must be able to read what any of them stored.
  */
 public record Code(Receipt receipt, String hash, String startHash, List<Ancestor> ancestors) {
+  private static final char AMENDED = '+';
+
   /** Code that ran up to that position. */
   public record Ancestor(Receipt receipt, long endPosition) {}
 
   public Code(Receipt receipt, String hash, String startHash) {
     this(receipt, hash, startHash, List.of());
+  }
+
+  public static String joinHashes(String given, String logged) {
+    return given.equals(logged) ? given : given + AMENDED + logged;
+  }
+
+  /** The hash of the code as it was given. */
+  public String givenHash() {
+    int end = hash.indexOf(AMENDED);
+    return end < 0 ? hash : hash.substring(0, end);
   }
 
   /** The next code, once it has taken over from this at that position. */
@@ -32,7 +45,7 @@ public record Code(Receipt receipt, String hash, String startHash, List<Ancestor
 
   /** This code, once the cluster has been started with it. */
   public Code started() {
-    return new Code(receipt, hash, hash, ancestors);
+    return new Code(receipt, hash, givenHash(), ancestors);
   }
 
   /** The code that ran that position, and then each one before it. */

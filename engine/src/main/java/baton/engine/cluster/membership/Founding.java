@@ -135,7 +135,7 @@ public final class Founding {
             code = new Code(receipt, library.startHash(), library.startHash());
             finishGathering();
           });
-    } else if (code.hash().equals(library.startHash())) {
+    } else if (code.givenHash().equals(library.startHash())) {
       code = code.started();
     }
   }

@@ -13,4 +13,7 @@ public interface Programs {
    * {@link #load} does.
    */
   Optional<String> refusal(byte[] earlierCode, byte[] nextCode);
+
+  /** What to log in place of code that was not refused. It may say what deploys have removed. */
+  byte[] successor(byte[] presentCode, byte[] nextCode);
 }

@@ -1,0 +1,60 @@
+package baton.steps.codec;
+
+import baton.steps.bytes.ByteWriter;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Writes down all that a static field holds, so that a change anywhere beneath it shows. It works
+ * while classes are being initialised, and so reads the application's own objects by reflection.
+ */
+public final class StaticsDigest implements Walk {
+  private final ValueWriter writer = new ValueWriter(new KindTable());
+  private final Map<Class<?>, List<Field>> fieldsByClass = new IdentityHashMap<>();
+  private final ArrayDeque<Object> waiting = new ArrayDeque<>();
+  private Set<Object> met;
+  private ByteWriter bytes;
+
+  /** Equal to an earlier one if the field holds the same objects, and none of them has changed. */
+  public ByteBuffer of(Field field) {
+    bytes = new ByteWriter();
+    met = Collections.newSetFromMap(new IdentityHashMap<>());
+    waiting.clear();
+    writer.begin(bytes, this, Long.MAX_VALUE).writeValue(StoredClasses.read(field, null));
+    for (Object own = waiting.poll(); own != null; own = waiting.poll()) {
+      writeOwn(own);
+    }
+    return ByteBuffer.wrap(bytes.toByteArray());
+  }
+
+  private void writeOwn(Object own) {
+    if (own instanceof Coded coded) {
+      coded.writeContents(writer);
+    }
+    for (Field member :
+        fieldsByClass.computeIfAbsent(
+            own.getClass(), type -> List.copyOf(StoredClasses.fieldsOf(type).values()))) {
+      writer.writeValue(StoredClasses.read(member, own));
+    }
+  }
+
+  @Override
+  public boolean meet(Object value, Object holder) {
+    bytes.writeInt(System.identityHashCode(value));
+    return met.add(value);
+  }
+
+  @Override
+  public boolean tolerate(Object value) {
+    if (meet(value, null) && StoredClasses.isOwn(value.getClass())) {
+      waiting.add(value);
+    }
+    return true;
+  }
+}
