@@ -3,6 +3,7 @@ import signal
 import subprocess
 import time
 
+from cluster import say
 from tools import BATON
 
 FOR_WORKERS = "kill pause wipe stale power leave cut half-cut clock full flip-live flip zero truncate delete".split()
@@ -11,6 +12,7 @@ ALL = ([f"{fault}:{victim}" for fault, victim in zip(FOR_WORKERS, ["hot", "leade
        + [f"{fault}:log" for fault in FOR_LOGS]
        + "wipe:workers stale:workers flip:workers flip-live:workers full:workers clock:all full:logs cut:logs".split()
        + "zero:workers truncate:workers delete:workers skew:log skew:logs skew:leader clock-stale:all".split()
+       + "flip-index:worker zero-index:worker".split()
        + "power:all power-wipe:all power-stale:all power-flip:all cut:minority deploy:worker deploy:worker".split())
 
 
@@ -90,6 +92,15 @@ class Faults:
         self.cluster.settle(victims)
         self.kill(victims)
         return victims
+
+    def flip_index(self, victims, how="flip"):
+        """A worker has these files only once its keys outgrow a share of its heap, so use a small --heap."""
+        say(f"half of {sum(node.damage(self.rng, how, nameless=True) for node in victims)} index files are damaged")
+        time.sleep(10)
+        return victims
+
+    def zero_index(self, victims):
+        return self.flip_index(victims, "zero")
 
     def cut(self, victims, one_way=False):
         with self.cluster.cut(victims, [node for node in self.cluster.nodes if node not in victims], one_way):

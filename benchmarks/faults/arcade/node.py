@@ -120,9 +120,14 @@ class Node:
                     found.append(file)
         return [file for file in found if file.name not in ("quorum-state", "meta.properties")]
 
-    def damage(self, rng=random, how="flip"):
+    def nameless_files(self):
+        """Those that the process has mapped and then deleted. They are still on its disk."""
+        maps = [line.split() for line in Path(f"/proc/{self.pid()}/maps").open() if line.endswith("(deleted)\n")]
+        return [Path(f"/proc/{self.pid()}/map_files/{each[0]}") for each in maps if each[5].startswith(str(self.data))]
+
+    def damage(self, rng=random, how="flip", nameless=False):
         """Strikes about half of the files, in the part that has been written."""
-        files = self.files()
+        files = self.nameless_files() if nameless else self.files()
         for file in rng.sample(files, (len(files) + 1) // 2):
             with suppress(OSError, ValueError), open(file, "r+b", buffering=0) as content:
                 length = len(content.read().rstrip(b"\0"))
@@ -136,6 +141,7 @@ class Node:
                     new = bytes([old[0] ^ 1 << rng.randrange(8)]) if how == "flip" else bytes(len(old))
                     os.pwrite(content.fileno(), new, at)
                 os.fsync(content.fileno())
+        return len(files)
 
 
 if __name__ == "__main__":
