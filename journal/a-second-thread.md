@@ -28,7 +28,7 @@ makes an inner loop of it. `LoopTails` does that for any `if` at the end of a co
 **The assistant** is a thread with a runner of its own that never runs a visit. Its work comes as errands, and whichever thread
 reaches an errand first does it. So the engine never waits for the assistant to start, a worker on one core loses almost nothing, and
 no result depends on timing. It is safe because no mutable object is reachable from two entities. The simulator runs errands at
-once, at the last moment, and on a real thread.
+once or at the last moment.
 
 **The vigil.** The slowest worker of an even round took 1.4 to 1.8 times as long as the median, in CPU time as well, and it was
 a different one each time. Polling narrows that. We take it that a thread which sleeps wakes on a worse core with cold caches,
@@ -57,5 +57,7 @@ started by hand sleeps unless told otherwise. Only work of a millisecond or more
 
 1. *"Decoding and encoding are half of the huddle."* They were a quarter. The assistant saves a tenth, and we take the rest to be
    cache lines crossing between cores, and waking it. Waking alone was 4% of the huddle until errands were doubled in size.
-2. *"A straggler is a thread that lost its processor."* Its CPU time was as long as its wall time.
-3. *"More workers shorten the even rounds."* The median worker's, yes. From 12 to 24 the slowest worker's hardly changed.
+2. *"A flag and a future are not threads."* The first version had the race inside the engine, against the module rule, and we had not
+   run the test that says so. It is now the server's `SharedErrand`, behind a port.
+3. *"A straggler is a thread that lost its processor."* Its CPU time was as long as its wall time.
+4. *"More workers shorten the even rounds."* The median worker's, yes. From 12 to 24 the slowest worker's hardly changed.

@@ -17,11 +17,14 @@ import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
+import baton.engine.schedule.Errand;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
+import baton.steps.Runner;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** This worker's membership of one generation. It routes events, and all of it ends together. */
 final class Generation implements Channel, Scheduler.Effects {
@@ -219,8 +222,8 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   @Override
-  public void assist(Runnable errand) {
-    household.environment().effects.assist(errand);
+  public <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
+    return household.environment().effects.assist(work, spare);
   }
 
   @Override

@@ -42,8 +42,6 @@ final class Assistant {
   }
 
   <T> Errand<T> offer(Function<Runner, T> work) {
-    Errand<T> errand = new Errand<>(work);
-    effects.assist(() -> errand.runUnlessTaken(runner));
-    return errand;
+    return effects.assist(work, runner);
   }
 }

@@ -1,44 +1,21 @@
 package baton.engine.schedule;
 
 import baton.steps.Runner;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
- * Decoding or encoding that is done once, by whichever thread comes to it first. Its result is the
- * same either way, so another thread changes nothing but the speed.
+ * Decoding or encoding that another thread may have done by the time the engine wants it. The
+ * result is the same either way.
  */
-final class Errand<T> {
-  private final Function<Runner, T> work;
-  private final AtomicBoolean isTaken = new AtomicBoolean();
-  private final CompletableFuture<T> result = new CompletableFuture<>();
-
-  Errand(Function<Runner, T> work) {
-    this.work = work;
+public interface Errand<T> {
+  /** One that nobody else will do. */
+  static <T> Errand<T> unshared(Function<Runner, T> work) {
+    return work::apply;
   }
 
-  /** The runner must be the calling thread's own. */
-  void runUnlessTaken(Runner runner) {
-    if (isTaken.compareAndSet(false, true)) {
-      try {
-        result.complete(work.apply(runner));
-      } catch (RuntimeException | Error failure) {
-        result.completeExceptionally(failure);
-      }
-    }
-  }
+  /** Does it now with the engine's own runner, unless it was begun elsewhere. Call it once. */
+  T finish(Runner runner);
 
-  /** Waits only if the other thread is in the middle of it. Its failure is thrown here. */
-  T finish(Runner runner) {
-    runUnlessTaken(runner);
-    return result.join();
-  }
-
-  /** Once this returns, the other thread reads nothing more for it. */
-  void cancel() {
-    if (!isTaken.compareAndSet(false, true)) {
-      result.exceptionally(_ -> null).join();
-    }
-  }
+  /** Once this returns, nothing more is read for it. */
+  default void cancel() {}
 }

@@ -11,12 +11,14 @@ import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
 import baton.engine.state.Store;
 import baton.steps.Program;
+import baton.steps.Runner;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * One worker's part in running batches, for one generation. It has no way to survive a lost packet
@@ -39,8 +41,12 @@ public final class Scheduler {
 
     default void hostsLargeHuddle() {}
 
-    /** Offers work to one other thread, always the same, which may do it late or never. */
-    default void assist(Runnable errand) {}
+    /**
+     * Offers work to one other thread, which alone uses the spare runner, and may never come to it.
+     */
+    default <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
+      return Errand.unshared(work);
+    }
 
     /** May call {@link #begin} and {@link #cut}. */
     void settled(Settlement settlement);

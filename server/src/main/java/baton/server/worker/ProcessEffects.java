@@ -6,7 +6,9 @@ import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
+import baton.engine.schedule.Errand;
 import baton.steps.Program;
+import baton.steps.Runner;
 import baton.steps.RunnerThread;
 import java.security.SecureRandom;
 import java.util.Locale;
@@ -16,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,8 +83,10 @@ final class ProcessEffects implements Effects {
   }
 
   @Override
-  public void assist(Runnable errand) {
-    assistant.execute(errand);
+  public <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
+    SharedErrand<T> errand = new SharedErrand<>(work);
+    assistant.execute(() -> errand.runUnlessTaken(spare));
+    return errand;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package baton.simulator.batch;
 
 import baton.engine.schedule.Counter;
+import baton.engine.schedule.Errand;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import baton.engine.schedule.Tuning;
@@ -8,20 +9,17 @@ import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.Program;
+import baton.steps.Runner;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 
 /** A scheduler, and the snapshots that it has cut but its store has not yet applied. */
 final class SimulatedWorker implements Scheduler.Effects {
-  private static final Executor ASSISTANT =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("assistant").daemon().factory());
-
   final Scheduler scheduler;
   private final int number;
   private final Placement placement;
@@ -58,14 +56,14 @@ final class SimulatedWorker implements Scheduler.Effects {
     return bid % 4 == 0 ? OptionalLong.empty() : OptionalLong.of(bid);
   }
 
-  /** Errands are done at once, or as late as can be, or in a real race that must change nothing. */
+  /** Half of the workers have their errands done at once, and the rest as late as can be. */
   @Override
-  public void assist(Runnable errand) {
-    switch (number % 3) {
-      case 0 -> errand.run();
-      case 1 -> ASSISTANT.execute(errand);
-      default -> {}
+  public <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
+    if (number % 2 == 1) {
+      return Errand.unshared(work);
     }
+    T result = work.apply(spare);
+    return _ -> result;
   }
 
   @Override

@@ -1,7 +1,10 @@
 package baton.engine.cluster.port;
 
 import baton.engine.cluster.control.Code;
+import baton.engine.schedule.Errand;
 import baton.steps.Program;
+import baton.steps.Runner;
+import java.util.function.Function;
 
 /** What a worker asks of its process. Called on the worker's thread, and none of it may block. */
 public interface Effects {
@@ -15,8 +18,12 @@ public interface Effects {
   /** Runs the job at once on another thread. A worker has a dozen at most, in no order. */
   void start(Job job);
 
-  /** Offers work to one other thread, always the same, which may do it late or never. */
-  default void assist(Runnable errand) {}
+  /**
+   * Offers work to one other thread, which alone uses the spare runner, and may never come to it.
+   */
+  default <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
+    return Errand.unshared(work);
+  }
 
   /** Runs the event on the worker's thread after that long, for waits shorter than a tick. */
   void after(long nanos, Runnable event);

@@ -1,4 +1,4 @@
-package baton.engine.schedule;
+package baton.server.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,12 +8,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
-class ErrandTest {
+class SharedErrandTest {
   private final AtomicInteger runs = new AtomicInteger();
 
   @Test
   void runsOnceWhoeverComesFirst() {
-    Errand<Integer> errand = new Errand<>(_ -> runs.incrementAndGet());
+    SharedErrand<Integer> errand = new SharedErrand<>(_ -> runs.incrementAndGet());
     assertThat(errand.finish(null)).isEqualTo(1);
     errand.runUnlessTaken(null);
     assertThat(runs).hasValue(1);
@@ -22,8 +22,8 @@ class ErrandTest {
   @Test
   void theOtherThreadsFailureReachesTheEngine() {
     IllegalStateException failure = new IllegalStateException();
-    Errand<Integer> errand =
-        new Errand<>(
+    SharedErrand<Integer> errand =
+        new SharedErrand<>(
             _ -> {
               throw failure;
             });
@@ -33,7 +33,7 @@ class ErrandTest {
 
   @Test
   void aCancelledErrandNeverStarts() {
-    Errand<Integer> errand = new Errand<>(_ -> runs.incrementAndGet());
+    SharedErrand<Integer> errand = new SharedErrand<>(_ -> runs.incrementAndGet());
     errand.cancel();
     errand.runUnlessTaken(null);
     assertThat(runs).hasValue(0);
@@ -42,8 +42,8 @@ class ErrandTest {
   @Test
   void cancellingWaitsForOneThatHasStarted() {
     CompletableFuture<Void> started = new CompletableFuture<>();
-    Errand<Integer> errand =
-        new Errand<>(
+    SharedErrand<Integer> errand =
+        new SharedErrand<>(
             _ -> {
               started.complete(null);
               LockSupport.parkNanos(50_000_000);
