@@ -13,7 +13,8 @@ compiled code silently gave another answer than plain Java. Each now matches, or
 
 Each initialiser reports when it begins and ends. At each report every static is written down, and a difference belongs to the
 initialiser that was running. The existing rule then judges it (`InitialiserTrialTest`). The cost is the number of initialisers times
-the size of all statics. A `Random` or an `AtomicInteger` cannot be written down, so reading one counts as changing it.
+the size of all statics: with a table of 100,000 entries and 100 enums, compiling took 4.2 s and not 2.6 s (one run each, on a busy machine).
+The first version missed the fields of enum constants, which the writer knows only by name. A `Random` or an `AtomicInteger` cannot be written down, so reading one counts as changing it.
 
 On the way we found that a constant could hide a `Matcher`, a `DecimalFormat`, a digest or a builder, as in a captured variable,
 and requests could then change it. Such an application no longer loads.

@@ -19,6 +19,7 @@ class InitialiserTrialTest {
       public class Main {
         static class Note { int count; }
         static class Names extends ArrayList<String> {}
+        enum Side { BUY; final List<Note> notes = List.of(new Note()); }
         static final Map<String, List<String>> TABLE = Map.of("a", new ArrayList<>());
         static final List<int[]> SIZES = List.of(new int[1]);
         static final List<Note> NOTES = List.of(new Note());
@@ -37,7 +38,7 @@ class InitialiserTrialTest {
         }
         @baton.Workflow public static String run() {
           String before = "" + TABLE + SIZES.getFirst()[0] + NOTES.getFirst().count + NAMES
-              + Colour.count();
+              + Side.BUY.notes.getFirst().count + Colour.count();
           Plugin.use();
           return before;
         }
@@ -49,16 +50,17 @@ class InitialiserTrialTest {
       delimiter = '|',
       textBlock =
           """
-          Main.TABLE    | TABLE.values().forEach(names -> names.add("plugin"))
+          Main.TABLE    | TABLE.values().stream().forEach(names -> names.add("plugin"))
           Main.SIZES    | SIZES.stream().forEach(sizes -> sizes[0]++)
           Main.NOTES    | NOTES.stream().forEach(note -> note.count++)
           Main.NAMES    | NAMES.stream().forEach(names -> names.add("plugin"))
+          Main.Side.BUY | Side.BUY.notes.stream().forEach(note -> note.count++)
           Main.SERIALS  | Optional.of(SERIALS).get().incrementAndGet()
           """)
   void aChangeThatCannotBeTracedIsSeen(String field, String change) {
     assertThatThrownBy(() -> compile(change))
         .isInstanceOf(CompileFailed.class)
-        .hasMessageContaining("Main.java:13: error[B018]: " + field + " is changed by");
+        .hasMessageContaining("Main.java:14: error[B018]: " + field + " is changed by");
   }
 
   @Test

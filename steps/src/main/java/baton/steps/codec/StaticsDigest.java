@@ -26,7 +26,11 @@ public final class StaticsDigest implements Walk {
     bytes = new ByteWriter();
     met = Collections.newSetFromMap(new IdentityHashMap<>());
     waiting.clear();
-    writer.begin(bytes, this, Long.MAX_VALUE).writeValue(StoredClasses.read(field, null));
+    Object value = StoredClasses.read(field, null);
+    writer.begin(bytes, this, Long.MAX_VALUE).writeValue(value);
+    if (field.isEnumConstant() && value != null) {
+      waiting.add(value); // The writer knows it only by its name.
+    }
     for (Object own = waiting.poll(); own != null; own = waiting.poll()) {
       writeOwn(own);
     }
