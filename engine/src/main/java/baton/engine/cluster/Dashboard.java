@@ -13,9 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /** Puts a {@link Status} together. */
 final class Dashboard {
+  private static final List<String> COUNTER_NAMES =
+      Stream.of(Counter.values()).map(counter -> counter.name().toLowerCase(Locale.ROOT)).toList();
+
   private final Household household;
   private final Environment environment;
 
@@ -92,7 +96,7 @@ final class Dashboard {
         .ifPresent(
             counters -> {
               for (Counter counter : Counter.values()) {
-                totals.accept(counter.name().toLowerCase(Locale.ROOT), counters.get(counter));
+                totals.accept(COUNTER_NAMES.get(counter.ordinal()), counters.get(counter));
               }
             });
   }

@@ -1,12 +1,17 @@
 package baton.engine.grid;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import baton.engine.grid.Packet.Parcel;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +24,11 @@ public final class Exchange {
     void send(int worker, byte[] packet);
   }
 
+  /** Called on some workers or on all, and must give the same on each, in any order of reports. */
+  public interface Summariser {
+    ByteWriter summarise(List<ByteReader> reports);
+  }
+
   /** The packets of one round. A neighbour can be one round ahead, but never two. */
   private final class Round {
     final long number;
@@ -29,6 +39,7 @@ public final class Exchange {
 
     final Queue<Parcel> atOnce = new ArrayDeque<>();
     int awaitedLeg;
+    long heldBytes;
 
     Round(long number) {
       this.number = number;
@@ -45,25 +56,32 @@ public final class Exchange {
   /** One huge round must not pin its buffers for good. */
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
+  /** A relay that holds this much passes the rest on as it comes, since it may have a small heap. */
+  private static final int MOST_HELD_BYTES = 4 << 20;
+
   private final Grid grid;
   private final int self;
   private final Sender sender;
+  private final Summariser summariser;
   private final int[] senderCounts;
   private final int lastLeg;
   private final ByteWriter[] outgoing;
+  private final BitSet written = new BitSet();
   private final ByteWriter scratch = new ByteWriter();
   private ByteWriter broadcasts = new ByteWriter();
+  private ByteWriter report = new ByteWriter();
   private Round present;
   private Round next;
 
-  public Exchange(Grid grid, int self, Sender sender) {
+  public Exchange(Grid grid, int self, Sender sender, Summariser summariser) {
     this.grid = grid;
     this.self = self;
     this.sender = sender;
+    this.summariser = summariser;
     senderCounts =
         IntStream.range(0, grid.legCount()).map(leg -> grid.senderCount(self, leg)).toArray();
     lastLeg = grid.legCount() - 1;
-    outgoing = new ByteWriter[grid.workerCount()];
+    outgoing = new ByteWriter[grid.workerCount];
     present = new Round(0);
     next = new Round(1);
   }
@@ -73,12 +91,18 @@ public final class Exchange {
     if (outgoing[worker] == null) {
       outgoing[worker] = new ByteWriter();
     }
+    written.set(worker);
     return outgoing[worker];
   }
 
   /** Where to write a message to every worker, this one included. */
   public ByteWriter toEveryone() {
     return broadcasts;
+  }
+
+  /** Where to write something of which the workers need only a summary, with everyone else's. */
+  public ByteWriter toSummariser() {
+    return report;
   }
 
   /** How often {@link #sendEarly} pays. It wakes every neighbour, and saves most with relays. */
@@ -131,18 +155,29 @@ public final class Exchange {
   public Delivery poll() {
     while (present.arrivals[present.awaitedLeg].isComplete()) {
       List<Packet> packets = present.arrivals[present.awaitedLeg].packets;
+      List<Parcel> parcels = new ArrayList<>();
+      packets.forEach(packet -> parcels.addAll(packet.parcels()));
+      Tally tally = total(packets);
+      packets.clear();
+      if (present.awaitedLeg == grid.gatheringLeg()) {
+        summarise(parcels);
+      }
       if (present.awaitedLeg == lastLeg) {
         present = next;
         next = new Round(present.number + 1);
-        return deliver(packets);
+        return deliver(tally, parcels);
       }
-      List<Parcel> unsent = new ArrayList<>();
-      for (Packet packet : packets) {
-        unsent.addAll(packet.earlyCount() == Packet.EARLY ? List.of() : packet.parcels());
-      }
-      finishLeg(++present.awaitedLeg, unsent, total(packets));
+      finishLeg(++present.awaitedLeg, parcels, tally);
     }
     return null;
+  }
+
+  private void summarise(List<Parcel> parcels) {
+    List<ByteReader> reports = open(parcels, parcel -> parcel.addressee() == Packet.REPORT);
+    if (!reports.isEmpty()) {
+      parcels.removeIf(parcel -> parcel.addressee() == Packet.REPORT);
+      parcels.add(Parcel.of(Packet.SUMMARY, summariser.summarise(reports)));
+    }
   }
 
   /** The parcels lie in the buffers, so they must be sent before anything more is written. */
@@ -152,20 +187,37 @@ public final class Exchange {
       parcels.add(Parcel.of(Packet.EVERYONE, broadcasts));
       broadcasts = emptied(broadcasts);
     }
-    for (int worker = 0; worker < outgoing.length; worker++) {
-      if (outgoing[worker] != null && outgoing[worker].size() > 0) {
-        parcels.add(Parcel.of(worker, outgoing[worker]));
-        outgoing[worker] = emptied(outgoing[worker]);
-      }
+    if (report.size() > 0) {
+      parcels.add(Parcel.of(Packet.REPORT, report));
+      report = emptied(report);
     }
+    for (int worker = written.nextSetBit(0); worker >= 0; worker = written.nextSetBit(worker + 1)) {
+      parcels.add(Parcel.of(worker, outgoing[worker]));
+      outgoing[worker] = emptied(outgoing[worker]);
+    }
+    written.clear();
     return parcels;
   }
 
   private void arrive(Round round, Packet packet) {
-    round.arrivals[packet.leg()].add(packet);
-    if (packet.earlyCount() == Packet.EARLY && packet.leg() < lastLeg) {
-      sendAhead(round, packet.leg() + 1, packet.parcels());
+    if (!goesAhead(round, packet)) {
+      round.heldBytes += packet.parcelBytes();
+      round.arrivals[packet.leg()].add(packet);
+      return;
     }
+    boolean gathers = packet.leg() == grid.gatheringLeg();
+    Map<Boolean, List<Parcel>> byStaying =
+        packet.parcels().stream()
+            .collect(partitioningBy(parcel -> gathers && parcel.addressee() == Packet.REPORT));
+    round.arrivals[packet.leg()].add(packet.with(byStaying.get(true)));
+    sendAhead(round, packet.leg() + 1, byStaying.get(false));
+  }
+
+  /** Beyond the gathering leg, one busy worker's early packets would keep waking all the others. */
+  private boolean goesAhead(Round round, Packet packet) {
+    boolean isEarly = packet.earlyCount() == Packet.EARLY && packet.leg() < grid.gatheringLeg();
+    return packet.leg() < lastLeg
+        && (isEarly || round.heldBytes + packet.parcelBytes() > MOST_HELD_BYTES);
   }
 
   private void sendAhead(Round round, int leg, List<Parcel> parcels) {
@@ -183,6 +235,9 @@ public final class Exchange {
   }
 
   private void finishLeg(int leg, List<Parcel> parcels, Tally tally) {
+    if (leg > 0 && senderCounts[leg - 1] == 0) {
+      return; // Nothing passes through this worker.
+    }
     List<List<Parcel>> byPlace = sort(leg, parcels);
     for (int turn = 1; turn <= byPlace.size(); turn++) {
       int place = placeInTurn(leg, turn);
@@ -202,10 +257,10 @@ public final class Exchange {
       byPlace.add(new ArrayList<>());
     }
     for (Parcel parcel : parcels) {
-      if (parcel.addressee() == Packet.EVERYONE) {
-        byPlace.forEach(each -> each.add(parcel));
-      } else {
+      if (parcel.isForOneWorker()) {
         byPlace.get(grid.placeOf(parcel.addressee(), leg)).add(parcel);
+      } else {
+        byPlace.forEach(each -> each.add(parcel));
       }
     }
     return byPlace;
@@ -229,15 +284,23 @@ public final class Exchange {
     }
   }
 
-  private static Delivery deliver(List<Packet> packets) {
-    Delivery delivery = new Delivery(total(packets), new ArrayList<>(), new ArrayList<>());
-    for (Packet packet : packets) {
-      for (Parcel parcel : packet.parcels()) {
-        boolean isBroadcast = parcel.addressee() == Packet.EVERYONE;
-        (isBroadcast ? delivery.broadcasts() : delivery.messages()).add(parcel.open());
+  private static Delivery deliver(Tally tally, List<Parcel> parcels) {
+    List<ByteReader> summary = open(parcels, parcel -> parcel.addressee() == Packet.SUMMARY);
+    return new Delivery(
+        tally,
+        open(parcels, parcel -> parcel.addressee() == Packet.EVERYONE),
+        open(parcels, Parcel::isForOneWorker),
+        summary.isEmpty() ? new ByteReader(new byte[0]) : summary.getFirst());
+  }
+
+  private static List<ByteReader> open(List<Parcel> parcels, Predicate<Parcel> isWanted) {
+    List<ByteReader> readers = new ArrayList<>();
+    for (Parcel parcel : parcels) {
+      if (isWanted.test(parcel)) {
+        readers.add(parcel.open());
       }
     }
-    return delivery;
+    return readers;
   }
 
   private static Tally total(List<Packet> packets) {

@@ -3,56 +3,59 @@ package baton.engine.grid;
 import java.util.stream.IntStream;
 
 /**
- * Lays the workers out in rows, and a large cluster in layers of rows. The last row or layer may be
- * short. Traffic takes one leg along each axis, to the place that its addressee has on that axis.
+ * The ways that a round's traffic takes. It goes in legs, and on each a worker sends one packet to
+ * each of a few places, with everything whose addressee lies beyond that place.
  */
-public record Grid(int workerCount, int columnCount, int rowCount) {
+public abstract sealed class Grid permits Mesh, Hubs {
   static final int NOBODY = -1;
 
   /** Up to these, a further hop costs more than the packets that it saves. */
   private static final int MOST_WORKERS_IN_ONE_ROW = 24;
 
-  private static final int MOST_WORKERS_IN_ONE_LAYER = 256;
+  private static final int MOST_WORKERS_WITHOUT_HUBS = Integer.getInteger("hubs", 256);
+
+  final int workerCount;
+  final int columnCount;
+  final int rowCount;
+
+  /** The last row may be short. */
+  Grid(int workerCount, int columnCount) {
+    this.workerCount = workerCount;
+    this.columnCount = columnCount;
+    rowCount = Math.ceilDiv(workerCount, columnCount);
+  }
 
   public static Grid of(int workerCount) {
-    if (workerCount > MOST_WORKERS_IN_ONE_LAYER) {
-      int side = (int) Math.round(Math.cbrt(workerCount));
-      return new Grid(workerCount, side, side);
+    if (workerCount <= MOST_WORKERS_IN_ONE_ROW) {
+      return new Mesh(workerCount, workerCount);
     }
-    boolean oneRow = workerCount <= MOST_WORKERS_IN_ONE_ROW;
-    int columnCount = oneRow ? workerCount : (int) Math.ceil(Math.sqrt(workerCount));
-    return new Grid(workerCount, columnCount, Math.ceilDiv(workerCount, columnCount));
+    int side = (int) Math.ceil(Math.sqrt(workerCount));
+    return workerCount <= MOST_WORKERS_WITHOUT_HUBS
+        ? new Mesh(workerCount, side)
+        : new Hubs(workerCount, side);
   }
 
-  public int legCount() {
-    return workerCount <= columnCount ? 1 : workerCount <= columnCount * rowCount ? 2 : 3;
-  }
+  public abstract int legCount();
 
-  int placeCount(int leg) {
-    return leg == 0 ? columnCount : leg == 1 ? rowCount : Math.ceilDiv(workerCount, stride(leg));
-  }
+  /** Whether that worker passes on far more traffic than most. */
+  public abstract boolean isHub(int worker);
 
-  int placeOf(int worker, int leg) {
-    return worker / stride(leg) % placeCount(leg);
-  }
+  abstract int placeCount(int leg);
 
-  /**
-   * Who takes a worker's traffic for that place. The worker before a gap stands in for it, except
-   * on the last leg, where there is {@link #NOBODY} to send to.
-   */
-  int next(int worker, int leg, int place) {
-    int next = worker + (place - placeOf(worker, leg)) * stride(leg);
-    if (next < workerCount) {
-      return next;
-    }
-    return leg == legCount() - 1 ? NOBODY : next - stride(legCount() - 1);
-  }
+  abstract int placeOf(int worker, int leg);
+
+  /** Who takes a worker's traffic for that place, or {@link #NOBODY}. */
+  abstract int next(int worker, int leg, int place);
+
+  /** The first leg after which a worker that takes part has heard from every worker. */
+  abstract int gatheringLeg();
 
   /** The first worker on the way, or the addressee if that is where it already is. */
   int towards(int worker, int addressee) {
-    for (int leg = 0; leg < legCount(); leg++) {
-      if (placeOf(worker, leg) != placeOf(addressee, leg)) {
-        return next(worker, leg, placeOf(addressee, leg));
+    for (int leg = 0; leg < legCount() && worker != addressee; leg++) {
+      int next = next(worker, leg, placeOf(addressee, leg));
+      if (next != worker) {
+        return next;
       }
     }
     return addressee;
@@ -63,9 +66,5 @@ public record Grid(int workerCount, int columnCount, int rowCount) {
     int place = placeOf(worker, leg);
     return (int)
         IntStream.range(0, workerCount).filter(from -> next(from, leg, place) == worker).count();
-  }
-
-  private int stride(int leg) {
-    return leg == 0 ? 1 : leg == 1 ? columnCount : columnCount * rowCount;
   }
 }

@@ -17,6 +17,10 @@ record Packet(long round, int leg, int earlyCount, Tally tally, List<Parcel> par
       return new Parcel(addressee, messages.array(), 0, messages.size());
     }
 
+    boolean isForOneWorker() {
+      return addressee >= 0;
+    }
+
     ByteReader open() {
       return new ByteReader(array, offset, length);
     }
@@ -24,23 +28,39 @@ record Packet(long round, int leg, int earlyCount, Tally tally, List<Parcel> par
 
   static final int EVERYONE = -1;
 
+  /** A report goes towards everyone, but only as far as it takes to meet all the others. */
+  static final int REPORT = -2;
+
+  /** What is made of them there goes the rest of the way. */
+  static final int SUMMARY = -3;
+
   /** Marks a packet that goes ahead of the one that ends the round. */
   static final int EARLY = -1;
 
   /** In place of a leg: one parcel that does not wait for the round. */
   static final int AT_ONCE = 3;
 
+  Packet with(List<Parcel> otherParcels) {
+    return new Packet(round, leg, earlyCount, tally, otherParcels);
+  }
+
+  int parcelBytes() {
+    int bytes = 0;
+    for (Parcel parcel : parcels) {
+      bytes = Math.addExact(bytes, parcel.length);
+    }
+    return bytes;
+  }
+
   /** The parcels are copied once, into an array of just the right size. */
   byte[] encode(ByteWriter scratch) {
     scratch.clear().writeUnsigned(round).writeByte(leg).writeSigned(earlyCount);
     tally.writeTo(scratch);
     scratch.writeUnsigned(parcels.size());
-    int parcelBytes = 0;
     for (Parcel parcel : parcels) {
       scratch.writeSigned(parcel.addressee).writeUnsigned(parcel.length);
-      parcelBytes = Math.addExact(parcelBytes, parcel.length);
     }
-    ByteWriter out = new ByteWriter(Math.addExact(scratch.size(), parcelBytes));
+    ByteWriter out = new ByteWriter(Math.addExact(scratch.size(), parcelBytes()));
     out.writeRaw(scratch.array(), 0, scratch.size());
     parcels.forEach(parcel -> out.writeRaw(parcel.array, parcel.offset, parcel.length));
     return out.array();

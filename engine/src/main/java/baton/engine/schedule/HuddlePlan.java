@@ -2,134 +2,64 @@ package baton.engine.schedule;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.List;
-import java.util.SortedMap;
 
 /**
- * Which transactions start again, and on which worker. Each worker reports who shared its written
- * objects, and all of them draw the same plan from those reports.
- *
- * <p>Transactions that are linked by such objects form a group. A group with a hot object becomes a
- * huddle. No other transaction has seen its writes, so dropping it disturbs nobody.
+ * Which transactions start again, and on which worker. It is read where it lies in its packet,
+ * since in a large cluster each worker asks about only a few of them.
  */
 final class HuddlePlan {
   static final int NO_HOST = -1;
 
-  /** How many bytes of an object weigh as much as one visitor, when choosing whose stays put. */
-  private static final int BYTES_PER_VISITOR = 64;
-
-  private static final int FEW_READERS = 8;
-
   /** A huddle of this size takes several rounds' time. */
   private static final int OVERLOADING_COUNT = 1024;
 
-  /**
-   * This many more in the largest huddle, for each worker, cost about what a prefix's rounds do.
-   */
-  private static final int TIED_COUNT_PER_WORKER = 64;
+  private static final int BYTES_PER_HOST = Short.BYTES;
+  private static final int MOST_HEAD_BYTES = 16;
 
-  private static final class Group {
-    boolean isHot;
-    long anchorWeight = -1;
-    int host;
-    int transactionCount;
-    int mostVisitors;
+  private final int transactionCount;
+  private final int largestHost;
+  private final int largestCount;
+  private final boolean isTiedByChance;
+  private final byte[] hosts;
+  private final int offset;
+
+  /** Each transaction's host must follow, through {@link #add}. */
+  static ByteWriter begin(
+      int transactionCount, int largestHost, int largestCount, boolean isTiedByChance) {
+    return new ByteWriter(MOST_HEAD_BYTES + BYTES_PER_HOST * transactionCount)
+        .writeUnsigned(transactionCount)
+        .writeUnsigned(largestHost)
+        .writeUnsigned(largestCount)
+        .writeBoolean(isTiedByChance);
   }
 
-  private record SharedObject(
-      int holder, boolean isHot, long weight, int visitorCount, int firstVisitor) {}
-
-  /** A union-find forest over transactions. */
-  private final int[] parents;
-
-  private final int[] hosts;
-  private final Group largest;
-  private final int workerCount;
-
-  /**
-   * Each transaction that is held back is reported as if it had a hot object of its own. If the
-   * guess is cut short, so is every shared object: its conflicts are yet to come.
-   */
-  static byte[] report(Timelines timelines, Scouts scouts, Guess guess) {
-    BitSet writtenTypes = timelines.writtenTypes();
-    ByteWriter out = new ByteWriter();
-    out.writeUnsigned(scouts.leads().size() / 2);
-    scouts.leads().forEach(out::writeInt);
-    scouts.heldBack().stream()
-        .forEach(
-            held -> out.writeBoolean(true).writeUnsigned(1).writeUnsigned(1).writeUnsigned(held));
-    for (Timeline timeline : timelines.inPrefix()) {
-      int count = timeline.visitors.count();
-      // The guess may have missed a write, and writing a copy spoils the whole prefix.
-      timeline.wasWritten |=
-          (count <= FEW_READERS || timeline.scoutCount > 0)
-              && !timeline.isCopied
-              && writtenTypes.get(timeline.type.number());
-      // A large object draws even a lone transaction to itself.
-      int leastCount = guess.huddlesEveryone() && !timeline.isSmall() ? 1 : 2;
-      if (timeline.isHot || (timeline.wasWritten && count >= leastCount)) {
-        out.writeBoolean(timeline.isHot || guess.isBeingCutShort());
-        out.writeUnsigned(count + timeline.encodedBytes / BYTES_PER_VISITOR).writeUnsigned(count);
-        for (int i = 0; i < count; i++) {
-          out.writeUnsigned(timeline.visitors.get(i) - (i == 0 ? 0 : timeline.visitors.get(i - 1)));
-        }
-      }
-    }
-    return out.toByteArray();
+  static void add(ByteWriter out, int host) {
+    out.writeByte(host >> Byte.SIZE).writeByte(host);
   }
 
-  HuddlePlan(
-      SortedMap<Integer, byte[]> reports,
-      int transactionCount,
-      int workerCount,
-      Hosting hosting,
-      boolean takesEveryone) {
-    this.workerCount = workerCount;
-    parents = new int[transactionCount];
-    Arrays.setAll(parents, transaction -> transaction);
-    List<SharedObject> objects = new ArrayList<>();
-    Int2IntMap firstByLead = new Int2IntOpenHashMap();
-    reports.forEach(
-        (holder, bytes) -> {
-          ByteReader report = new ByteReader(bytes);
-          linkLeads(report, firstByLead);
-          link(holder, report, objects);
-        });
-    Group[] groupsByRoot = anchor(objects);
-    List<Group> huddles = countHuddles(groupsByRoot);
-    huddles.sort(Comparator.comparingInt(huddle -> -huddle.transactionCount));
-    largest = huddles.isEmpty() ? new Group() : huddles.getFirst();
-    largest.host = hosting.choose(largest.host, largest.anchorWeight, largest.transactionCount);
-    spread(huddles);
-    hosts = new int[transactionCount];
-    for (int transaction = 0; transaction < transactionCount; transaction++) {
-      Group group = groupsByRoot[rootOf(transaction)];
-      if (group != null && group.isHot) {
-        hosts[transaction] = group.host;
-      } else {
-        hosts[transaction] = takesEveryone ? loneHost(transaction) : NO_HOST;
-      }
-    }
+  HuddlePlan(ByteReader in) {
+    transactionCount = in.readCount();
+    largestHost = in.readBelow(Short.MAX_VALUE);
+    largestCount = in.readBelow(transactionCount + 1);
+    isTiedByChance = in.readBoolean();
+    hosts = in.array();
+    offset = in.skip((long) BYTES_PER_HOST * transactionCount);
   }
 
   int hostOf(int transaction) {
-    return hosts[transaction];
+    int at = offset + BYTES_PER_HOST * transaction;
+    return hosts[at] << Byte.SIZE | Byte.toUnsignedInt(hosts[at + 1]);
   }
 
   boolean isHuddled(int transaction) {
-    return hosts[transaction] != NO_HOST;
+    return hostOf(transaction) != NO_HOST;
   }
 
   BitSet hostedBy(int worker) {
     BitSet hosted = new BitSet();
-    for (int transaction = 0; transaction < hosts.length; transaction++) {
-      if (hosts[transaction] == worker) {
+    for (int transaction = 0; transaction < transactionCount; transaction++) {
+      if (hostOf(transaction) == worker) {
         hosted.set(transaction);
       }
     }
@@ -138,108 +68,11 @@ final class HuddlePlan {
 
   /** The host that the others will wait for, if there is one, or else {@link #NO_HOST}. */
   int overloadedHost() {
-    return largest.transactionCount >= OVERLOADING_COUNT ? largest.host : NO_HOST;
+    return largestCount >= OVERLOADING_COUNT ? largestHost : NO_HOST;
   }
 
   /** Whether the largest huddle is much more than the visitors of its busiest object. */
   boolean isTiedByChance() {
-    int excess = largest.transactionCount - largest.mostVisitors;
-    return 4 * largest.transactionCount > hosts.length
-        && excess > Math.max(largest.mostVisitors / 8, TIED_COUNT_PER_WORKER * workerCount);
-  }
-
-  /** For a transaction that shares no written object. Any worker will do but the busiest. */
-  private int loneHost(int transaction) {
-    return (largest.host + 1 + transaction % Math.max(1, workerCount - 1)) % workerCount;
-  }
-
-  /** Two objects with one hash only make a huddle larger. */
-  private void linkLeads(ByteReader report, Int2IntMap firstByLead) {
-    for (int left = report.readCount(); left > 0; left--) {
-      int lead = report.readInt();
-      int transaction = report.readInt();
-      firstByLead.putIfAbsent(lead, transaction);
-      join(transaction, firstByLead.get(lead));
-    }
-  }
-
-  /** Returns the root of both. */
-  private int join(int first, int second) {
-    int root = rootOf(first);
-    int otherRoot = rootOf(second);
-    parents[Math.max(root, otherRoot)] = Math.min(root, otherRoot);
-    return Math.min(root, otherRoot);
-  }
-
-  private void link(int holder, ByteReader report, List<SharedObject> objects) {
-    while (report.hasMore()) {
-      boolean isHot = report.readBoolean();
-      long weight = report.readUnsigned();
-      int count = report.readCount();
-      int visitor = report.readBelow(parents.length);
-      objects.add(new SharedObject(holder, isHot, weight, count, visitor));
-      int root = rootOf(visitor);
-      for (int i = 1; i < count; i++) {
-        visitor += report.readBelow(parents.length);
-        root = join(root, visitor);
-      }
-    }
-  }
-
-  /** Puts each group where its heaviest object is. */
-  private Group[] anchor(List<SharedObject> objects) {
-    Group[] groupsByRoot = new Group[parents.length];
-    for (SharedObject object : objects) {
-      int root = rootOf(object.firstVisitor);
-      if (groupsByRoot[root] == null) {
-        groupsByRoot[root] = new Group();
-      }
-      Group group = groupsByRoot[root];
-      group.isHot |= object.isHot;
-      group.mostVisitors = Math.max(group.mostVisitors, object.visitorCount);
-      if (object.weight > group.anchorWeight) {
-        group.anchorWeight = object.weight;
-        group.host = object.holder;
-      }
-    }
-    return groupsByRoot;
-  }
-
-  private List<Group> countHuddles(Group[] groupsByRoot) {
-    List<Group> huddles = new ArrayList<>();
-    for (int transaction = 0; transaction < parents.length; transaction++) {
-      Group group = groupsByRoot[rootOf(transaction)];
-      if (group != null && group.isHot && group.transactionCount++ == 0) {
-        huddles.add(group);
-      }
-    }
-    return huddles;
-  }
-
-  /** The round lasts as long as its busiest host, so smaller huddles make way for larger ones. */
-  private void spread(List<Group> huddles) {
-    long total = huddles.stream().mapToLong(huddle -> huddle.transactionCount).sum();
-    long fairShare = Math.ceilDiv(total, workerCount);
-    long limit = Math.max(largest.transactionCount, fairShare * 5 / 4);
-    long[] loads = new long[workerCount];
-    int spare = 0;
-    for (Group huddle : huddles) {
-      if (loads[huddle.host] + huddle.transactionCount > limit) {
-        do {
-          spare = (spare + 1) % workerCount;
-        } while (loads[spare] >= fairShare);
-        huddle.host = spare;
-      }
-      loads[huddle.host] += huddle.transactionCount;
-    }
-  }
-
-  private int rootOf(int transaction) {
-    int at = transaction;
-    while (parents[at] != at) {
-      parents[at] = parents[parents[at]];
-      at = parents[at];
-    }
-    return at;
+    return isTiedByChance;
   }
 }

@@ -7,8 +7,6 @@ import baton.steps.EntityType;
 import baton.steps.bytes.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Reads what {@link Outbox} wrote, and hands each message to the part that it is for. */
 final class Inbox {
@@ -39,9 +37,7 @@ final class Inbox {
     this.lending = lending;
   }
 
-  /** Returns the reports for a huddle plan, by the worker that made them. */
-  SortedMap<Integer, byte[]> readBroadcasts(Delivery delivery) {
-    SortedMap<Integer, byte[]> reports = new TreeMap<>();
+  void readBroadcasts(Delivery delivery) {
     for (ByteReader in : delivery.broadcasts()) {
       while (in.hasMore()) {
         switch (Kind.readFrom(in)) {
@@ -53,13 +49,10 @@ final class Inbox {
           }
           case WANDERER -> site.wanderers().add(readType(in));
           case REPLICA -> site.replicas().add(readType(in), in.readString(), in.readBytes());
-          case BID -> site.hosting().hear(readNumber(in), in.readUnsigned());
-          case REPORT -> reports.put(readNumber(in), in.readBytes());
           case Kind kind -> throw new IllegalStateException(kind + " was broadcast");
         }
       }
     }
-    return reports;
   }
 
   /** Must follow {@link #readBroadcasts}. Returns how many there were. */

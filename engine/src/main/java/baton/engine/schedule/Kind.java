@@ -26,9 +26,7 @@ enum Kind {
   ABORT,
   DUPLICATE,
   WANDERER,
-  REPLICA,
-  BID,
-  REPORT;
+  REPLICA;
 
   private static final Kind[] ALL = values();
 

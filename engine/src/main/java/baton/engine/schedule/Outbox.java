@@ -71,12 +71,10 @@ final class Outbox {
     object(toEveryone(Kind.REPLICA), timeline, state);
   }
 
-  void report(byte[] report) {
-    toEveryone(Kind.REPORT).writeUnsigned(self).writeBytes(report);
-  }
-
-  void bid(long sluggishness) {
-    toEveryone(Kind.BID).writeUnsigned(self).writeUnsigned(sluggishness);
+  /** Where to write this worker's one report for {@link HuddlePlanner}. */
+  ByteWriter report() {
+    countMessage();
+    return exchange.toSummariser().writeUnsigned(self);
   }
 
   void claim(int recordKeeper, int transaction, String requestId, long fingerprint) {

@@ -5,7 +5,8 @@ import baton.engine.grid.Delivery;
 import baton.engine.grid.Exchange;
 import baton.engine.grid.Tally;
 import baton.steps.bytes.ByteReader;
-import java.util.SortedMap;
+import baton.steps.bytes.ByteWriter;
+import java.util.List;
 
 /**
  * Takes one prefix of a batch through its rounds. Every choice of phase is made from the tallies
@@ -167,6 +168,12 @@ final class Prefix {
     return offer();
   }
 
+  /** Before the round that carries those reports is delivered, on the workers that get them all. */
+  ByteWriter drawPlan(List<ByteReader> reports) {
+    return new HuddlePlanner(window.count(), site.placement().workerCount())
+        .draw(reports, site.hosting(), guess.huddlesEveryone());
+  }
+
   void discard() {
     speculation.stays().dropAll();
   }
@@ -189,8 +196,7 @@ final class Prefix {
       return offer();
     }
     if (phase == Phase.REPORTING) {
-      site.hosting().bid(outbox);
-      outbox.report(HuddlePlan.report(site.timelines(), scouts, guess));
+      HuddlePlanner.report(site, scouts, guess, outbox.report());
     }
     finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;
@@ -201,8 +207,8 @@ final class Prefix {
     if (Alarm.HOT.isRaisedIn(delivery.tally())) {
       scouts.guessing();
     }
-    SortedMap<Integer, byte[]> reports = inbox.readBroadcasts(delivery);
-    HuddlePlan plan = isHuddling ? plan(reports) : null;
+    inbox.readBroadcasts(delivery);
+    HuddlePlan plan = isHuddling ? adopt(new HuddlePlan(delivery.summary())) : null;
     roundWork = inbox.readMessages(delivery, false);
     ledger.judge();
     scouts.register(isHuddling);
@@ -212,11 +218,8 @@ final class Prefix {
   }
 
   /** Comes before the round's messages, since those of huddled transactions are void. */
-  private HuddlePlan plan(SortedMap<Integer, byte[]> reports) {
-    int workerCount = site.placement().workerCount();
-    HuddlePlan plan =
-        new HuddlePlan(
-            reports, window.count(), workerCount, site.hosting(), guess.huddlesEveryone());
+  private HuddlePlan adopt(HuddlePlan plan) {
+    site.hosting().planned(plan);
     noteHottestKeys();
     speculation.dropHuddled(plan);
     return plan;

@@ -18,11 +18,19 @@ final class PrefixSizer {
   /** An aftermath is heavy above this many times the rounds' cost, and the work that it follows. */
   private static final double HEAVY_AFTERMATH = 1.5;
 
+  /** A prefix grows by one part in these. A try that overfills a worker loses all of its rounds. */
+  private static final int GROWTH_DIVISOR = 8;
+
+  private static final int WARY_GROWTH_DIVISOR = 128;
+
   private final int leastTellingCount;
   private final int leastCount;
   private final int mostCount;
   private int limit;
   private boolean wasHeavyBefore;
+
+  /** The size that last overfilled a worker. Just below it, growth is slow. */
+  private int overfullCount;
 
   PrefixSizer(int mostCount, int tellingCount, int workerCount) {
     leastTellingCount = 2 * tellingCount; // Dividing evenly may halve it.
@@ -48,6 +56,7 @@ final class PrefixSizer {
   /** Memory comes before rounds, so this may go below the least count. */
   void overfilled(int count) {
     limit = Math.clamp(count / 2, 1, limit);
+    overfullCount = count;
   }
 
   /** {@code roundsWork} is what the prefix's rounds cost, in the units of its work. */
@@ -63,7 +72,9 @@ final class PrefixSizer {
     } else if (wasTiedByChance) {
       limit = Math.clamp(2L * count / 3, Math.min(leastCount, limit), limit);
     } else if (!isHeavy && 2L * count > limit) {
-      limit = (int) Math.min(mostCount, limit + limit / 8L + 1);
+      boolean isWary = overfullCount - overfullCount / 4 <= limit && limit <= overfullCount;
+      long growth = limit / (isWary ? WARY_GROWTH_DIVISOR : GROWTH_DIVISOR) + 1L;
+      limit = (int) Math.min(mostCount, limit + growth);
     }
   }
 }

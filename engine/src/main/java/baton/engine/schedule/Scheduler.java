@@ -80,7 +80,7 @@ public final class Scheduler {
       Tuning tuning, Program program, Placement placement, int self, Store store, Effects effects) {
     this.tuning = tuning;
     this.effects = effects;
-    exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send);
+    exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send, reports -> prefix.drawPlan(reports));
     chooser = new PolicyChooser(tuning.policies, tuning.tellingCount, placement.workerCount());
     sizer = new PrefixSizer(tuning.prefixCount, tuning.tellingCount, placement.workerCount());
     horizon = new Horizon(tuning.tellingCount / 4);

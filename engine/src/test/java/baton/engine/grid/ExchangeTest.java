@@ -3,6 +3,7 @@ package baton.engine.grid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -33,7 +34,7 @@ class ExchangeTest {
             neighbours.get(self).add(to);
             pending.add(() -> receive(to, packet));
           };
-      exchanges.add(new Exchange(Grid.of(workerCount), self, sender));
+      exchanges.add(new Exchange(Grid.of(workerCount), self, sender, this::sum));
       pending.add(() -> speakAndListen(self));
     }
     for (Random random = new Random(workerCount); !pending.isEmpty(); ) {
@@ -42,7 +43,9 @@ class ExchangeTest {
     }
     assertThat(roundsDone).containsOnly(ROUNDS);
     assertThat(neighbours)
-        .allMatch(peers -> peers.size() <= Math.clamp(2 * Math.sqrt(workerCount), 23, 27));
+        .allMatch(peers -> peers.size() <= Math.max(2 * Math.sqrt(workerCount), 23));
+    assertThat(neighbours.stream().mapToInt(Set::size).sum())
+        .isLessThanOrEqualTo((workerCount > 256 ? 3 : 23) * workerCount);
   }
 
   @ParameterizedTest
@@ -60,6 +63,10 @@ class ExchangeTest {
     }
   }
 
+  private ByteWriter sum(List<ByteReader> reports) {
+    return new ByteWriter().writeInt(reports.stream().mapToInt(ByteReader::readInt).sum());
+  }
+
   private void receive(int worker, byte[] packet) {
     exchanges.get(worker).receive(packet);
     listen(worker);
@@ -74,6 +81,10 @@ class ExchangeTest {
       }
     }
     exchange.toEveryone().writeInt(worker).writeInt(roundsDone[worker]);
+    exchange.toSummariser().writeInt(worker + roundsDone[worker]);
+    if (worker % 5 == 0) {
+      exchange.sendEarly();
+    }
     exchange.finishRound(new Tally(1, 1 << (worker % 2), 4 << (worker % 2), worker, -1));
     listen(worker);
   }
@@ -88,6 +99,8 @@ class ExchangeTest {
         .isEqualTo(new Tally(count, count > 1 ? 3 : 1, count > 1 ? 12 : 4, count - 1, -count));
     assertOneFromEach(delivery.messages(), worker + roundsDone[worker]);
     assertOneFromEach(delivery.broadcasts(), roundsDone[worker]);
+    assertThat(delivery.summary().readInt())
+        .isEqualTo(count * (count - 1) / 2 + count * roundsDone[worker]);
     if (++roundsDone[worker] < ROUNDS) {
       pending.add(() -> speakAndListen(worker));
     }
