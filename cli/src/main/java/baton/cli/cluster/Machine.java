@@ -13,6 +13,9 @@ record Machine(int cores, long memoryMegabytes) {
   static final int LEAST_WORKER_MEGABYTES = 256;
   private static final int MOST_WORKER_MEGABYTES = 12_288;
   private static final int SMALL_WORKER_MEGABYTES = 512;
+  private static final int SMALL_OFF_HEAP_MEGABYTES = 144;
+  private static final int LARGE_WORKER_MEGABYTES = 4_096;
+  private static final int LARGE_WORKER_CORES = 4;
   private static final int MOST_YOUNG_MEGABYTES = 2_048;
 
   static Machine thisOne() {
@@ -31,9 +34,7 @@ record Machine(int cores, long memoryMegabytes) {
     // Workers are busy at different moments, so each may use twice its share of the cores.
     options.add("-XX:ActiveProcessorCount=" + Math.clamp(2L * cores / workerCount, 1, cores));
     if (megabytesEach < SMALL_WORKER_MEGABYTES) {
-      options.add("-Xmx" + (megabytesEach - 160) + "m");
-      options.add("-XX:ReservedCodeCacheSize=32m");
-      options.add("-XX:-UseTransparentHugePages");
+      options.addAll(smallWorker(megabytesEach - SMALL_OFF_HEAP_MEGABYTES));
     } else {
       options.addAll(steadyHeap(megabytesEach * 3 / 5));
     }
@@ -41,6 +42,26 @@ record Machine(int cores, long memoryMegabytes) {
       // The optimising compiler would do the same work in every one of them.
       options.add("-XX:TieredStopAtLevel=1");
     }
+    return options;
+  }
+
+  /** What a batch holds must fit the survivor space, or some worker is always in a full collection. */
+  private static List<String> smallWorker(int heapMegabytes) {
+    return List.of(
+        "-Xmx" + heapMegabytes + "m",
+        "-Xmn" + heapMegabytes * 3 / 7 + "m",
+        "-XX:SurvivorRatio=3",
+        "-XX:TargetSurvivorRatio=90",
+        "-XX:-UseParallelGC",
+        "-XX:+UseSerialGC",
+        "-XX:ReservedCodeCacheSize=32m",
+        "-XX:-UseTransparentHugePages");
+  }
+
+  /** For one among many small workers. It has room for the largest huddle, and so gets that. */
+  List<String> largeWorkerOptions() {
+    List<String> options = new ArrayList<>(steadyHeap(LARGE_WORKER_MEGABYTES * 3 / 5));
+    options.add("-XX:ActiveProcessorCount=" + Math.min(cores, LARGE_WORKER_CORES));
     return options;
   }
 

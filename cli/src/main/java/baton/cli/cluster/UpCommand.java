@@ -58,6 +58,12 @@ final class UpCommand implements Callable<Integer> {
   Integer megabytesEach;
 
   @Option(
+      names = "--large-workers",
+      paramLabel = "N",
+      description = "Give the last N workers 4,096 MB instead, so that they take the hottest work.")
+  int largeWorkerCount;
+
+  @Option(
       names = "--log",
       split = ",",
       paramLabel = "HOST:PORT",
@@ -193,8 +199,11 @@ final class UpCommand implements Callable<Integer> {
   private Stream<Node> workers(ClusterFolder folder) {
     Machine machine = Machine.thisOne();
     int megabytes = megabytesEach == null ? machine.megabytesForEachOf(workerCount) : megabytesEach;
-    List<String> options = machine.workerOptions(workerCount, megabytes);
-    return IntStream.range(0, workerCount).mapToObj(index -> worker(folder, index, options));
+    List<String> usual = machine.workerOptions(workerCount, megabytes);
+    List<String> large = machine.largeWorkerOptions();
+    return IntStream.range(0, workerCount)
+        .mapToObj(
+            index -> worker(folder, index, index < workerCount - largeWorkerCount ? usual : large));
   }
 
   private Node worker(ClusterFolder folder, int index, List<String> options) {

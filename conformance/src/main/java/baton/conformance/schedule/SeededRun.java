@@ -63,6 +63,7 @@ public final class SeededRun {
       tuning.policies = List.of(Policy.HUDDLE_EARLY);
     }
     Placement placement = Placement.even(2 + random.nextInt(30));
+    sometimesUseHubs(tuning, placement);
     BatchSimulator cluster =
         new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
     int batchSize = 10 + random.nextInt(30);
@@ -115,10 +116,18 @@ public final class SeededRun {
             });
   }
 
+  /** By default only far larger clusters have them. */
+  private static void sometimesUseHubs(Tuning tuning, Placement placement) {
+    if (placement.workerCount() % 4 == 3) {
+      tuning.mostWorkersWithoutHubs = 1;
+    }
+  }
+
   private BatchSimulator newCluster(Map<StateKey, byte[]> stored) {
     int workers = 1 + random.nextInt(random.nextInt(4) == 0 ? MOST_WORKERS : 8);
     Placement placement = new Placement(workers, _ -> random.nextInt(workers));
     Tuning tuning = new Tuning();
+    sometimesUseHubs(tuning, placement);
     tuning.mostHuddles = 1 + random.nextInt(4);
     if (random.nextInt(8) > 0) {
       tuning.policies = List.of(Policy.values()[random.nextInt(Policy.values().length)]);

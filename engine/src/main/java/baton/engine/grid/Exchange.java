@@ -1,7 +1,5 @@
 package baton.engine.grid;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import baton.engine.grid.Packet.Parcel;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -9,9 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -37,9 +33,9 @@ public final class Exchange {
     /** How many packets have gone ahead from here, by leg and place. */
     final int[][] earlyCounts = new int[senderCounts.length][];
 
+    final List<ByteReader> reports = new ArrayList<>();
     final Queue<Parcel> atOnce = new ArrayDeque<>();
     int awaitedLeg;
-    long heldBytes;
 
     Round(long number) {
       this.number = number;
@@ -56,8 +52,8 @@ public final class Exchange {
   /** One huge round must not pin its buffers for good. */
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
-  /** A relay that holds this much passes the rest on as it comes, since it may have a small heap. */
-  private static final int MOST_HELD_BYTES = 4 << 20;
+  /** A relay that holds this much passes it on, since it may have a small heap. */
+  private static final int MOST_HELD_BYTES = 2 << 20;
 
   private final Grid grid;
   private final int self;
@@ -154,30 +150,19 @@ public final class Exchange {
   /** Returns the round's delivery and begins the next round, or null if packets are missing. */
   public Delivery poll() {
     while (present.arrivals[present.awaitedLeg].isComplete()) {
-      List<Packet> packets = present.arrivals[present.awaitedLeg].packets;
-      List<Parcel> parcels = new ArrayList<>();
-      packets.forEach(packet -> parcels.addAll(packet.parcels()));
-      Tally tally = total(packets);
-      packets.clear();
-      if (present.awaitedLeg == grid.gatheringLeg()) {
-        summarise(parcels);
+      List<Parcel> parcels = present.arrivals[present.awaitedLeg].takeHeld();
+      Tally tally = present.arrivals[present.awaitedLeg].tally();
+      if (present.awaitedLeg == grid.gatheringLeg() && !present.reports.isEmpty()) {
+        parcels.add(Parcel.of(Packet.SUMMARY, summariser.summarise(present.reports)));
       }
       if (present.awaitedLeg == lastLeg) {
         present = next;
         next = new Round(present.number + 1);
-        return deliver(tally, parcels);
+        return Delivery.of(tally, parcels);
       }
       finishLeg(++present.awaitedLeg, parcels, tally);
     }
     return null;
-  }
-
-  private void summarise(List<Parcel> parcels) {
-    List<ByteReader> reports = open(parcels, parcel -> parcel.addressee() == Packet.REPORT);
-    if (!reports.isEmpty()) {
-      parcels.removeIf(parcel -> parcel.addressee() == Packet.REPORT);
-      parcels.add(Parcel.of(Packet.SUMMARY, summariser.summarise(reports)));
-    }
   }
 
   /** The parcels lie in the buffers, so they must be sent before anything more is written. */
@@ -200,24 +185,24 @@ public final class Exchange {
   }
 
   private void arrive(Round round, Packet packet) {
-    if (!goesAhead(round, packet)) {
-      round.heldBytes += packet.parcelBytes();
-      round.arrivals[packet.leg()].add(packet);
+    int leg = packet.leg();
+    LegArrivals arrivals = round.arrivals[leg];
+    arrivals.count(packet);
+    // Beyond the gathering leg, one busy worker's early packets would keep waking all the others.
+    if (packet.isEarly() && leg < grid.gatheringLeg()) {
+      sendAhead(round, leg + 1, packet.parcels());
       return;
     }
-    boolean gathers = packet.leg() == grid.gatheringLeg();
-    Map<Boolean, List<Parcel>> byStaying =
-        packet.parcels().stream()
-            .collect(partitioningBy(parcel -> gathers && parcel.addressee() == Packet.REPORT));
-    round.arrivals[packet.leg()].add(packet.with(byStaying.get(true)));
-    sendAhead(round, packet.leg() + 1, byStaying.get(false));
-  }
-
-  /** Beyond the gathering leg, one busy worker's early packets would keep waking all the others. */
-  private boolean goesAhead(Round round, Packet packet) {
-    boolean isEarly = packet.earlyCount() == Packet.EARLY && packet.leg() < grid.gatheringLeg();
-    return packet.leg() < lastLeg
-        && (isEarly || round.heldBytes + packet.parcelBytes() > MOST_HELD_BYTES);
+    for (Parcel parcel : packet.parcels()) {
+      if (parcel.addressee() == Packet.REPORT && leg == grid.gatheringLeg()) {
+        round.reports.add(parcel.open());
+      } else {
+        arrivals.hold(parcel);
+      }
+    }
+    if (leg < lastLeg && arrivals.heldBytes() > MOST_HELD_BYTES) {
+      sendAhead(round, leg + 1, arrivals.takeHeld());
+    }
   }
 
   private void sendAhead(Round round, int leg, List<Parcel> parcels) {
@@ -282,33 +267,6 @@ public final class Exchange {
     } else {
       sender.send(worker, bytes);
     }
-  }
-
-  private static Delivery deliver(Tally tally, List<Parcel> parcels) {
-    List<ByteReader> summary = open(parcels, parcel -> parcel.addressee() == Packet.SUMMARY);
-    return new Delivery(
-        tally,
-        open(parcels, parcel -> parcel.addressee() == Packet.EVERYONE),
-        open(parcels, Parcel::isForOneWorker),
-        summary.isEmpty() ? new ByteReader(new byte[0]) : summary.getFirst());
-  }
-
-  private static List<ByteReader> open(List<Parcel> parcels, Predicate<Parcel> isWanted) {
-    List<ByteReader> readers = new ArrayList<>();
-    for (Parcel parcel : parcels) {
-      if (isWanted.test(parcel)) {
-        readers.add(parcel.open());
-      }
-    }
-    return readers;
-  }
-
-  private static Tally total(List<Packet> packets) {
-    Tally total = Tally.ZERO;
-    for (Packet packet : packets) {
-      total = total.plus(packet.tally());
-    }
-    return total;
   }
 
   private static ByteWriter emptied(ByteWriter buffer) {

@@ -10,9 +10,9 @@ public abstract sealed class Grid permits Mesh, Hubs {
   static final int NOBODY = -1;
 
   /** Up to these, a further hop costs more than the packets that it saves. */
-  private static final int MOST_WORKERS_IN_ONE_ROW = 24;
+  public static final int MOST_WORKERS_WITHOUT_HUBS = 256;
 
-  private static final int MOST_WORKERS_WITHOUT_HUBS = Integer.getInteger("hubs", 256);
+  private static final int MOST_WORKERS_IN_ONE_ROW = 24;
 
   final int workerCount;
   final int columnCount;
@@ -25,14 +25,17 @@ public abstract sealed class Grid permits Mesh, Hubs {
     rowCount = Math.ceilDiv(workerCount, columnCount);
   }
 
-  public static Grid of(int workerCount) {
-    if (workerCount <= MOST_WORKERS_IN_ONE_ROW) {
-      return new Mesh(workerCount, workerCount);
-    }
+  public static Grid of(int workerCount, int mostWorkersWithoutHubs) {
     int side = (int) Math.ceil(Math.sqrt(workerCount));
-    return workerCount <= MOST_WORKERS_WITHOUT_HUBS
-        ? new Mesh(workerCount, side)
-        : new Hubs(workerCount, side);
+    if (workerCount > mostWorkersWithoutHubs) {
+      return new Hubs(workerCount, side);
+    }
+    return new Mesh(workerCount, isOneRow(workerCount) ? workerCount : side);
+  }
+
+  /** Whether there are so few workers that each speaks to every other. */
+  public static boolean isOneRow(int workerCount) {
+    return workerCount <= MOST_WORKERS_IN_ONE_ROW;
   }
 
   public abstract int legCount();

@@ -1,11 +1,14 @@
 package baton.engine.grid;
 
+import baton.engine.grid.Packet.Parcel;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What has come in on one leg of one round. Packets may overtake each other, so it counts. */
 final class LegArrivals {
-  final List<Packet> packets = new ArrayList<>();
+  private List<Parcel> parcels = new ArrayList<>();
+  private long parcelBytes;
+  private Tally tally = Tally.ZERO;
   private int missingSenders;
   private int missingEarly;
 
@@ -13,10 +16,30 @@ final class LegArrivals {
     missingSenders = senderCount;
   }
 
-  void add(Packet packet) {
-    packets.add(packet);
-    missingEarly += packet.earlyCount() == Packet.EARLY ? -1 : packet.earlyCount();
-    missingSenders -= packet.earlyCount() == Packet.EARLY ? 0 : 1;
+  void count(Packet packet) {
+    tally = tally.plus(packet.tally());
+    missingEarly += packet.isEarly() ? -1 : packet.earlyCount();
+    missingSenders -= packet.isEarly() ? 0 : 1;
+  }
+
+  void hold(Parcel parcel) {
+    parcels.add(parcel);
+    parcelBytes += parcel.length();
+  }
+
+  long heldBytes() {
+    return parcelBytes;
+  }
+
+  List<Parcel> takeHeld() {
+    List<Parcel> held = parcels;
+    parcels = new ArrayList<>();
+    parcelBytes = 0;
+    return held;
+  }
+
+  Tally tally() {
+    return tally;
   }
 
   boolean isComplete() {

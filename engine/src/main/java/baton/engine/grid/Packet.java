@@ -40,16 +40,8 @@ record Packet(long round, int leg, int earlyCount, Tally tally, List<Parcel> par
   /** In place of a leg: one parcel that does not wait for the round. */
   static final int AT_ONCE = 3;
 
-  Packet with(List<Parcel> otherParcels) {
-    return new Packet(round, leg, earlyCount, tally, otherParcels);
-  }
-
-  int parcelBytes() {
-    int bytes = 0;
-    for (Parcel parcel : parcels) {
-      bytes = Math.addExact(bytes, parcel.length);
-    }
-    return bytes;
+  boolean isEarly() {
+    return earlyCount == EARLY;
   }
 
   /** The parcels are copied once, into an array of just the right size. */
@@ -57,10 +49,12 @@ record Packet(long round, int leg, int earlyCount, Tally tally, List<Parcel> par
     scratch.clear().writeUnsigned(round).writeByte(leg).writeSigned(earlyCount);
     tally.writeTo(scratch);
     scratch.writeUnsigned(parcels.size());
+    int parcelBytes = 0;
     for (Parcel parcel : parcels) {
       scratch.writeSigned(parcel.addressee).writeUnsigned(parcel.length);
+      parcelBytes = Math.addExact(parcelBytes, parcel.length);
     }
-    ByteWriter out = new ByteWriter(Math.addExact(scratch.size(), parcelBytes()));
+    ByteWriter out = new ByteWriter(Math.addExact(scratch.size(), parcelBytes));
     out.writeRaw(scratch.array(), 0, scratch.size());
     parcels.forEach(parcel -> out.writeRaw(parcel.array, parcel.offset, parcel.length));
     return out.array();

@@ -29,7 +29,6 @@ final class Belongings {
 
   private final Worksite site;
   private final Outbox outbox;
-  private final int transactionCount;
 
   /** The transactions that have any here. */
   private final BitSet present = new BitSet();
@@ -37,8 +36,7 @@ final class Belongings {
   private final BitSet returned = new BitSet();
   private final List<Timeline> inHand = new ArrayList<>();
 
-  /** Null until the first has come. */
-  private Belonging[] byTransaction;
+  private final ByTransaction<Belonging> byTransaction;
 
   /** Built only once somebody else asks for one. */
   private Map<StateKey, Integer> holders;
@@ -49,7 +47,7 @@ final class Belongings {
   private boolean haveJustCome;
 
   Belongings(Worksite site, Outbox outbox, int transactionCount) {
-    this.transactionCount = transactionCount;
+    byTransaction = new ByTransaction<>(transactionCount);
     this.site = site;
     this.outbox = outbox;
   }
@@ -60,10 +58,7 @@ final class Belongings {
     int lender = in.readBelow(Integer.MAX_VALUE);
     int ticket = in.readBelow(Integer.MAX_VALUE);
     int offset = in.skip(in.readUnsigned());
-    if (byTransaction == null) {
-      byTransaction = new Belonging[transactionCount];
-    }
-    byTransaction[transaction] = new Belonging(in.array(), offset, lender, ticket, of(transaction));
+    byTransaction.put(transaction, new Belonging(in.array(), offset, lender, ticket, of(transaction)));
     present.set(transaction);
     haveJustCome = true;
   }
@@ -149,7 +144,7 @@ final class Belongings {
   }
 
   private Belonging of(int transaction) {
-    return present.get(transaction) ? byTransaction[transaction] : null;
+    return present.get(transaction) ? byTransaction.get(transaction) : null;
   }
 
   private void index(int transaction) {

@@ -28,7 +28,7 @@ final class Hosting {
   final class Auction {
     private final List<Bid> bids = new ArrayList<>();
 
-    /** Reads what {@link #bid} wrote. Of equal bids, the first wins. */
+    /** Reads what {@link #bid} wrote. */
     void hear(int worker, ByteReader in) {
       if (in.readBoolean()) {
         bids.add(new Bid(worker, in.readUnsigned(), in.readUnsigned()));
@@ -46,7 +46,7 @@ final class Hosting {
           Comparator.comparingInt(
               bid -> Long.numberOfLeadingZeros(Math.min(bid.roomCount, transactionCount)));
       return bids.stream()
-          .min(byRoom.thenComparingLong(Bid::sluggishness))
+          .min(byRoom.thenComparingLong(Bid::sluggishness).thenComparingInt(Bid::worker))
           .map(Bid::worker)
           .orElse(holder);
     }
@@ -65,7 +65,7 @@ final class Hosting {
     this.self = self;
     leastCount = TELLING_COUNTS_IN_A_LARGE_HUDDLE * tuning.tellingCount;
     roomCount = tuning.prefixBytes / ROOM_BYTES_PER_TRANSACTION;
-    Grid grid = Grid.of(workerCount);
+    Grid grid = Grid.of(workerCount, tuning.mostWorkersWithoutHubs);
     mayBid = grid.legCount() > 1 && !grid.isHub(self);
   }
 

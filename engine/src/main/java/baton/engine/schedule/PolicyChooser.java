@@ -84,8 +84,7 @@ final class PolicyChooser {
     candidates = policies.stream().map(Candidate::new).toList();
     favourite = candidates.getFirst();
     // A round's packets grow with the grid's side, and a grid of several rows spans machines.
-    boolean hasOneRow = Grid.of(workerCount).legCount() == 1;
-    workPerRound = (hasOneRow ? 100 : 1000) * Math.sqrt(workerCount);
+    workPerRound = (Grid.isOneRow(workerCount) ? 100 : 1000) * Math.sqrt(workerCount);
   }
 
   /** All that it has learnt, which is nothing until there has been a trial. */

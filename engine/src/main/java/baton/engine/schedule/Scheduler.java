@@ -80,7 +80,8 @@ public final class Scheduler {
       Tuning tuning, Program program, Placement placement, int self, Store store, Effects effects) {
     this.tuning = tuning;
     this.effects = effects;
-    exchange = new Exchange(Grid.of(placement.workerCount()), self, this::send, reports -> prefix.drawPlan(reports));
+    Grid grid = Grid.of(placement.workerCount(), tuning.mostWorkersWithoutHubs);
+    exchange = new Exchange(grid, self, this::send, reports -> prefix.drawPlan(reports));
     chooser = new PolicyChooser(tuning.policies, tuning.tellingCount, placement.workerCount());
     sizer = new PrefixSizer(tuning.prefixCount, tuning.tellingCount, placement.workerCount());
     horizon = new Horizon(tuning.tellingCount / 4);
@@ -93,14 +94,14 @@ public final class Scheduler {
    */
   public void begin(Batch batch, List<Piece> pieces) {
     requireBetweenBatches();
-    Reply[] replies = new Reply[Math.toIntExact(batch.endPosition() - batch.firstPosition())];
+    int count = Math.toIntExact(batch.endPosition() - batch.firstPosition());
     digest = 0;
     roundCount = 0;
     work = 0;
     isClosing = false;
-    window = new Window(batch, pieces, replies, batch.firstPosition(), 0);
-    fittingCount = replies.length;
-    startPrefix(batch.firstPosition(), sizer.nextCount(replies.length));
+    window = new Window(batch, pieces, new ByTransaction<>(count), batch.firstPosition(), 0);
+    fittingCount = count;
+    startPrefix(batch.firstPosition(), sizer.nextCount(count));
     advance();
   }
 
@@ -257,8 +258,9 @@ public final class Scheduler {
   /** {@link List#of} refuses nulls, so a missing reply stops the worker here. */
   private List<Reply> repliesTo(Piece piece) {
     int from = (int) (piece.firstPosition() - window.batch().firstPosition());
-    int to = from + piece.submissions().size();
-    return List.of(Arrays.copyOfRange(window.batchReplies(), from, to));
+    Reply[] replies = new Reply[piece.submissions().size()];
+    Arrays.setAll(replies, index -> window.batchReplies().get(from + index));
+    return List.of(replies);
   }
 
   private void send(int worker, byte[] packet) {

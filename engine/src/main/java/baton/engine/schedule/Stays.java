@@ -18,21 +18,23 @@ final class Stays {
   final BitSet due = new BitSet();
 
   private final Worksite site;
-  private final Stay[] byTransaction;
+  private final ByTransaction<Stay> byTransaction;
   private final BitSet cancelled = new BitSet();
   private final Int2IntMap abortHops = new Int2IntOpenHashMap();
   private final Int2IntMap retractedThisRound = new Int2IntOpenHashMap();
-  private final BitSet droppedThisRound = new BitSet();
+
+  /** The plan that this round brought, or null. */
+  private HuddlePlan newPlan;
 
   Stays(Worksite site, int transactionCount) {
     this.site = site;
-    byTransaction = new Stay[transactionCount];
+    byTransaction = new ByTransaction<>(transactionCount);
     retractedThisRound.defaultReturnValue(NEVER);
   }
 
   /** Null if the transaction has none here. */
   Stay of(int transaction) {
-    return byTransaction[transaction];
+    return byTransaction.get(transaction);
   }
 
   /** Says whether the hop still stands. */
@@ -41,10 +43,12 @@ final class Stays {
     if (isVoid(transaction, hop.number())) {
       return false;
     }
-    if (byTransaction[transaction] == null) {
-      byTransaction[transaction] = new Stay(transaction, hop.route(), site.runner().newParking());
+    Stay stay = of(transaction);
+    if (stay == null) {
+      stay = new Stay(transaction, hop.route(), site.runner().newParking());
+      byTransaction.put(transaction, stay);
     }
-    byTransaction[transaction].accept(hop.number(), hop.input());
+    stay.accept(hop.number(), hop.input());
     due.set(transaction);
     return true;
   }
@@ -59,7 +63,7 @@ final class Stays {
   void retract(int transaction, int hop) {
     retractedThisRound.put(transaction, Math.min(hop, retractedThisRound.get(transaction)));
     truncate(transaction, hop);
-    if (byTransaction[transaction] != null) {
+    if (of(transaction) != null) {
       due.set(transaction);
     }
   }
@@ -69,8 +73,8 @@ final class Stays {
     if (abortHops.containsKey(transaction) && abortHops.get(transaction) >= hop) {
       abortHops.remove(transaction);
     }
-    if (byTransaction[transaction] != null) {
-      byTransaction[transaction].truncate(hop);
+    if (of(transaction) instanceof Stay stay) {
+      stay.truncate(hop);
     }
   }
 
@@ -90,37 +94,34 @@ final class Stays {
   /** Follows a round's messages, after which nothing that was withdrawn can still arrive. */
   void endArrivals() {
     retractedThisRound.clear();
-    droppedThisRound.clear();
+    newPlan = null;
   }
 
   /** Forgets the huddles' transactions without undoing them: their objects roll back whole. */
   void dropHuddled(HuddlePlan plan) {
-    for (int transaction = 0; transaction < byTransaction.length; transaction++) {
-      if (plan.isHuddled(transaction)) {
-        drop(transaction);
-        droppedThisRound.set(transaction);
-      }
-    }
+    byTransaction.forEach(
+        transaction -> {
+          if (plan.isHuddled(transaction)) {
+            drop(transaction);
+          }
+        });
+    newPlan = plan;
     abortHops.keySet().removeIf(plan::isHuddled);
   }
 
   void dropAll() {
-    for (int transaction = 0; transaction < byTransaction.length; transaction++) {
-      drop(transaction);
-    }
+    byTransaction.forEach(this::drop);
   }
 
   private void drop(int transaction) {
-    Stay stay = byTransaction[transaction];
-    if (stay != null) {
-      byTransaction[transaction] = null;
-      stay.restart(0);
-      stay.parking.clear();
-    }
+    Stay stay = of(transaction);
+    byTransaction.remove(transaction);
+    stay.restart(0);
+    stay.parking.clear();
   }
 
   /** Whether a message was sent by a visit that has been withdrawn meanwhile. */
   private boolean isVoid(int transaction, int hop) {
-    return droppedThisRound.get(transaction) || hop > retractedThisRound.get(transaction);
+    return (newPlan != null && newPlan.isHuddled(transaction)) || hop > retractedThisRound.get(transaction);
   }
 }

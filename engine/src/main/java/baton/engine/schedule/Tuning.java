@@ -1,5 +1,6 @@
 package baton.engine.schedule;
 
+import baton.engine.grid.Grid;
 import java.util.List;
 
 /**
@@ -16,6 +17,9 @@ public final class Tuning {
 
   /** With fewer messages than this for each worker, hops skip the rounds. */
   public int sprintsPerWorker = 2;
+
+  /** With more workers than this, rounds go through one hub in each row of the grid. */
+  public int mostWorkersWithoutHubs = Grid.MOST_WORKERS_WITHOUT_HUBS;
 
   /** A prefix with fewer transactions teaches nothing about how to run the next. */
   public int tellingCount = 256;

@@ -23,7 +23,7 @@ final class Valet {
 
   private final Worksite site;
   private final Outbox outbox;
-  private final Belonging[] byTransaction;
+  private final ByTransaction<Belonging> byTransaction;
   private final int[] transactions;
   private final int errandSize;
   private final Queue<Errand<Timeline[][]>> decodings = new ArrayDeque<>();
@@ -35,7 +35,7 @@ final class Valet {
   private int nextToDecode;
   private int nextToTake;
 
-  Valet(Worksite site, Outbox outbox, Belonging[] byTransaction, int[] transactions) {
+  Valet(Worksite site, Outbox outbox, ByTransaction<Belonging> byTransaction, int[] transactions) {
     this.site = site;
     this.outbox = outbox;
     this.byTransaction = byTransaction;
@@ -98,7 +98,7 @@ final class Valet {
     List<Timeline> own = new ArrayList<>();
     for (int place = from; place < to; place++) {
       int transaction = transactions[place];
-      for (Belonging next = byTransaction[transaction]; next != null; next = next.next()) {
+      for (Belonging next = byTransaction.get(transaction); next != null; next = next.next()) {
         Timeline timeline = next.unpack(site.entityTypes(), transaction);
         timeline.decode(runner);
         own.add(timeline);

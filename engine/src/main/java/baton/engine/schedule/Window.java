@@ -12,10 +12,10 @@ import java.util.function.ObjIntConsumer;
  * The part of a batch that one prefix runs. Its transactions are numbered from zero.
  *
  * @param pieces all that this worker holds of the batch
- * @param batchReplies by position within the batch; only those of the pieces are filled in
+ * @param batchReplies by position within the batch, for those of the pieces
  */
 record Window(
-    Batch batch, List<Piece> pieces, Reply[] batchReplies, long firstPosition, int count) {
+    Batch batch, List<Piece> pieces, ByTransaction<Reply> batchReplies, long firstPosition, int count) {
 
   long endPosition() {
     return firstPosition + count;
@@ -44,7 +44,7 @@ record Window(
   }
 
   void setReply(int transaction, Reply reply) {
-    batchReplies[(int) (firstPosition - batch.firstPosition()) + transaction] = reply;
+    batchReplies.put((int) (firstPosition - batch.firstPosition()) + transaction, reply);
   }
 
   void forEachOwnSubmission(ObjIntConsumer<Submission> action) {

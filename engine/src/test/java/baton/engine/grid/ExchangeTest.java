@@ -17,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExchangeTest {
   private static final int ROUNDS = 3;
 
+  /** A row of these is more than a relay will hold. */
+  private static final byte[] HEAVY = new byte[300_000];
+
   private final List<Runnable> pending = new ArrayList<>();
   private final List<Exchange> exchanges = new ArrayList<>();
   private int[] roundsDone;
@@ -34,7 +37,7 @@ class ExchangeTest {
             neighbours.get(self).add(to);
             pending.add(() -> receive(to, packet));
           };
-      exchanges.add(new Exchange(Grid.of(workerCount), self, sender, this::sum));
+      exchanges.add(new Exchange(Grid.of(workerCount, Grid.MOST_WORKERS_WITHOUT_HUBS), self, sender, this::sum));
       pending.add(() -> speakAndListen(self));
     }
     for (Random random = new Random(workerCount); !pending.isEmpty(); ) {
@@ -51,7 +54,7 @@ class ExchangeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 24, 31, 257, 303})
   void aMessageSentAtOnceTakesOneHopForEachLegAtMost(int workerCount) {
-    Grid grid = Grid.of(workerCount);
+    Grid grid = Grid.of(workerCount, Grid.MOST_WORKERS_WITHOUT_HUBS);
     for (int from = 0; from < workerCount; from++) {
       for (int to = 0; to < workerCount; to++) {
         int at = from;
@@ -74,13 +77,15 @@ class ExchangeTest {
 
   private void speakAndListen(int worker) {
     Exchange exchange = exchanges.get(worker);
-    for (int to = 0; to < exchanges.size(); to++) {
+    int count = exchanges.size();
+    for (int to = 0; to < count; to++) {
       exchange.to(to).writeInt(worker).writeInt(to + roundsDone[worker]);
+      exchange.to(to).writeBytes(worker < 40 && to == count - 1 - worker % 2 ? HEAVY : new byte[0]);
       if (worker % 3 == 0 && (to == worker / 2 || to == worker)) {
         exchange.sendEarly();
       }
     }
-    exchange.toEveryone().writeInt(worker).writeInt(roundsDone[worker]);
+    exchange.toEveryone().writeInt(worker).writeInt(roundsDone[worker]).writeBytes(new byte[0]);
     exchange.toSummariser().writeInt(worker + roundsDone[worker]);
     if (worker % 5 == 0) {
       exchange.sendEarly();
@@ -110,7 +115,9 @@ class ExchangeTest {
     IntStream.Builder senders = IntStream.builder();
     for (ByteReader in : readers) {
       int sender = in.readInt();
-      senders.add(in.readInt() == content && !in.hasMore() ? sender : -1);
+      boolean isRight = in.readInt() == content;
+      in.readBytes();
+      senders.add(isRight && !in.hasMore() ? sender : -1);
     }
     assertThat(senders.build().sorted().toArray())
         .isEqualTo(IntStream.range(0, exchanges.size()).toArray());

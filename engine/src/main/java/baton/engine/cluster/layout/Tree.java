@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * The paths of broadcasts and reports. The leader speaks to its own row and to the first worker of
- * every other row, and those to the rest of theirs. The rows are the grid's, unless it has layers.
+ * every other row, and those to the rest of theirs. The rows are the grid's.
  */
 public final class Tree {
   public static final int LEADER = 0;
@@ -18,7 +18,7 @@ public final class Tree {
   public Tree(int workerCount) {
     this.workerCount = workerCount;
     groupSize = (int) Math.ceil(Math.sqrt(workerCount));
-    width = Grid.of(workerCount).legCount() == 1 ? workerCount : groupSize;
+    width = Grid.isOneRow(workerCount) ? workerCount : groupSize;
   }
 
   /** Not for the leader, which has none. */
