@@ -13,7 +13,7 @@ record Machine(int cores, long memoryMegabytes) {
   static final int LEAST_WORKER_MEGABYTES = 256;
   private static final int MOST_WORKER_MEGABYTES = 12_288;
   private static final int SMALL_WORKER_MEGABYTES = 512;
-  private static final int SMALL_OFF_HEAP_MEGABYTES = 144;
+  private static final int SMALL_OFF_HEAP_MEGABYTES = 148;
   private static final int LARGE_WORKER_MEGABYTES = 4_096;
   private static final int LARGE_WORKER_CORES = 4;
   private static final int MOST_YOUNG_MEGABYTES = 2_048;

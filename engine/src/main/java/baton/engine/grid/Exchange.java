@@ -253,8 +253,10 @@ public final class Exchange {
 
   private void pass(Round round, int place, Packet packet) {
     int worker = grid.next(self, packet.leg(), place);
-    if (worker == self && packet.leg() > 0) {
-      arrive(round, packet); // Its parcels have left the buffers, so they need no copy.
+    // After the first leg, parcels have left the buffers. But each pins the packet that it came in,
+    // which on a hub is mostly for others.
+    if (worker == self && packet.leg() > 0 && !grid.isHub(self)) {
+      arrive(round, packet);
     } else if (worker != Grid.NOBODY) {
       post(worker, packet);
     }

@@ -61,7 +61,7 @@ final class Publisher {
 
   private void send(Stay stay, Visit visit, Carrier carrier) {
     int sizeBytes = Outcomes.sizeBytes(visit.outcome);
-    heldBytes += BYTES_PER_VISIT + 2L * sizeBytes;
+    heldBytes += BYTES_PER_VISIT + 2L * Math.max(sizeBytes, visit.input.sizeBytes());
     if (visit.sentTo == Visit.EVERYONE) {
       outbox.abort(stay.transaction, visit.hop + 1);
     } else if (visit.sentTo != Visit.NOBODY) {

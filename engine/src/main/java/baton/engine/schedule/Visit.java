@@ -5,7 +5,15 @@ import baton.steps.Outcome;
 
 /** One hop of a transaction: the message that brought it to this worker, and what came of it. */
 final class Visit {
-  sealed interface Input {}
+  sealed interface Input {
+    default int sizeBytes() {
+      return switch (this) {
+        case Start start -> start.call.length;
+        case Call call -> call.message.length;
+        case Return answer -> answer.message.length;
+      };
+    }
+  }
 
   record Start(String requestId, byte[] call) implements Input {}
 
