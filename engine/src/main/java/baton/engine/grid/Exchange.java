@@ -53,7 +53,7 @@ public final class Exchange {
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
   /** A relay that holds this much passes it on, since it may have a small heap. */
-  private static final int MOST_HELD_BYTES = 2 << 20;
+  private static final int MOST_HELD_BYTES = 1 << 20;
 
   private final Grid grid;
   private final int self;
@@ -61,6 +61,7 @@ public final class Exchange {
   private final Summariser summariser;
   private final int[] senderCounts;
   private final int lastLeg;
+  private final boolean isHub;
   private final ByteWriter[] outgoing;
   private final BitSet written = new BitSet();
   private final ByteWriter scratch = new ByteWriter();
@@ -76,6 +77,7 @@ public final class Exchange {
     this.summariser = summariser;
     senderCounts =
         IntStream.range(0, grid.legCount()).map(leg -> grid.senderCount(self, leg)).toArray();
+    isHub = grid.isHub(self);
     lastLeg = grid.legCount() - 1;
     outgoing = new ByteWriter[grid.workerCount];
     present = new Round(0);
@@ -188,8 +190,8 @@ public final class Exchange {
     int leg = packet.leg();
     LegArrivals arrivals = round.arrivals[leg];
     arrivals.count(packet);
-    // Beyond the gathering leg, one busy worker's early packets would keep waking all the others.
-    if (packet.isEarly() && leg < grid.gatheringLeg()) {
+    // A hub would turn each early packet into dozens of tiny ones.
+    if (packet.isEarly() && leg < lastLeg && !isHub) {
       sendAhead(round, leg + 1, packet.parcels());
       return;
     }
@@ -209,13 +211,7 @@ public final class Exchange {
     List<List<Parcel>> byPlace = sort(leg, parcels);
     for (int turn = 1; turn <= byPlace.size(); turn++) {
       int place = placeInTurn(leg, turn);
-      if (!byPlace.get(place).isEmpty()) {
-        round.earlyCounts[leg][place]++;
-        pass(
-            round,
-            place,
-            new Packet(round.number, leg, Packet.EARLY, Tally.ZERO, byPlace.get(place)));
-      }
+      passEarly(round, leg, place, passAllButLastPacket(round, leg, place, byPlace.get(place)));
     }
   }
 
@@ -226,8 +222,31 @@ public final class Exchange {
     List<List<Parcel>> byPlace = sort(leg, parcels);
     for (int turn = 1; turn <= byPlace.size(); turn++) {
       int place = placeInTurn(leg, turn);
+      List<Parcel> last = passAllButLastPacket(present, leg, place, byPlace.get(place));
       int earlyCount = present.earlyCounts[leg][place];
-      pass(present, place, new Packet(present.number, leg, earlyCount, tally, byPlace.get(place)));
+      pass(present, place, new Packet(present.number, leg, earlyCount, tally, last));
+    }
+  }
+
+  /** Returns the parcels that are left. */
+  private List<Parcel> passAllButLastPacket(Round round, int leg, int place, List<Parcel> parcels) {
+    int from = 0;
+    long bytes = 0;
+    for (int i = 0; i < parcels.size(); i++) {
+      bytes += parcels.get(i).length();
+      if (bytes > grid.mostPacketBytes()) {
+        passEarly(round, leg, place, parcels.subList(from, i));
+        from = i;
+        bytes = parcels.get(i).length();
+      }
+    }
+    return parcels.subList(from, parcels.size());
+  }
+
+  private void passEarly(Round round, int leg, int place, List<Parcel> parcels) {
+    if (!parcels.isEmpty()) {
+      round.earlyCounts[leg][place]++;
+      pass(round, place, new Packet(round.number, leg, Packet.EARLY, Tally.ZERO, parcels));
     }
   }
 
@@ -255,7 +274,7 @@ public final class Exchange {
     int worker = grid.next(self, packet.leg(), place);
     // After the first leg, parcels have left the buffers. But each pins the packet that it came in,
     // which on a hub is mostly for others.
-    if (worker == self && packet.leg() > 0 && !grid.isHub(self)) {
+    if (worker == self && packet.leg() > 0 && !isHub) {
       arrive(round, packet);
     } else if (worker != Grid.NOBODY) {
       post(worker, packet);

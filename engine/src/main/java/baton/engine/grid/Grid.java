@@ -53,6 +53,9 @@ public abstract sealed class Grid permits Mesh, Hubs {
   /** The first leg after which a worker that takes part has heard from every worker. */
   abstract int gatheringLeg();
 
+  /** Only a single parcel may be larger. */
+  abstract int mostPacketBytes();
+
   /** The first worker on the way, or the addressee if that is where it already is. */
   int towards(int worker, int addressee) {
     for (int leg = 0; leg < legCount() && worker != addressee; leg++) {

@@ -1,13 +1,16 @@
 package baton.engine.grid;
 
 /**
- * Traffic goes to the first worker of its sender's row, across to the first of its addressee's, and
- * out from there. So a round has about three packets for each worker, however many there are.
+ * Traffic goes to the hub of its sender's row, across to the hub of its addressee's, and out from
+ * there. So a round has about three packets for each worker, however many there are.
  */
 final class Hubs extends Grid {
   private static final int IN = 0;
   private static final int ACROSS = 1;
   private static final int OUT = 2;
+
+  /** A hub may have half of a packet from each of its neighbours, and only a small heap. */
+  private static final int MOST_PACKET_BYTES = 128 << 10;
 
   Hubs(int workerCount, int columnCount) {
     super(workerCount, columnCount);
@@ -20,7 +23,7 @@ final class Hubs extends Grid {
 
   @Override
   public boolean isHub(int worker) {
-    return worker % columnCount == 0;
+    return worker == hubOf(worker / columnCount);
   }
 
   @Override
@@ -36,14 +39,24 @@ final class Hubs extends Grid {
   @Override
   int next(int worker, int leg, int place) {
     if (leg == IN) {
-      return worker - worker % columnCount;
+      return hubOf(worker / columnCount);
     }
-    int next = leg == ACROSS ? place * columnCount : worker + place;
+    int next = leg == ACROSS ? hubOf(place) : worker - worker % columnCount + place;
     return isHub(worker) && next < workerCount ? next : NOBODY;
   }
 
   @Override
   int gatheringLeg() {
     return ACROSS;
+  }
+
+  @Override
+  int mostPacketBytes() {
+    return MOST_PACKET_BYTES;
+  }
+
+  /** The second worker, since the first appends the row's pieces to the log. */
+  private int hubOf(int row) {
+    return Math.min(row * columnCount + 1, workerCount - 1);
   }
 }

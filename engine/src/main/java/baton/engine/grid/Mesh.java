@@ -40,4 +40,9 @@ final class Mesh extends Grid {
   int gatheringLeg() {
     return legCount() - 1;
   }
+
+  @Override
+  int mostPacketBytes() {
+    return Integer.MAX_VALUE;
+  }
 }

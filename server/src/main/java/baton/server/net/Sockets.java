@@ -2,6 +2,7 @@ package baton.server.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -25,6 +26,9 @@ import java.nio.charset.StandardCharsets;
 public final class Sockets {
   /** What may wait to be sent to one worker. */
   static final int MAX_UNSENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 4, 0, 1 << 30);
+
+  /** Each is up to 64 KiB, and all that is read from all sockets is in the heap at once. */
+  private static final int READS_IN_A_TURN = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 16);
 
   private static final int CONNECT_MILLIS = 2_000;
 
@@ -66,6 +70,7 @@ public final class Sockets {
 
   static void tune(Channel channel) {
     channel.setOption(ChannelOption.TCP_NODELAY, true);
+    channel.setOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_IN_A_TURN));
     channel.setOption(
         ChannelOption.WRITE_BUFFER_WATER_MARK,
         new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));

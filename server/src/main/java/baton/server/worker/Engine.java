@@ -132,13 +132,14 @@ final class Engine {
     }
   }
 
+  /** Takes all that was there, or frames would pile up on a worker that passes on a flood. */
   private void drainInbox(Worker worker) {
-    for (int i = 0; i < MAX_EVENTS_BETWEEN_FLUSHES; i++) {
-      Consumer<Worker> event = inbox.poll();
-      if (event == null) {
-        return;
-      }
+    int mostEvents = Math.max(inbox.size(), MAX_EVENTS_BETWEEN_FLUSHES);
+    for (int done = 1; done <= mostEvents && inbox.poll() instanceof Consumer<Worker> event; done++) {
       event.accept(worker);
+      if (done % MAX_EVENTS_BETWEEN_FLUSHES == 0) {
+        worker.flush();
+      }
     }
   }
 
