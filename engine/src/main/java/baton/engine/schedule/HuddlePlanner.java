@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -20,11 +19,6 @@ import java.util.List;
  * huddle. No other transaction has seen its writes, so dropping it disturbs nobody.
  */
 final class HuddlePlanner {
-  /** How many bytes of an object weigh as much as one visitor, when choosing whose stays put. */
-  private static final int BYTES_PER_VISITOR = 64;
-
-  private static final int FEW_READERS = 8;
-
   /**
    * This many more in the largest huddle, for each worker, cost about what a prefix's rounds do.
    */
@@ -47,45 +41,13 @@ final class HuddlePlanner {
   private final int workerCount;
   private Group largest;
 
-  /**
-   * Each transaction that is held back is reported as if it had a hot object of its own. If the
-   * guess is cut short, so is every shared object: its conflicts are yet to come.
-   */
-  static void report(Worksite site, Scouts scouts, Guess guess, ByteWriter out) {
-    site.hosting().bid(out);
-    Timelines timelines = site.timelines();
-    BitSet writtenTypes = timelines.writtenTypes();
-    out.writeUnsigned(scouts.leads().size() / 2);
-    scouts.leads().forEach(out::writeInt);
-    scouts.heldBack().stream()
-        .forEach(
-            held -> out.writeBoolean(true).writeUnsigned(1).writeUnsigned(1).writeUnsigned(held));
-    for (Timeline timeline : timelines.inPrefix()) {
-      int count = timeline.visitors.count();
-      // The guess may have missed a write, and writing a copy spoils the whole prefix.
-      timeline.wasWritten |=
-          (count <= FEW_READERS || timeline.scoutCount > 0)
-              && !timeline.isCopied
-              && writtenTypes.get(timeline.type.number());
-      // A large object draws even a lone transaction to itself.
-      int leastCount = guess.huddlesEveryone() && !timeline.isSmall() ? 1 : 2;
-      if (timeline.isHot || (timeline.wasWritten && count >= leastCount)) {
-        out.writeBoolean(timeline.isHot || guess.isBeingCutShort());
-        out.writeUnsigned(count + timeline.encodedBytes / BYTES_PER_VISITOR).writeUnsigned(count);
-        for (int i = 0; i < count; i++) {
-          out.writeUnsigned(timeline.visitors.get(i) - (i == 0 ? 0 : timeline.visitors.get(i - 1)));
-        }
-      }
-    }
-  }
-
   HuddlePlanner(int transactionCount, int workerCount) {
     this.workerCount = workerCount;
     parents = new int[transactionCount];
     Arrays.setAll(parents, transaction -> transaction);
   }
 
-  /** Takes what {@link #report} wrote on each worker, and gives the plan's encoding. */
+  /** Takes what {@link HuddleReport} wrote on each worker, and gives the plan's encoding. */
   ByteWriter draw(List<ByteReader> reports, Hosting hosting, boolean takesEveryone) {
     Hosting.Auction auction = hosting.newAuction();
     Group[] groupsByRoot = anchor(read(reports, auction));

@@ -196,7 +196,8 @@ final class Prefix {
       return offer();
     }
     if (phase == Phase.REPORTING) {
-      HuddlePlanner.report(site, scouts, guess, outbox.report());
+      HuddleReport report = new HuddleReport(site, scouts, guess);
+      report.writeTo(outbox.report(), !speculation.makeRoomFor(report.planningBytes()));
     }
     finishRoundUnlessHeld();
     return isHuddling ? Progress.CLOSING : Progress.RUNNING;

@@ -26,6 +26,7 @@ final class Speculation {
   private final Rewinder rewinder;
   private final long mostBytes;
   private final List<Stray> strays = new ArrayList<>();
+  private long otherBytes;
 
   Speculation(
       Worksite site,
@@ -61,6 +62,12 @@ final class Speculation {
         | Alarm.FOUND.bitIf(site.tracker().foundTypeBits() != 0)
         | Alarm.OVERFULL.bitIf(isOverfull())
         | Alarm.UNFINISHED.bitIf(!stays.due.isEmpty());
+  }
+
+  /** Says whether the prefix still fits with that much more. If not, it will be given up. */
+  boolean makeRoomFor(long bytes) {
+    otherBytes = Math.max(otherBytes, bytes);
+    return !isOverfull();
   }
 
   void arrive(Hop hop) {
@@ -210,6 +217,6 @@ final class Speculation {
 
   private boolean isOverfull() {
     long journalBytes = (long) site.runner().undo().mark() * BYTES_PER_JOURNAL_ENTRY;
-    return publisher.heldBytes() + journalBytes + site.timelines().prefixBytes() > mostBytes;
+    return publisher.heldBytes() + journalBytes + otherBytes + site.timelines().prefixBytes() > mostBytes;
   }
 }

@@ -15,8 +15,6 @@ import java.util.function.Consumer;
  * when one ends is queued again, which request IDs make safe, so a failover is only a wait.
  */
 public final class Admission {
-  private static final int PIECES_IN_HELD_BYTES = 8;
-
   private final Environment environment;
   private final ArrayDeque<Slice> queued = new ArrayDeque<>();
   private final ArrayDeque<List<Slice>> taken = new ArrayDeque<>();
@@ -104,11 +102,10 @@ public final class Admission {
 
   /** Promises that many submissions to the next {@link #take}. */
   int offer() {
-    long mostBytes = environment.settings.maxHeldBytes / PIECES_IN_HELD_BYTES;
     long bytes = 0;
     offeredCount = 0;
     for (Slice slice : queued) {
-      if (bytes > mostBytes || offeredCount >= quotas.pieceCount()) {
+      if (bytes > quotas.pieceBytes() || offeredCount >= quotas.pieceCount()) {
         break;
       }
       offeredCount += slice.size();

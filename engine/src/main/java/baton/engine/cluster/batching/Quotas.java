@@ -1,5 +1,6 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Settings;
 
 /**
@@ -9,15 +10,17 @@ import baton.engine.cluster.port.Settings;
  * @param batchCount in one batch, from all workers together
  * @param shareCount one worker's even share of a full batch
  * @param pieceCount the most that one worker puts into a batch
+ * @param pieceBytes about the most, likewise. A scribe has to hold the pieces of its whole group
  * @param queueCount a worker with this many waiting for a batch refuses more
  */
-record Quotas(int batchCount, int shareCount, int pieceCount, int queueCount) {
+record Quotas(int batchCount, int shareCount, int pieceCount, long pieceBytes, int queueCount) {
   private static final int LEAST_BATCH = 32_768;
   private static final int MOST_BATCH = 500_000;
 
   /** More workers mean dearer rounds, which only a larger batch pays for. */
   private static final int BATCH_FOR_EACH_WORKER = 1_280;
 
+  private static final int FEWEST_PIECES_IN_HELD_BYTES = 8;
   private static final int SHARES_IN_A_PIECE = 2;
   private static final int SHARES_IN_A_QUEUE = 3;
 
@@ -31,6 +34,7 @@ record Quotas(int batchCount, int shareCount, int pieceCount, int queueCount) {
         batch,
         share,
         Math.min(batch, shares(SHARES_IN_A_PIECE, share, settings)),
+        settings.maxHeldBytes / Math.max(FEWEST_PIECES_IN_HELD_BYTES, 2 * new Tree(workerCount).groupSize()),
         shares(SHARES_IN_A_QUEUE, share, settings));
   }
 

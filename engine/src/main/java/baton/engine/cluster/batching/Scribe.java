@@ -35,14 +35,16 @@ public final class Scribe {
 
   private static final class Append {
     final long batchStart;
-    final List<Contribution> group;
+    final int count;
+    final byte[] pieces;
     final int choice;
     final long startedAt;
     boolean isHedged;
 
     Append(long batchStart, List<Contribution> group, int choice, long startedAt) {
       this.batchStart = batchStart;
-      this.group = group;
+      count = countOf(group);
+      pieces = join(group);
       this.choice = choice;
       this.startedAt = startedAt;
     }
@@ -125,7 +127,7 @@ public final class Scribe {
   private Written write(Append append, int streamsOn) {
     int tried = append.choice + streamsOn;
     return new Written(
-        tried, Blobs.write(environment.log, Streams.input(tried), join(append.group)));
+        tried, Blobs.write(environment.log, Streams.input(tried), append.pieces));
   }
 
   private void finish(Append append, Written written) {
@@ -133,7 +135,7 @@ public final class Scribe {
       choice = written.choice();
       usualMillis += (environment.now() - append.startedAt - usualMillis) / APPENDS_AVERAGED;
       channel.send(
-          Tree.LEADER, new Logged(append.batchStart, countOf(append.group), written.receipt()));
+          Tree.LEADER, new Logged(append.batchStart, append.count, written.receipt()));
     }
   }
 

@@ -50,6 +50,11 @@ public final class Tree {
     return worker - worker % groupSize;
   }
 
+  /** How many workers share a scribe. */
+  public int groupSize() {
+    return groupSize;
+  }
+
   /** The number of its scribe among the scribes. */
   public int groupOf(int worker) {
     return worker / groupSize;
