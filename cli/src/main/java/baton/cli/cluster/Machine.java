@@ -45,7 +45,9 @@ record Machine(int cores, long memoryMegabytes) {
     return options;
   }
 
-  /** What a batch holds must fit the survivor space, or some worker is always in a full collection. */
+  /**
+   * What a batch holds must fit the survivor space, or some worker is always in a full collection.
+   */
   private static List<String> smallWorker(int heapMegabytes) {
     return List.of(
         "-Xmx" + heapMegabytes + "m",

@@ -58,7 +58,8 @@ final class Belongings {
     int lender = in.readBelow(Integer.MAX_VALUE);
     int ticket = in.readBelow(Integer.MAX_VALUE);
     int offset = in.skip(in.readUnsigned());
-    byTransaction.put(transaction, new Belonging(in.array(), offset, lender, ticket, of(transaction)));
+    byTransaction.put(
+        transaction, new Belonging(in.array(), offset, lender, ticket, of(transaction)));
     present.set(transaction);
     haveJustCome = true;
   }

@@ -217,6 +217,7 @@ final class Speculation {
 
   private boolean isOverfull() {
     long journalBytes = (long) site.runner().undo().mark() * BYTES_PER_JOURNAL_ENTRY;
-    return publisher.heldBytes() + journalBytes + otherBytes + site.timelines().prefixBytes() > mostBytes;
+    return publisher.heldBytes() + journalBytes + otherBytes + site.timelines().prefixBytes()
+        > mostBytes;
   }
 }

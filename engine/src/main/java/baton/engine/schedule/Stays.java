@@ -122,6 +122,7 @@ final class Stays {
 
   /** Whether a message was sent by a visit that has been withdrawn meanwhile. */
   private boolean isVoid(int transaction, int hop) {
-    return (newPlan != null && newPlan.isHuddled(transaction)) || hop > retractedThisRound.get(transaction);
+    return (newPlan != null && newPlan.isHuddled(transaction))
+        || hop > retractedThisRound.get(transaction);
   }
 }

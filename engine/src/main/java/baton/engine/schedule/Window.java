@@ -15,7 +15,11 @@ import java.util.function.ObjIntConsumer;
  * @param batchReplies by position within the batch, for those of the pieces
  */
 record Window(
-    Batch batch, List<Piece> pieces, ByTransaction<Reply> batchReplies, long firstPosition, int count) {
+    Batch batch,
+    List<Piece> pieces,
+    ByTransaction<Reply> batchReplies,
+    long firstPosition,
+    int count) {
 
   long endPosition() {
     return firstPosition + count;

@@ -37,7 +37,9 @@ class ExchangeTest {
             neighbours.get(self).add(to);
             pending.add(() -> receive(to, packet));
           };
-      exchanges.add(new Exchange(Grid.of(workerCount, Grid.MOST_WORKERS_WITHOUT_HUBS), self, sender, this::sum));
+      exchanges.add(
+          new Exchange(
+              Grid.of(workerCount, Grid.MOST_WORKERS_WITHOUT_HUBS), self, sender, this::sum));
       pending.add(() -> speakAndListen(self));
     }
     for (Random random = new Random(workerCount); !pending.isEmpty(); ) {

@@ -28,7 +28,8 @@ public final class Sockets {
   static final int MAX_UNSENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 4, 0, 1 << 30);
 
   /** Each is up to 64 KiB, and all that is read from all sockets is in the heap at once. */
-  private static final int READS_IN_A_TURN = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 16);
+  private static final int READS_IN_A_TURN =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 16);
 
   private static final int CONNECT_MILLIS = 2_000;
 
@@ -70,7 +71,9 @@ public final class Sockets {
 
   static void tune(Channel channel) {
     channel.setOption(ChannelOption.TCP_NODELAY, true);
-    channel.setOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_IN_A_TURN));
+    channel.setOption(
+        ChannelOption.RECVBUF_ALLOCATOR,
+        new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_IN_A_TURN));
     channel.setOption(
         ChannelOption.WRITE_BUFFER_WATER_MARK,
         new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));

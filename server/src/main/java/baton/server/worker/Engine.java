@@ -135,7 +135,9 @@ final class Engine {
   /** Takes all that was there, or frames would pile up on a worker that passes on a flood. */
   private void drainInbox(Worker worker) {
     int mostEvents = Math.max(inbox.size(), MAX_EVENTS_BETWEEN_FLUSHES);
-    for (int done = 1; done <= mostEvents && inbox.poll() instanceof Consumer<Worker> event; done++) {
+    for (int done = 1;
+        done <= mostEvents && inbox.poll() instanceof Consumer<Worker> event;
+        done++) {
       event.accept(worker);
       if (done % MAX_EVENTS_BETWEEN_FLUSHES == 0) {
         worker.flush();

@@ -34,7 +34,8 @@ record Quotas(int batchCount, int shareCount, int pieceCount, long pieceBytes, i
         batch,
         share,
         Math.min(batch, shares(SHARES_IN_A_PIECE, share, settings)),
-        settings.maxHeldBytes / Math.max(FEWEST_PIECES_IN_HELD_BYTES, 2 * new Tree(workerCount).groupSize()),
+        settings.maxHeldBytes
+            / Math.max(FEWEST_PIECES_IN_HELD_BYTES, 2 * new Tree(workerCount).groupSize()),
         shares(SHARES_IN_A_QUEUE, share, settings));
   }
 

@@ -126,16 +126,14 @@ public final class Scribe {
   /** Runs in a job. */
   private Written write(Append append, int streamsOn) {
     int tried = append.choice + streamsOn;
-    return new Written(
-        tried, Blobs.write(environment.log, Streams.input(tried), append.pieces));
+    return new Written(tried, Blobs.write(environment.log, Streams.input(tried), append.pieces));
   }
 
   private void finish(Append append, Written written) {
     if (unfinished.remove(append)) {
       choice = written.choice();
       usualMillis += (environment.now() - append.startedAt - usualMillis) / APPENDS_AVERAGED;
-      channel.send(
-          Tree.LEADER, new Logged(append.batchStart, append.count, written.receipt()));
+      channel.send(Tree.LEADER, new Logged(append.batchStart, append.count, written.receipt()));
     }
   }
 
