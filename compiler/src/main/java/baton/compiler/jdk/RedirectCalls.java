@@ -16,6 +16,7 @@ import baton.steps.jdk.Factories;
 import baton.steps.jdk.Hashes;
 import baton.steps.jdk.RawBits;
 import baton.steps.jdk.Replaces;
+import baton.steps.jdk.Sameness;
 import baton.steps.util.Views;
 import baton.steps.values.Identity;
 import java.util.ArrayList;
@@ -124,6 +125,7 @@ public final class RedirectCalls {
     Map<String, List<Replacement>> found = new HashMap<>();
     Stream.of(
             Hashes.class,
+            Sameness.class,
             Factories.class,
             Collecting.class,
             Composing.class,

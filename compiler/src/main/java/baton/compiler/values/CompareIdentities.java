@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Makes {@code ==} give one answer whether its operands are originals or copies. */
 public final class CompareIdentities {
@@ -33,6 +34,9 @@ public final class CompareIdentities {
   }
 
   private void rewrite(Method method) {
+    if (Instructions.calls(method.node()).stream().anyMatch(this::comparesWhatItHolds)) {
+      hierarchy.subtypes("java/lang/Record").forEach(type -> compared.add(type.name));
+    }
     List<JumpInsnNode> jumps = Instructions.identityTests(method.node());
     Flow flow = jumps.isEmpty() ? null : new Flow(method, hierarchy);
     for (JumpInsnNode jump : jumps) {
@@ -54,6 +58,11 @@ public final class CompareIdentities {
       code.jump(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ, jump.label);
       Instructions.replace(method.node(), jump, code);
     }
+  }
+
+  private boolean comparesWhatItHolds(MethodInsnNode call) {
+    return call.name.startsWith("compareAnd")
+        && hierarchy.isSubtype(call.owner, "java/util/concurrent/atomic/AtomicReference");
   }
 
   /** Entities are compared by name, which the pass for entities sees to. */

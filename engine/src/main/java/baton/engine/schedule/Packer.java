@@ -20,7 +20,7 @@ final class Packer {
     this.runner = runner;
   }
 
-  /** Leaves out those that do not fill an errand. */
+  /** Takes those that will leave memory at the commit, except a last few that fill no errand. */
   void start(List<Timeline> inPrefix) {
     int loadSize = Math.ceilDiv(assistant.errandSize(), 2);
     List<Timeline> next = new ArrayList<>();

@@ -179,7 +179,7 @@ final class Prefix {
   }
 
   private Progress run(Delivery delivery) {
-    site.timelines().unpack();
+    site.timelines().cancelPacking();
     boolean isHuddling = phase == Phase.REPORTING;
     takeIn(delivery, isHuddling);
     phase = !isHuddling && guessEndsInHuddle(delivery.tally()) ? Phase.REPORTING : Phase.RUNNING;
@@ -298,7 +298,7 @@ final class Prefix {
     long ownDigest = 0;
     // If it is bound to fail, an object may be hot, and then hold what cannot be encoded.
     if (!outbox.hasWork() && !Alarm.isAnyPending(alarmBits)) {
-      site.timelines().pack();
+      site.timelines().startPacking();
       ownDigest = speculation.endings().offer(outbox);
       lending.sendHome();
       site.replicas().spread(site.timelines(), outbox);

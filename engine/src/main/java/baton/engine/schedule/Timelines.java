@@ -170,14 +170,12 @@ final class Timelines {
         .toList();
   }
 
-  /**
-   * Bets that nothing more will run in this prefix. If anything does, {@link #unpack} comes first.
-   */
-  void pack() {
+  /** Bets that nothing more will run in this prefix. Before anything does, cancel the packing. */
+  void startPacking() {
     packer.start(inPrefix);
   }
 
-  void unpack() {
+  void cancelPacking() {
     packer.cancel();
   }
 
@@ -206,7 +204,7 @@ final class Timelines {
   }
 
   void rollBack() {
-    unpack();
+    cancelPacking();
     for (Timeline timeline : inPrefix) {
       timeline.rollBack(runner.undo());
       timeline.givenBack = null;
@@ -240,7 +238,8 @@ final class Timelines {
 
   private void commit(Timeline timeline) {
     if (timeline.lastWrite != null) {
-      timeline.encoded = timeline.packed;
+      timeline.encoded = timeline.packed; // If that is null, it is encoded when it is flushed.
+      timeline.packed = null;
       timeline.isDirty = true;
     }
     if (!timeline.isWorthCaching()) {

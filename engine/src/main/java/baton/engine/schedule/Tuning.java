@@ -21,7 +21,10 @@ public final class Tuning {
   /** With more workers than this, rounds go through one hub in each row of the grid. */
   public int mostWorkersWithoutHubs = Grid.MOST_WORKERS_WITHOUT_HUBS;
 
-  /** A prefix with fewer transactions teaches nothing about how to run the next. */
+  /**
+   * A prefix with fewer transactions teaches nothing about how to run the next. It also scales what
+   * counts as a large huddle, and the size of an errand.
+   */
   public int tellingCount = 256;
 
   /** The most transactions to run at once. */

@@ -2,9 +2,23 @@ package baton.steps.calls;
 
 import baton.Entity;
 import java.lang.reflect.Array;
+import java.math.MathContext;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.time.chrono.ChronoLocalDate;
+import java.time.temporal.ValueRange;
+import java.time.temporal.WeekFields;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Currency;
+import java.util.Date;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 
 /**
  * Writes one result as JSON. A value's own class picks its form. The declared type only says
@@ -92,7 +106,7 @@ final class ResultWriter {
   private void map(Map<?, ?> map, Shape declared) {
     boolean isObject = true;
     for (Object key : map.keySet()) {
-      isObject &= key != null && canBeName(shapeOf(key, declared.key()).form);
+      isObject &= key != null && (canBeName(shapeOf(key, declared.key()).form) || isText(key));
     }
     out.mark(isObject ? '{' : '[');
     int index = 0;
@@ -143,13 +157,23 @@ final class ResultWriter {
   /** The contract gives these no form. Those with no obvious one, such as lambdas, are null. */
   private void other(Object value, Shape any) {
     switch (value) {
-      case CharSequence text -> out.string(text.toString());
+      case Object text when isText(text) -> out.string(text.toString());
       case Number number -> fraction(number);
       case BitSet bits -> array(bits.stream().toArray(), any);
       case Map.Entry<?, ?> entry -> entry(entry, any, any);
       case Throwable error -> out.raw(Errors.json(error));
       default -> out.ascii("null");
     }
+  }
+
+  /** Of the JDK's other classes, those whose text says all, and is the same on every worker. */
+  private static boolean isText(Object value) {
+    return switch (value) {
+      case CharSequence _, Currency _, Locale _, URI _, Charset _, Pattern _, MathContext _ -> true;
+      case ChronoLocalDate _, WeekFields _, ValueRange _, Date _, AtomicBoolean _ -> true;
+      case IntSummaryStatistics _, LongSummaryStatistics _, DoubleSummaryStatistics _ -> true;
+      default -> false;
+    };
   }
 
   private void separate(int index) {

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** The kinds that every program has. Their tags are in stored state, so they never change. */
 final class BuiltIns {
@@ -34,6 +35,7 @@ final class BuiltIns {
   private BuiltIns() {
     ScalarKinds.addTo(this);
     ContainerKinds.addTo(this);
+    byClass.put(Pattern.class, add(40, new PatternKind()));
     addConstants(
         60,
         Collections.emptyList(),

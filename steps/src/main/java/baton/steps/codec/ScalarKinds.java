@@ -3,6 +3,9 @@ package baton.steps.codec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.net.URI;
+import java.time.Clock;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -17,13 +20,14 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.ValueRange;
+import java.time.temporal.WeekFields;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** The JDK's immutable values that hold nothing of the application's. */
 final class ScalarKinds {
@@ -51,9 +55,6 @@ final class ScalarKinds {
           MonthDay.class,
           ZoneOffset.class);
 
-  private static final Pattern LATE_FLAGS =
-      Pattern.compile("(?s)(?:\\(\\?[-a-zA-Z]+\\))*+.+?\\(\\?[-a-zA-Z]+\\)");
-
   private ScalarKinds() {}
 
   /** {@link Sizes#UNKNOWN} for anything but the common scalars. */
@@ -68,6 +69,8 @@ final class ScalarKinds {
   static void addTo(BuiltIns kinds) {
     addNumbers(kinds);
     addTimes(kinds);
+    addCalendarParts(kinds);
+    addText(kinds, 29, URI.class, URI::create);
     addText(kinds, 30, ZonedDateTime.class, ZonedDateTime::parse);
     addText(kinds, 31, OffsetDateTime.class, OffsetDateTime::parse);
     addText(kinds, 32, OffsetTime.class, OffsetTime::parse);
@@ -78,11 +81,6 @@ final class ScalarKinds {
     addText(kinds, 37, MathContext.class, MathContext::new);
     addText(kinds, 38, Currency.class, Currency::getInstance);
     kinds.<Locale>add(39, Locale.class, ScalarKinds::writeLocale, ScalarKinds::readLocale);
-    kinds.<Pattern>add(
-        40,
-        Pattern.class,
-        ScalarKinds::writePattern,
-        in -> Pattern.compile(in.read(), in.readInt()));
     kinds.<Object>add(
         41, Class.class, (out, type) -> out.writeClass((Class<?>) type), ValueReader::readClass);
     kinds.<UUID>add(
@@ -150,6 +148,28 @@ final class ScalarKinds {
         in -> YearMonth.of(in.readInt(), in.readInt()));
   }
 
+  private static void addCalendarParts(BuiltIns kinds) {
+    kinds.<Clock>add(
+        43,
+        Clock.fixed(Instant.EPOCH, ZoneOffset.UTC).getClass(),
+        (out, clock) -> List.of(clock.instant(), clock.getZone()).forEach(out::writeValue),
+        in -> Clock.fixed(in.read(), in.read()));
+    kinds.<WeekFields>add(
+        57,
+        WeekFields.class,
+        (out, week) ->
+            writePair(out, week.getFirstDayOfWeek().getValue(), week.getMinimalDaysInFirstWeek()),
+        in -> WeekFields.of(DayOfWeek.of(in.readInt()), in.readInt()));
+    kinds.<ValueRange>add(
+        58,
+        ValueRange.class,
+        (out, range) -> {
+          writePair(out, range.getMinimum(), range.getLargestMinimum());
+          writePair(out, range.getSmallestMaximum(), range.getMaximum());
+        },
+        in -> ValueRange.of(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+  }
+
   private static void addText(
       BuiltIns kinds, int tag, Class<?> type, Function<String, Object> parse) {
     kinds.add(
@@ -170,15 +190,6 @@ final class ScalarKinds {
   private static Locale readLocale(ValueReader in) {
     String tag = in.read();
     return tag.isEmpty() ? Locale.of(in.read(), in.read(), in.read()) : Locale.forLanguageTag(tag);
-  }
-
-  /** A pattern tells only the flags in force at its end, and not those that it began with. */
-  private static void writePattern(ValueWriter out, Pattern pattern) {
-    if (LATE_FLAGS.matcher(pattern.pattern()).lookingAt()) {
-      out.refuse(pattern, "pattern that changes its flags after its start");
-    }
-    out.writeString(pattern.pattern());
-    out.writeInt(pattern.flags());
   }
 
   private static void writePair(ValueWriter out, long first, long second) {

@@ -36,6 +36,8 @@ import java.util.SortedSet;
 
 /** The JDK's methods that make a collection or a view. Sets and maps keep their given order. */
 public final class Factories {
+  private static final Class<?> SINGLETON_LIST = Collections.singletonList(0).getClass();
+
   private Factories() {}
 
   /** The compiler gathers the arguments of every {@code Set.of} into an array. */
@@ -89,6 +91,16 @@ public final class Factories {
   @Replaces(List.class)
   public static <E> List<E> reversed(List<E> list) {
     return list.getClass().getModule().isNamed() ? ListView.reversed(list) : list.reversed();
+  }
+
+  /** A part of these two lists cannot be stored, since its class hides what it is a part of. */
+  @Replaces(List.class)
+  public static <E> List<E> subList(List<E> list, int from, int to) {
+    List<E> part = list.subList(from, to);
+    if (list.getClass() != SINGLETON_LIST && list != Collections.<E>emptyList()) {
+      return part;
+    }
+    return Collections.nCopies(part.size(), part.isEmpty() ? null : part.getFirst());
   }
 
   @Replaces(Collections.class)

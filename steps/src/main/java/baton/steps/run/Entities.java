@@ -5,6 +5,7 @@ import baton.Entity;
 import baton.NotFound;
 import baton.steps.Cell;
 import baton.steps.EntityType;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The compiled meaning of {@link Entity}'s own operations. */
@@ -39,7 +40,7 @@ public final class Entities {
   /** May suspend. */
   public static Optional<Entity> find(Class<?> type, String key) {
     Execution execution = Execution.current();
-    EntityType known = execution.program.typeOf(type);
+    EntityType known = execution.program.typeOf(Objects.requireNonNull(type));
     if (known == null || key == null) {
       return Optional.empty();
     }

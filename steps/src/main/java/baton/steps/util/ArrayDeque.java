@@ -1,6 +1,8 @@
 package baton.steps.util;
 
 import baton.steps.journal.Barriers;
+import baton.steps.journal.Journal;
+import baton.steps.journal.Restorable;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
@@ -9,6 +11,14 @@ import java.util.Objects;
 
 /** Stands in for {@link java.util.ArrayDeque}. */
 public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, Cloneable {
+  /**
+   * Where the first element would lie in the JDK's array, if that were endless. Only iterators use
+   * it, and only how it has changed, so it is not stored.
+   */
+  private int front;
+
+  private long savedEpoch;
+
   public ArrayDeque() {}
 
   public ArrayDeque(int capacity) {}
@@ -21,6 +31,7 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
   @Override
   public void addFirst(E element) {
     elements.insert(0, Objects.requireNonNull(element));
+    moveFront(-1);
   }
 
   @Override
@@ -52,13 +63,33 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
   }
 
   @Override
+  public E pollFirst() {
+    if (elements.count() == 0) {
+      return null;
+    }
+    E first = elements.take(0);
+    moveFront(1);
+    return first;
+  }
+
+  @Override
+  public E pollLast() {
+    return elements.count() == 0 ? null : elements.take(elements.count() - 1);
+  }
+
+  @Override
   public E removeFirst() {
-    return elements.removeFirst();
+    return existing(pollFirst());
   }
 
   @Override
   public E removeLast() {
-    return elements.removeLast();
+    return existing(pollLast());
+  }
+
+  @Override
+  public E remove() {
+    return removeFirst();
   }
 
   @Override
@@ -68,12 +99,12 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
 
   @Override
   public boolean removeFirstOccurrence(Object element) {
-    return element != null && elements.remove(element);
+    return element != null && deleteFound(elements.find(element, false));
   }
 
   @Override
   public boolean removeLastOccurrence(Object element) {
-    return element != null && elements.deleteFound(elements.find(element, true));
+    return element != null && deleteFound(elements.find(element, true));
   }
 
   @Override
@@ -100,18 +131,44 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
     }
   }
 
+  private static <E> E existing(E element) {
+    if (element == null) {
+      throw new NoSuchElementException();
+    }
+    return element;
+  }
+
+  /** The JDK closes a gap by moving the shorter side. */
+  private boolean deleteFound(int index) {
+    boolean isDeleted = elements.deleteFound(index);
+    if (isDeleted && index < elements.count() - index) {
+      moveFront(1);
+    }
+    return isDeleted;
+  }
+
+  private void moveFront(int places) {
+    Journal journal = Journal.current();
+    if (savedEpoch != journal.epoch() && journal.isOld(elements.mark, this)) {
+      savedEpoch = journal.epoch();
+      journal.record((Restorable) (_, old, _) -> front = (int) old, 0, front, null);
+    }
+    front += places;
+  }
+
   /**
-   * Like the JDK's, it gives as many elements as there were at first, and is not disturbed by
-   * additions at the far end.
+   * Like the JDK's, it gives as many elements as there were at first, and keeps its place whatever
+   * happens at the ends. It fails only if that place is empty.
    */
   private final class Walker implements Iterator<E> {
-    private final boolean backwards;
+    private final int step;
     private int remaining = elements.count();
-    private int passed;
+    private int nextPlace;
     private boolean canRemove;
 
     Walker(boolean backwards) {
-      this.backwards = backwards;
+      step = backwards ? -1 : 1;
+      nextPlace = backwards ? front + remaining - 1 : front;
     }
 
     @Override
@@ -124,12 +181,11 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
       if (remaining == 0) {
         throw new NoSuchElementException();
       }
-      if (passed + remaining > elements.count()) {
-        throw new ConcurrentModificationException();
-      }
+      E element = elements.at(indexOf(nextPlace));
+      nextPlace += step;
       remaining--;
       canRemove = true;
-      return elements.at(indexOf(passed++));
+      return element;
     }
 
     @Override
@@ -138,11 +194,17 @@ public class ArrayDeque<E> extends SequenceQueue<E> implements DoubleEnded<E>, C
         throw new IllegalStateException();
       }
       canRemove = false;
-      elements.remove(indexOf(--passed));
+      int index = indexOf(nextPlace - step);
+      deleteFound(index);
+      nextPlace = front + (step > 0 ? index : index - 1);
     }
 
-    private int indexOf(int step) {
-      return backwards ? elements.count() - 1 - step : step;
+    private int indexOf(int place) {
+      int index = place - front;
+      if (index < 0 || index >= elements.count()) {
+        throw new ConcurrentModificationException();
+      }
+      return index;
     }
   }
 }

@@ -64,7 +64,11 @@ final class Cursor<E> implements ListIterator<E> {
   @Override
   public void remove() {
     requireLast();
-    list.delete(last);
+    if (callsOverrides()) {
+      list.remove(last);
+    } else {
+      list.delete(last);
+    }
     next = last;
     last = -1;
     expectedChanges = list.changes();
@@ -73,14 +77,22 @@ final class Cursor<E> implements ListIterator<E> {
   @Override
   public void set(E element) {
     requireLast();
-    list.put(last, element);
+    if (callsOverrides()) {
+      list.set(last, element);
+    } else {
+      list.put(last, element);
+    }
   }
 
   @Override
   public void add(E element) {
     list.requireWritable();
     list.requireUnchanged(expectedChanges);
-    list.insert(next, element);
+    if (callsOverrides()) {
+      list.add(next, element);
+    } else {
+      list.insert(next, element);
+    }
     // The JDK lets a reversed list's iterator remove or set what it has just added.
     last = list.isReversedView() ? next : -1;
     next++;
@@ -94,6 +106,11 @@ final class Cursor<E> implements ListIterator<E> {
       action.accept(next());
     }
     list.requireUnchanged(expectedChanges);
+  }
+
+  /** The JDK's array lists are changed through their public methods, which a subclass may see. */
+  private boolean callsOverrides() {
+    return list instanceof ArrayList || list instanceof Vector;
   }
 
   private void requireLast() {

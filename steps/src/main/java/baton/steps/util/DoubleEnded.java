@@ -27,27 +27,12 @@ public interface DoubleEnded<E> extends Deque<E> {
   }
 
   @Override
-  default E pollFirst() {
-    return isEmpty() ? null : removeFirst();
-  }
-
-  @Override
-  default E pollLast() {
-    return isEmpty() ? null : removeLast();
-  }
-
-  @Override
   default E poll() {
     return pollFirst();
   }
 
   @Override
   default E pop() {
-    return removeFirst();
-  }
-
-  @Override
-  default E remove() {
     return removeFirst();
   }
 

@@ -28,6 +28,7 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
     this((Map<K, ? extends V>) entries);
   }
 
+  @SuppressWarnings("this-escape") // The JDK's constructor calls putAll too.
   public EnumMap(Map<K, ? extends V> entries) {
     if (entries instanceof EnumMap<K, ? extends V> other) {
       keyType = other.keyType;
@@ -36,7 +37,7 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
     } else {
       keyType = entries.keySet().iterator().next().getDeclaringClass();
     }
-    storeAll(entries);
+    putAll(entries);
   }
 
   @Override
@@ -66,6 +67,16 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
   @Override
   final int count() {
     return nodes.count();
+  }
+
+  @Override
+  final boolean inheritsUpdates() {
+    return getClass() != EnumMap.class;
+  }
+
+  @Override
+  final boolean inheritsLookups() {
+    return inheritsUpdates();
   }
 
   @Override
@@ -99,6 +110,15 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
   @Override
   public V put(K key, V value) {
     return store(key, value);
+  }
+
+  @Override
+  public void putAll(Map<? extends K, ? extends V> entries) {
+    if (entries instanceof EnumMap) {
+      storeAll(entries);
+    } else {
+      super.putAll(entries);
+    }
   }
 
   @Override

@@ -3,6 +3,8 @@ package baton.steps.util;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
 
 /** Stands in for {@link java.util.EnumSet}. */
 public final class EnumSet<E extends Enum<E>> extends KeySet<E> implements Cloneable, Serializable {
@@ -93,6 +95,37 @@ public final class EnumSet<E extends Enum<E>> extends KeySet<E> implements Clone
   @Override
   boolean ownsMap() {
     return true;
+  }
+
+  /** Like the JDK's for all but huge enums, it gives the elements that there were at first. */
+  @Override
+  public Iterator<E> iterator() {
+    List<E> elements = new java.util.ArrayList<>();
+    super.iterator().forEachRemaining(elements::add);
+    Iterator<E> unseen = elements.iterator();
+    return new Iterator<>() {
+      private E last;
+
+      @Override
+      public boolean hasNext() {
+        return unseen.hasNext();
+      }
+
+      @Override
+      public E next() {
+        last = unseen.next();
+        return last;
+      }
+
+      @Override
+      public void remove() {
+        if (last == null) {
+          throw new IllegalStateException();
+        }
+        map.delete(last);
+        last = null;
+      }
+    };
   }
 
   @Override

@@ -29,12 +29,17 @@ public abstract class KeySet<E> extends MapSet<E, Object, E> {
 
   @Override
   public boolean contains(Object element) {
-    return map.find(element) != null;
+    return map.containsKey(element);
   }
 
   @Override
   public boolean remove(Object element) {
     map.requireWritable();
+    if (map.inheritsLookups()) {
+      int countBefore = map.count();
+      map.remove(element);
+      return map.count() != countBefore;
+    }
     return map.delete(element) != null;
   }
 

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.ListIterator;
-import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,23 +44,23 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
   }
 
   @Override
-  public E getFirst() {
-    return at(existing(0));
+  public E remove() {
+    return removeFirst();
   }
 
   @Override
-  public E getLast() {
-    return at(existing(count() - 1));
+  public E poll() {
+    return count() == 0 ? null : take(0);
   }
 
   @Override
-  public E removeFirst() {
-    return take(existing(0));
+  public E pollFirst() {
+    return count() == 0 ? null : take(0);
   }
 
   @Override
-  public E removeLast() {
-    return take(existing(count() - 1));
+  public E pollLast() {
+    return count() == 0 ? null : take(count() - 1);
   }
 
   @Override
@@ -129,13 +128,6 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
       cursor.next();
       cursor.set(element);
     }
-  }
-
-  private int existing(int index) {
-    if (count() == 0) {
-      throw new NoSuchElementException();
-    }
-    return index;
   }
 
   /** The JDK promises a {@code LinkedList} here. It can be used, but not stored or sent. */

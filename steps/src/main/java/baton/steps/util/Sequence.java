@@ -7,6 +7,7 @@ import baton.steps.journal.Barriers;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import java.util.Arrays;
+import java.util.NoSuchElementException;
 import java.util.Spliterator;
 
 /**
@@ -216,6 +217,33 @@ public class Sequence<E> extends TrackedList<E> {
       Arrays.fill(slots, head + count - width, head + count, null);
     }
     count -= width;
+  }
+
+  @Override
+  public E getFirst() {
+    return at(existing(0));
+  }
+
+  @Override
+  public E getLast() {
+    return at(existing(count() - 1));
+  }
+
+  @Override
+  public E removeFirst() {
+    return take(existing(0));
+  }
+
+  @Override
+  public E removeLast() {
+    return take(existing(count() - 1));
+  }
+
+  private int existing(int index) {
+    if (count() == 0) {
+      throw new NoSuchElementException();
+    }
+    return index;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.Abort;
 import baton.steps.Context;
 import baton.steps.codec.Coded;
 import baton.steps.jdk.Hashes;
@@ -258,14 +259,22 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
     E[] sorted = (E[]) snapshot();
     try {
       Arrays.sort(sorted, order);
-    } finally {
+    } catch (Abort abort) {
+      throw abort; // A discarded fiber unwinds after its writes were undone, and must add none.
+    } catch (Throwable thrown) {
       // The JDK sorts in place, so a comparator that throws leaves the list partly sorted.
-      for (int i = 0; i < sorted.length && changes() == expectedChanges; i++) {
-        put(i, sorted[i]);
-      }
+      putAllUnlessChanged(sorted, expectedChanges);
+      throw thrown;
     }
+    putAllUnlessChanged(sorted, expectedChanges);
     requireUnchanged(expectedChanges);
     reordered();
+  }
+
+  private void putAllUnlessChanged(E[] elements, int expectedChanges) {
+    for (int i = 0; i < elements.length && changes() == expectedChanges; i++) {
+      put(i, elements[i]);
+    }
   }
 
   /** Some lists count a sort as a structural change. */

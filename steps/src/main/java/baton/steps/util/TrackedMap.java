@@ -51,6 +51,19 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
   /** Throws if this kind of map never changes, even where the call would change nothing. */
   void requireWritable() {}
 
+  /**
+   * Whether the JDK's class leaves {@code merge} and its like to {@link Map}, and a subclass could
+   * tell, since those call its {@code get}, {@code put} and {@code remove}.
+   */
+  boolean inheritsUpdates() {
+    return false;
+  }
+
+  /** The same for {@code putAll}, {@code getOrDefault} and removing a key with its value. */
+  boolean inheritsLookups() {
+    return false;
+  }
+
   /** Adds a key at one end, or moves it there. Only maps kept in order of insertion can. */
   V putAtEnd(K key, V value, boolean first) {
     throw new UnsupportedOperationException();
@@ -141,6 +154,9 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public V getOrDefault(Object key, V fallback) {
+    if (inheritsLookups()) {
+      return super.getOrDefault(key, fallback);
+    }
     Node<K, V> node = find(key);
     return node == null ? fallback : use(node);
   }
@@ -152,7 +168,11 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public void putAll(Map<? extends K, ? extends V> entries) {
-    storeAll(entries);
+    if (inheritsLookups()) {
+      super.putAll(entries);
+    } else {
+      storeAll(entries);
+    }
   }
 
   final void storeAll(Map<? extends K, ? extends V> entries) {
@@ -164,6 +184,9 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public V putIfAbsent(K key, V value) {
+    if (inheritsUpdates()) {
+      return super.putIfAbsent(key, value);
+    }
     requireWritable();
     Node<K, V> node = findOrAdd(key, value);
     return node == null ? null : node.value == null ? update(node, value) : use(node);
@@ -178,18 +201,27 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public boolean remove(Object key, Object value) {
+    if (inheritsLookups()) {
+      return super.remove(key, value);
+    }
     Node<K, V> node = findToChange(key);
     return node != null && Identity.equal(value, node.value) && delete(key) != null;
   }
 
   @Override
   public V replace(K key, V value) {
+    if (inheritsUpdates()) {
+      return super.replace(key, value);
+    }
     Node<K, V> node = findToChange(key);
     return node == null ? null : update(node, value);
   }
 
   @Override
   public boolean replace(K key, V expected, V value) {
+    if (inheritsUpdates()) {
+      return super.replace(key, expected, value);
+    }
     Node<K, V> node = findToChange(key);
     boolean matches = node != null && Identity.equal(node.value, expected);
     if (matches) {
@@ -200,6 +232,9 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
+    if (inheritsUpdates()) {
+      return super.computeIfAbsent(key, function);
+    }
     Objects.requireNonNull(function);
     Node<K, V> node = findToChange(key);
     if (node != null && node.value != null) {
@@ -212,6 +247,9 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public V computeIfPresent(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    if (inheritsUpdates()) {
+      return super.computeIfPresent(key, function);
+    }
     Objects.requireNonNull(function);
     Node<K, V> node = findToChange(key);
     int expectedChanges = changes();
@@ -222,6 +260,9 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    if (inheritsUpdates()) {
+      return super.compute(key, function);
+    }
     Objects.requireNonNull(function);
     Node<K, V> node = findToChange(key);
     int expectedChanges = changes();
@@ -231,6 +272,9 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    if (inheritsUpdates()) {
+      return super.merge(key, value, function);
+    }
     Objects.requireNonNull(value);
     Objects.requireNonNull(function);
     Node<K, V> node = findToChange(key);

@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.steps.values.Identity;
 import java.io.Serializable;
 import java.util.Comparator;
 import java.util.Map;
@@ -18,8 +19,9 @@ public class TreeMap<K, V> extends SortedRange<K, V>
     this.order = order;
   }
 
+  @SuppressWarnings("this-escape") // The JDK's constructor calls putAll too.
   public TreeMap(Map<? extends K, ? extends V> entries) {
-    storeAll(entries);
+    putAll(entries);
   }
 
   public TreeMap(SortedMap<K, ? extends V> entries) {
@@ -76,6 +78,24 @@ public class TreeMap<K, V> extends SortedRange<K, V>
       throw new NoSuchElementException();
     }
     return node.key;
+  }
+
+  @Override
+  final boolean inheritsLookups() {
+    return getClass() != TreeMap.class;
+  }
+
+  /** The JDK fills an empty map from one in the same order without calling {@code put}. */
+  @Override
+  public void putAll(Map<? extends K, ? extends V> entries) {
+    if (own.count() == 0
+        && entries instanceof SortedMap<?, ?> sorted
+        && inheritsLookups()
+        && Identity.equal(order, sorted.comparator())) {
+      storeAll(entries);
+    } else {
+      super.putAll(entries);
+    }
   }
 
   @Override

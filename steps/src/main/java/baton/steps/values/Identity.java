@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** {@code ==} and the default {@code equals}, as they would be if nothing were ever copied. */
 public final class Identity {
@@ -64,6 +65,7 @@ public final class Identity {
   private static boolean hasIdentity(Object value) {
     return value instanceof Tracked
         || value instanceof Throwable
+        || value instanceof Pattern
         || value.getClass().isArray()
         || value.getClass() == Object.class;
   }

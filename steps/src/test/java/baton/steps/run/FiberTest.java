@@ -3,6 +3,7 @@ package baton.steps.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -56,5 +57,30 @@ class FiberTest {
     fiber.discard();
     assertThat(events).containsExactly("unwound");
     assertThat(execution.depth).isEqualTo(7);
+  }
+
+  @Test
+  void aThreadDiscardedInsideASortLeavesTheListAlone() {
+    List<Integer> list = new baton.steps.util.ArrayList<>(List.of(2, 1));
+    Comparator<Integer> remote =
+        (_, _) -> {
+          fiber.pause();
+          return 0;
+        };
+    fiber =
+        new ThreadFiber(
+            execution,
+            () -> {
+              try {
+                list.sort(remote);
+              } catch (Fiber.Discarded discarded) {
+                events.add("unwound");
+              }
+            });
+    fiber.run();
+    list.set(0, 7); // As undoing the transaction's earlier write would.
+    fiber.discard();
+    assertThat(events).containsExactly("unwound");
+    assertThat(list).containsExactly(7, 1);
   }
 }

@@ -12,9 +12,14 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Writes Java values in their JSON forms. */
 public final class Results {
@@ -41,6 +46,11 @@ public final class Results {
           NODES.textNode(isConcreteEntity(declared) ? entity.key() : entity.toString());
       case Optional<?> optional ->
           node(optional.orElse(null), types.argument(declared, Optional.class, 0));
+      case OptionalInt optional -> only(optional.stream().boxed());
+      case OptionalLong optional -> only(optional.stream().boxed());
+      case OptionalDouble optional -> only(optional.stream().boxed());
+      case BitSet bits -> array(bits.stream().boxed().toList(), types.of(Object.class));
+      case Map.Entry<?, ?> entry when Fields.isJdk(entry) -> entry(entry);
       case Collection<?> elements -> array(elements, types.argument(declared, Iterable.class, 0));
       case Map<?, ?> map -> map(map, types.argument(declared, Map.class, 1));
       case Object array when array.getClass().isArray() ->
@@ -55,6 +65,16 @@ public final class Results {
   static boolean isConcreteEntity(JavaType type) {
     Class<?> raw = type.getRawClass();
     return Entity.class.isAssignableFrom(raw) && !Modifier.isAbstract(raw.getModifiers());
+  }
+
+  private JsonNode only(Stream<?> numbers) {
+    return node(numbers.findFirst().orElse(null), types.of(Object.class));
+  }
+
+  private JsonNode entry(Map.Entry<?, ?> entry) {
+    ObjectNode object = NODES.objectNode();
+    object.set("key", node(entry.getKey(), types.of(Object.class)));
+    return object.set("value", node(entry.getValue(), types.of(Object.class)));
   }
 
   private JsonNode array(Collection<?> elements, JavaType elementType) {

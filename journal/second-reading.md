@@ -1,0 +1,57 @@
+# A second reading, and 300 small programs
+
+[One reading](reading-steps.md) of `steps` and [one](what-the-checks-refuse.md) of the compiler had each found corners where compiled code
+differed from plain Java, so there had to be more. The scheduler had been read only by its author, and had just been given a second
+thread. Someone who had written none of it read `engine.schedule` and `engine.grid`, and then wrote about 300 programs of a few lines
+each, in the style of business code, for `bin/baton differ`. No speed was measured.
+
+## The second thread
+
+No race was found. These are the reasons, which whoever changes it must keep true:
+
+| worry | why it is safe |
+| --- | --- |
+| Two entities share an object that one thread writes | Whatever has an identity is copied when it crosses, even locally. Constants are written by name. |
+| An entity changes while it is encoded | A `Valet` gets only belongings that were given back, and in one pass nothing earlier can be undone. A `Packer` is cancelled before a visit or a roll-back. A sprint of the next round waits for that round. |
+| The assistant's meter or journal fills up, since no visit ever resets them | The codecs touch neither. A temporary check around every encoding and decoding saw no change in 145 of the suite's applications. |
+| Shared tables | Kinds are made at loading, or in concurrent maps. So are the marks of arrays. All classes are initialised at loading. |
+| Stack depth | The assistant is a `RunnerThread`, like the engine's. |
+| A generation ends in mid-errand | It only reads objects that nobody will change again, and its result is dropped. |
+
+`LoopTails` cannot change a count either: each copy has the one backward jump that its original had, and holds nothing that can throw or
+split. `control/loop-tails` now covers it among handlers, and where the original is left unreachable.
+
+Asking who could write to an entity outside a visit did find one bug. A fiber that is a thread unwinds when it is discarded, and `List.sort` then
+wrote its elements back in a `finally` block, after they had been undone. Workers that `bin/baton` starts have no such fibers. `FiberTest` has the case.
+
+## What the programs found
+
+Each case failed on a build from before its fix.
+
+| what | how it showed | now | case |
+| --- | --- | --- | --- |
+| `AtomicReference.compareAndSet` and `Objects.compare` use `==` inside the JDK | **true on one worker, false on two** | as our own `==`. The weak forms are refused | `values/sameness-inside-the-jdk` |
+| A `Pattern` is equal only to itself, but was stored as a value | **`list.remove(field)` worked only until the entity was next decoded** | has an identity | the same |
+| A `Currency`, a `Locale` or summary statistics in a result | written as `null` | their text | `values/rarer-values` |
+| A fixed `Clock`, a `URI`, `WeekFields`, `ValueRange`, a page of `emptyList()` | aborted when passed | pass | the same |
+| A loop over an `ArrayDeque` that takes from its front | threw, or gave other elements | as the JDK with room to spare | `fields/changed-while-iterated` |
+| A loop over an `EnumSet` that changes it | saw the changes | as the JDK | the same |
+| Subclasses of `TreeMap`, `EnumMap`, `ArrayList` and the deques | an overridden `put` was skipped, and an overridden `removeFirst` called too often | as the JDK | `fields/overridden-collections` |
+
+The last came from a generated subclass of eleven collections that logs which of its methods the JDK calls. Seven differed. Two lists still do,
+through their views. Another 36 programs tried to smuggle a mutable object past the sharing rules, and none got a wrong answer.
+
+## Left as it is
+
+These differ from the plain run, but not between workers, and are [documented](../docs/programming-model.md#time-chance-and-the-machine).
+Java's own specification leaves all but the last two open.
+
+- `Math.pow` and `Math.exp` differ in the last digit, since we use `StrictMath`. The JVM's own may differ between processors.
+- How often a comparator, a `peek` before `count()`, or an overridden `get` beneath a view is called.
+- A key that changes while it is in a table or a tree, `equals` without `hashCode`, and an entry that is read after its map has changed.
+- Whether two evaluations of a lambda that captures nothing are one object.
+- An array, a `Pattern`, a bare `Object` or a JDK exception is not found as its own copy by `List.of(..).contains`, `Optional.equals` or `distinct()`.
+  Mending that would put a test in every such call.
+- A copy of an exception that was made with a null cause can still be given one.
+
+These abort, although they never change: a `DateTimeFormatter`, a `TemporalAdjuster` or a `Date` that is passed and is not a constant.

@@ -1,0 +1,35 @@
+package baton.steps.codec;
+
+import java.util.regex.Pattern;
+
+/** A pattern is equal only to itself, so unlike the JDK's other values it has an identity. */
+final class PatternKind extends Kind {
+  private static final Pattern LATE_FLAGS =
+      Pattern.compile("(?s)(?:\\(\\?[-a-zA-Z]+\\))*+.+?\\(\\?[-a-zA-Z]+\\)");
+
+  @Override
+  boolean hasIdentity() {
+    return true;
+  }
+
+  @Override
+  boolean hasBody() {
+    return false;
+  }
+
+  /** A pattern tells only the flags in force at its end, and not those that it began with. */
+  @Override
+  void writeHead(ValueWriter out, Object value) {
+    Pattern pattern = (Pattern) value;
+    if (LATE_FLAGS.matcher(pattern.pattern()).lookingAt()) {
+      out.refuse(pattern, "pattern that changes its flags after its start");
+    }
+    out.writeString(pattern.pattern());
+    out.writeInt(pattern.flags());
+  }
+
+  @Override
+  Object readHead(ValueReader in) {
+    return Pattern.compile(in.read(), in.readInt());
+  }
+}
