@@ -17,7 +17,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Judging the compiler](judging-the-compiler.md)
 - [An independent check of the compiler](independent-check-compiler.md)
 - [Reading what compiled code runs on](reading-steps.md)
-- [A second reading, and 300 small programs](second-reading.md)
+- [A second reading, and 350 small programs](second-reading.md)
 - [Closing the known corners](closing-the-corners.md)
 
 ## Scheduling and speed

@@ -1,8 +1,8 @@
-# A second reading, and 300 small programs
+# A second reading, and 350 small programs
 
 [One reading](reading-steps.md) of `steps` and [one](what-the-checks-refuse.md) of the compiler had each found corners where compiled code
 differed from plain Java, so there had to be more. The scheduler had been read only by its author, and had just been given a second
-thread. Someone who had written none of it read `engine.schedule` and `engine.grid`, and then wrote about 300 programs of a few lines
+thread. Someone who had written none of it read `engine.schedule` and `engine.grid`, and then wrote about 350 programs of a few lines
 each, in the style of business code, for `bin/baton differ`. No speed was measured.
 
 ## The second thread
@@ -30,7 +30,7 @@ Each case failed on a build from before its fix.
 
 | what | how it showed | now | case |
 | --- | --- | --- | --- |
-| `AtomicReference.compareAndSet` and `Objects.compare` use `==` inside the JDK | **true on one worker, false on two** | as our own `==`. The weak forms are refused | `values/sameness-inside-the-jdk` |
+| `AtomicReference.compareAndSet`, `Objects.compare` and `Arrays.compare` use `==` inside the JDK | **true on one worker, false on two** | as our own `==`. The weak forms, and those for ranges, are refused | `values/sameness-inside-the-jdk` |
 | A `Pattern` is equal only to itself, but was stored as a value | **`list.remove(field)` worked only until the entity was next decoded** | has an identity | the same |
 | A `Currency`, a `Locale` or summary statistics in a result | written as `null` | their text | `values/rarer-values` |
 | A fixed `Clock`, a `URI`, `WeekFields`, `ValueRange`, a page of `emptyList()` | aborted when passed | pass | the same |
@@ -49,6 +49,7 @@ Java's own specification leaves all but the last two open.
 - `Math.pow` and `Math.exp` differ in the last digit, since we use `StrictMath`. The JVM's own may differ between processors.
 - How often a comparator, a `peek` before `count()`, or an overridden `get` beneath a view is called.
 - A key that changes while it is in a table or a tree, `equals` without `hashCode`, and an entry that is read after its map has changed.
+- How far a `forEach` or `replaceAll` gets before it throws, if its function adds to the collection.
 - Whether two evaluations of a lambda that captures nothing are one object.
 - An array, a `Pattern`, a bare `Object` or a JDK exception is not found as its own copy by `List.of(..).contains`, `Optional.equals` or `distinct()`.
   Mending that would put a test in every such call.

@@ -89,4 +89,13 @@ public class Library {
       default -> java.util.AbstractSet.class.isInstance(list); // B010
     };
   }
+
+  @Workflow
+  public static boolean sameness() {
+    String[] names = {"a"};
+    java.util.Arrays.compare(new int[1], 0, 1, new int[1], 0, 1);
+    java.util.Arrays.compare(names, 0, 1, names, 0, 1); // B010
+    java.util.Arrays.mismatch(names, 0, 1, names, 0, 1, String::compareTo); // B010
+    return new java.util.concurrent.atomic.AtomicInteger().weakCompareAndSetPlain(0, 1); // B003
+  }
 }

@@ -54,6 +54,17 @@ public class Main extends Boxes {
   }
 
   @Workflow
+  public static String arraysCompared() {
+    Comparator<Box> byTicks = Comparator.comparing(Box::tick);
+    Box[] own = {a(), b()};
+    Box[] other = {c().echo(own[0]), c()};
+    return "" + Arrays.compare(own, other, byTicks) + Arrays.mismatch(own, other, byTicks)
+        + Arrays.compare(new String[] {"a", null}, new String[] {"a", "b"})
+        + Arrays.compare(new String[] {"a"}, new String[] {"a", "b", "c"})
+        + Arrays.compare(own, null, byTicks) + Arrays.mismatch(own, own, byTicks);
+  }
+
+  @Workflow
   public static String patterns() {
     Pattern own = Pattern.compile("a");
     return "" + (a().echo(WORD) == WORD) + a().echo(own).equals(own)

@@ -1,6 +1,7 @@
 package baton.steps.jdk;
 
 import baton.steps.values.Identity;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -30,5 +31,37 @@ public final class Sameness {
   public static <T> int compare(T first, T second, Comparator<? super T> order) {
     boolean isSame = first == null ? second == null : Identity.isSurelySame(first, second);
     return isSame ? 0 : order.compare(first, second);
+  }
+
+  @Replaces(Arrays.class)
+  public static <T extends Comparable<? super T>> int compare(T[] first, T[] second) {
+    return compare(first, second, Comparator.nullsFirst(Comparator.<T>naturalOrder()));
+  }
+
+  @Replaces(Arrays.class)
+  public static <T> int compare(T[] first, T[] second, Comparator<? super T> order) {
+    if (first == null || second == null) {
+      return Arrays.compare(first, second, order);
+    }
+    Objects.requireNonNull(order);
+    for (int i = 0; i < Math.min(first.length, second.length); i++) {
+      int sign = compare(first[i], second[i], order);
+      if (sign != 0) {
+        return sign;
+      }
+    }
+    return first.length - second.length;
+  }
+
+  @Replaces(Arrays.class)
+  public static <T> int mismatch(T[] first, T[] second, Comparator<? super T> order) {
+    Objects.requireNonNull(order);
+    int length = Math.min(first.length, second.length);
+    for (int i = 0; i < length; i++) {
+      if (compare(first[i], second[i], order) != 0) {
+        return i;
+      }
+    }
+    return first.length == second.length ? -1 : length;
   }
 }
