@@ -145,9 +145,9 @@ public final class HashDisk implements Disk, Closeable {
   private byte[][] readFew(List<byte[]> keys) {
     Table[] found = new Table[keys.size()];
     Arrays.setAll(found, i -> tables.get(partitionOf(keys.get(i))));
-    long[] slots = Lookups.of(keys, found, segments).firstSlots();
     byte[][] values = new byte[found.length][];
     try {
+      long[] slots = Lookups.of(keys, found, segments).firstSlots();
       for (int i = 0; i < values.length; i++) {
         Entry entry = slots[i] == Slot.EMPTY ? null : found[i].entryOf(keys.get(i), slots[i]);
         values[i] = entry == null ? null : entry.value();

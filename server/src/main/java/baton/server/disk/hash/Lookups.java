@@ -19,7 +19,7 @@ record Lookups(int[] tags, long[] firstSlots) {
   private static long touched;
 
   /** A table is null where the partition is empty. */
-  static Lookups of(List<byte[]> keys, Table[] tables, Segments segments) {
+  static Lookups of(List<byte[]> keys, Table[] tables, Segments segments) throws Damage {
     int[] tags = new int[tables.length];
     for (int i = 0; i < tags.length; i++) {
       tags[i] = tables[i] == null ? 0 : tables[i].tagOf(keys.get(i));

@@ -13,13 +13,15 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Makes a {@link SlotFile} from slots that come in order. */
 final class SlotFileWriter implements Closeable {
   private final FileChannel channel;
   private final ByteBuffer buffer;
   private final int homeCount;
-  private int writtenPlaces;
+  private final long salt = ThreadLocalRandom.current().nextLong();
+  private int writtenWords;
   private int nextPlace;
 
   /** A third of the places stay empty. */
@@ -37,11 +39,14 @@ final class SlotFileWriter implements Closeable {
 
   SlotFile finish(long leastAddress) throws IOException {
     putAt(Math.max(nextPlace, homeCount), Slot.EMPTY);
-    write(nextPlace - writtenPlaces);
+    write(
+        Math.ceilDiv(nextPlace, SlotFile.SLOTS_IN_A_LINE) * SlotFile.WORDS_IN_A_LINE
+            - writtenWords);
     Arena arena = Arena.ofShared();
     MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
     mapped.load(); // Or the readers would take the page faults.
-    return new SlotFile(SlotFile.longsIn(mapped.asByteBuffer()), homeCount, leastAddress, arena);
+    return new SlotFile(
+        SlotFile.longsIn(mapped.asByteBuffer()), salt, homeCount, leastAddress, arena);
   }
 
   @Override
@@ -50,19 +55,21 @@ final class SlotFileWriter implements Closeable {
   }
 
   private void putAt(int place, long slot) throws IOException {
-    while (place - writtenPlaces >= buffer.capacity() / Long.BYTES) {
+    int word = SlotFile.wordOf(place);
+    while (word - writtenWords >= buffer.capacity() / Long.BYTES) {
       write(buffer.capacity() / Long.BYTES);
       clearBuffer();
     }
-    buffer.putLong((place - writtenPlaces) * Long.BYTES, slot);
+    buffer.putLong((word - writtenWords) * Long.BYTES, slot);
     nextPlace = place + 1;
   }
 
-  private void write(int placeCount) throws IOException {
-    for (buffer.limit(placeCount * Long.BYTES); buffer.hasRemaining(); ) {
+  private void write(int wordCount) throws IOException {
+    SlotFile.seal(buffer.limit(wordCount * Long.BYTES).asLongBuffer(), writtenWords, salt);
+    while (buffer.hasRemaining()) {
       channel.write(buffer);
     }
-    writtenPlaces += placeCount;
+    writtenWords += wordCount;
   }
 
   private void clearBuffer() {

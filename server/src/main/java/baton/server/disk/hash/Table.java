@@ -81,21 +81,21 @@ final class Table {
     int homeInFile = file.homeOf(tag);
     return slots[home]
         + slots[Math.min(home + USUAL_STEPS, slots.length - 1)]
-        + file.slots().get(homeInFile)
-        + file.slots().get(Math.min(homeInFile + USUAL_STEPS, file.homeCount() - 1));
+        + file.touch(homeInFile)
+        + file.touch(Math.min(homeInFile + USUAL_STEPS, file.homeCount() - 1));
   }
 
   /**
    * The first slot with that tag. It is the latest of its key, which is nearly always the one that
    * is wanted. If it is {@link Slot#EMPTY}, no key has that tag.
    */
-  long firstWith(int tag) {
+  long firstWith(int tag) throws Damage {
     long slot = RecentSlots.firstWith(recent, tag);
     if (slot != Slot.EMPTY) {
       return slot;
     }
     SlotFile file = older;
-    slot = file.slots().get(file.placeOf(tag));
+    slot = file.slotAt(file.placeOf(tag));
     return Slot.tagIn(slot) == tag ? slot : Slot.EMPTY;
   }
 
@@ -146,7 +146,7 @@ final class Table {
     int nextGone = 0;
     SlotFile file = older;
     long[] copied = new long[PLACES_IN_A_COPY];
-    int endPlace = toTag == Slot.END_TAG ? file.slots().capacity() : file.placeOf(toTag);
+    int endPlace = toTag == Slot.END_TAG ? file.placeCount() : file.placeOf(toTag);
     for (int place = file.placeOf(fromTag); place < endPlace; place += copied.length) {
       for (int i = 0, count = file.copy(place, endPlace, copied); i < count; i++) {
         while (nextAdded < added.length && added[nextAdded] < copied[i]) {
@@ -192,7 +192,7 @@ final class Table {
   private Match findOlder(byte[] key, int tag) throws Damage {
     SlotFile file = older;
     long slot;
-    for (int at = file.placeOf(tag); Slot.tagIn(slot = file.slots().get(at)) == tag; at++) {
+    for (int at = file.placeOf(tag); Slot.tagIn(slot = file.slotAt(at)) == tag; at++) {
       if (file.wholeAddressIn(slot) >= segments.start() && match(key, slot) instanceof Match it) {
         return it;
       }
