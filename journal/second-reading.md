@@ -18,6 +18,10 @@ No race was found. These are the reasons, which whoever changes it must keep tru
 | Stack depth | The assistant is a `RunnerThread`, like the engine's. |
 | A generation ends in mid-errand | It only reads objects that nobody will change again, and its result is dropped. |
 
+The simulator does each errand either at once or last, and never on another thread. So for one run it was patched to use the server's
+`SharedErrand` and a real thread: `simulate schedule --seed 910000`, with 1,500 seeds and then 400 with `--steady`, on a busy machine. There were 4,668 assisted huddles, the
+other thread won 81,386 of 179,628 errands, and nothing differed from the serial run. The patch was not kept.
+
 `LoopTails` cannot change a count either: each copy has the one backward jump that its original had, and holds nothing that can throw or
 split. `control/loop-tails` now covers it among handlers, and where the original is left unreachable.
 
