@@ -32,17 +32,22 @@ record SlotFile(LongBuffer words, long salt, int homeCount, long leastAddress, A
     return place + place / SLOTS_IN_A_LINE;
   }
 
-  /** A line's checksum is the sum of these, so neither a moved line nor one of zeros passes. */
-  private static long checkOf(long slot, int word, long salt) {
-    return HashCommon.murmurHash3(slot ^ HashCommon.mix(salt + word));
+  /** It differs from line to line, so neither a moved line nor one of zeros passes. */
+  private static long emptySum(int firstWord, long salt) {
+    return HashCommon.mix(salt + firstWord);
+  }
+
+  /** No step loses information, so a change to any one word always changes the checksum. */
+  private static long sumWith(long sum, long slot) {
+    return Long.rotateLeft((sum + slot) * 0x9E3779B97F4A7C15L, 29);
   }
 
   /** Gives each of those lines its checksum. They begin at that word of their file. */
   static void seal(LongBuffer lines, int firstWord, long salt) {
     for (int first = 0; first < lines.limit(); first += WORDS_IN_A_LINE) {
-      long sum = 0;
+      long sum = emptySum(firstWord + first, salt);
       for (int at = first; at < first + SLOTS_IN_A_LINE; at++) {
-        sum += checkOf(lines.get(at), firstWord + at, salt);
+        sum = sumWith(sum, lines.get(at));
       }
       lines.put(first + SLOTS_IN_A_LINE, sum);
     }
@@ -61,10 +66,10 @@ record SlotFile(LongBuffer words, long salt, int homeCount, long leastAddress, A
     int first = place / SLOTS_IN_A_LINE * WORDS_IN_A_LINE;
     int wanted = wordOf(place);
     long found = Slot.EMPTY;
-    long sum = 0;
+    long sum = emptySum(first, salt);
     for (int word = first; word < first + SLOTS_IN_A_LINE; word++) {
       long slot = words.get(word);
-      sum += checkOf(slot, word, salt);
+      sum = sumWith(sum, slot);
       found = word == wanted ? slot : found;
     }
     requireChecksum(first, sum);
@@ -96,10 +101,10 @@ record SlotFile(LongBuffer words, long salt, int homeCount, long leastAddress, A
     int count = 0;
     for (int place = fromPlace - fromPlace % SLOTS_IN_A_LINE; place < endPlace; ) {
       int first = wordOf(place);
-      long sum = 0;
+      long sum = emptySum(first, salt);
       for (int word = first; word < first + SLOTS_IN_A_LINE; word++, place++) {
         long slot = words.get(word);
-        sum += checkOf(slot, word, salt);
+        sum = sumWith(sum, slot);
         if (place >= fromPlace && place < endPlace) {
           into[count] = slot;
           count += Long.signum(slot) & 1; // A branch would often be mispredicted.

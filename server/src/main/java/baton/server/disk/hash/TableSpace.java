@@ -6,7 +6,8 @@ import java.nio.file.Path;
 
 /** Shares some heap evenly among the tables, and gives them files. One thread at a time. */
 final class TableSpace {
-  private static final long USUAL_HEAP_BYTES = 64 << 20;
+  /** For each table, if all of them fit in a quarter of what they may take. */
+  private static final int USUAL_SLOTS = 32_768;
 
   /** The slot itself, and room for the one that it may outdate. */
   private static final int HEAP_BYTES_FOR_A_SLOT = 2 * Long.BYTES;
@@ -18,14 +19,12 @@ final class TableSpace {
   private static final int MOST_KEYS_FOR_A_SLOT = 16;
 
   private final Path folder;
-  private final long usualSlots;
   private final long mostSlots;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
   private int tableCount;
 
   TableSpace(Path folder, long mostHeapBytes) {
     this.folder = folder;
-    usualSlots = Math.min(USUAL_HEAP_BYTES, mostHeapBytes / 4) / HEAP_BYTES_FOR_A_SLOT;
     mostSlots = mostHeapBytes / HEAP_BYTES_FOR_A_SLOT;
   }
 
@@ -39,8 +38,9 @@ final class TableSpace {
 
   /** The most that a table of that size may have on the heap. */
   int recentSlotsFor(int keyCount) {
-    int wanted = keyCount / MOST_KEYS_FOR_A_SLOT;
-    long allowed = Math.clamp(wanted, usualSlots / tableCount, mostSlots / tableCount);
+    long share = mostSlots / tableCount;
+    long usual = Math.min(USUAL_SLOTS, share / 4);
+    long allowed = Math.clamp(keyCount / MOST_KEYS_FOR_A_SLOT, usual, share);
     return (int) Math.max(LEAST_SLOTS, allowed);
   }
 
