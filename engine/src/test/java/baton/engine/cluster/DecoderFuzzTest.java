@@ -54,7 +54,7 @@ class DecoderFuzzTest {
             ping,
             new Frame.Pong(ping, 8),
             new Frame.Join(3, new Newcomer(Samples.member(1), PARTITIONS, true), true),
-            new Frame.Suspect(3, 1, List.of(0, 2)),
+            new Frame.Suspect(3, 1, List.of(0, 2), true),
             new Frame.Copy(3, 4, PARTITIONS, List.of(new byte[9])),
             new Frame.Enter(Samples.roster(3, 2), Snapshot.first(9, 3)));
     fuzz(

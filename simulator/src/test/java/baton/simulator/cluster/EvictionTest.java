@@ -33,6 +33,17 @@ class EvictionTest extends ClusterFixture {
     assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
   }
 
+  @Test
+  void wholeRowsThatFallSilentWithTheirHubsGoTogether() {
+    settings.tuning.mostWorkersWithoutHubs = 1;
+    form(49);
+    cut(IntStream.range(0, 35).boxed().toList(), IntStream.range(35, 49).boxed().toList());
+    timeline.runUntil(() -> memberNames().size() == 35, 20 * SECOND);
+
+    assertThat(memberNames()).hasSize(35);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aOneWayCutBetweenTwoWorkersCostsOneOfThemAndDoesNotFlap(int worker) {

@@ -42,6 +42,13 @@ public final class Tree {
         .toList();
   }
 
+  /** The worker half-way round its column, which is likely to be on another host. */
+  public int oppositeOf(int worker) {
+    int column = worker % width;
+    int height = Math.ceilDiv(workerCount - column, width);
+    return (worker / width + height / 2) % height * width + column;
+  }
+
   /**
    * The worker that appends its pieces to the log. Every append is a sync on three brokers, so a
    * batch gets about as many as the square root of the number of workers.

@@ -8,6 +8,7 @@ import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
 import baton.engine.cluster.support.Jobs;
@@ -58,6 +59,7 @@ public final class Succession implements Links.Trouble {
   private long canvassedAt = NEVER;
 
   private Roster plan;
+  private boolean hasHeardSilence;
   private boolean knocked;
   private boolean claimed;
   private boolean claiming;
@@ -92,6 +94,10 @@ public final class Succession implements Links.Trouble {
         links.watch(siblings.get((siblings.indexOf(self) + 1) % siblings.size()));
       }
     }
+    // Behind a hub, only its own row speaks to a worker, and a row often goes all at once.
+    if (hasHubs() && tree.oppositeOf(self) != self) {
+      links.watch(tree.oppositeOf(self));
+    }
   }
 
   public boolean isTroubled() {
@@ -105,6 +111,7 @@ public final class Succession implements Links.Trouble {
     } else if (accused.add(worker)) {
       environment.notice(why, roster.member(worker).name());
       accusations.add(self, worker);
+      hasHeardSilence |= why == Notice.SUSPECTED_SILENT;
       alarm();
     }
   }
@@ -120,6 +127,7 @@ public final class Succession implements Links.Trouble {
   /** Another member's report, at the leader. */
   public void told(Frame.Suspect report) {
     report.accused().forEach(worker -> accusations.add(report.from(), worker));
+    hasHeardSilence |= report.hasHeardSilence();
     alarm();
   }
 
@@ -176,11 +184,19 @@ public final class Succession implements Links.Trouble {
     long margin = 2 * supporters - (neighbours.size() + 1);
     long delayMillis =
         STAGGER_MILLIS * Math.clamp(self - 1, 0, LAST_RANK) + (margin == 0 ? TIE_MILLIS : 0);
+    if (hasHeardSilence && hasHubs()) {
+      // Each other worker that fell silent with that one has few witnesses, who ping in their turn.
+      delayMillis += timeouts.heartbeatMillis() + Settings.TICK_MILLIS;
+    }
     if (margin >= 0 && environment.now() - canvassedAt >= delayMillis) {
       claim();
     } else if (margin < 0 && !knocked && environment.now() - canvassedAt >= TIE_MILLIS) {
       knock();
     }
+  }
+
+  private boolean hasHubs() {
+    return roster.size() > environment.settings.tuning.mostWorkersWithoutHubs;
   }
 
   /** The other side may be cut off from the log, so the wait for a sign of its life starts now. */
@@ -215,7 +231,7 @@ public final class Succession implements Links.Trouble {
     if (canvassedAt == NEVER && plan == null) {
       post.send(
           roster.member(Tree.LEADER),
-          new Frame.Suspect(roster.generation(), self, List.copyOf(accused)));
+          new Frame.Suspect(roster.generation(), self, List.copyOf(accused), hasHeardSilence));
     }
   }
 

@@ -46,7 +46,8 @@ public sealed interface Frame {
   record Stranger(long generation, int worker) implements Inner {}
 
   /** Asks the leader for a new generation, without the accused if there are any. */
-  record Suspect(long generation, int from, List<Integer> accused) implements Inner {}
+  record Suspect(long generation, int from, List<Integer> accused, boolean hasHeardSilence)
+      implements Inner {}
 
   /** A delta's changes to the partitions that a standby keeps for the sender. */
   record Copy(long generation, long number, BitSet partitions, List<byte[]> chunks)
