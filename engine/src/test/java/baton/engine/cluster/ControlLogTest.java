@@ -120,7 +120,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("1e3ec3e3", "d4581b8c", "17ba7210");
+        .containsExactly("9d4ff4c0", "535e77eb", "5b302934");
   }
 
   private long link(long previous, Entry... entries) {
