@@ -25,7 +25,8 @@ We did not try hubs below 257 workers.
 | only hubs draw the huddle plan; a serial collector; prefixes of 40% of the heap, which we did not keep | about 90,000 |
 | two ordinary workers among the small ones, and bids that say how much room a worker has | about 140,000 |
 | four with larger heaps, and 300,000 requests in flight | about 175,000 |
-| no arrays as long as the batch, and larger survivor spaces | about 190,000 |
+| no arrays as long as the batch, and larger survivor spaces | about 170,000, since the hot workers' own collections then showed |
+| the cures of d82c831 and 6b4c6e9 below, and 220,000 in flight | **202,636, audited**, against 406,038 from 128 workers: 49.9% |
 
 - **The plan** was 18% of an ordinary worker's profile, and the reports for it were sent to all 1,000. A hub now turns them into
   two bytes for each transaction, which the others read in place. Smaller clusters use the same code, with every worker a planner.
@@ -42,8 +43,8 @@ No answer was wrong in any of these, but three took the cluster out of service.
    they lay, which pinned every packet that it had passed on. It now copies them (d82c831).
 2. **Over a hundred workers died during an audit.** We had thrown the logs away, and guessed that hubs were flooded. So we bounded a hub's packets and
    reads and moved it off the row's scribe (6b4c6e9). That guess was wrong, or at least not the cause: it happened again, and this time we had
-   stacks. A scribe had died appending its row's large requests. Then came the planners, holding reports of millions of shared objects, which we put
-   down to requests that were sent again and ran beside their first copies. Both were old faults, which only a faster cluster had reached. A piece's bytes are now bounded by the size of its
+   stacks. A scribe had died appending its row's large requests. Then came the planners, while reading their reports. We think that requests which were
+   sent again ran beside their first copies, and so shared millions of objects. Both were old faults, which only a faster cluster had reached. A piece's bytes are now bounded by the size of its
    group, and a report that would overfill a planner gives up the prefix instead (056f2c2).
 3. **A lost machine took minutes to evict.** We destroyed one, and 150 s later the cluster had been through eight generations and did not serve. With
    hubs, only its own row speaks to a worker, and the row had gone too. In the simulator, 14 silent workers of 49 took ten generations.
