@@ -112,8 +112,8 @@ class Cluster:
         while time.monotonic() < deadline:
             for node in self.nodes:
                 if not node.is_alive() and (node.home / "pid").exists():
-                    last_words = f"{node.name} stopped: {node.since_start().strip().splitlines()[-1][:300]}"
-                    say(last_words) if node in may_stop else self.fail(last_words)
+                    report = say if node in may_stop or node.found_damage() else self.fail
+                    report(f"{node.name} stopped: {node.last_words()}")
                 node.start()
             if all(node.is_alive() and self.serves(node) for node in self.nodes):
                 return

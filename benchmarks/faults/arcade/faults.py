@@ -12,7 +12,7 @@ ALL = ([f"{fault}:{victim}" for fault, victim in zip(FOR_WORKERS, ["hot", "leade
        + [f"{fault}:log" for fault in FOR_LOGS]
        + "wipe:workers stale:workers flip:workers flip-live:workers full:workers clock:all full:logs cut:logs".split()
        + "zero:workers truncate:workers delete:workers skew:log skew:logs skew:leader clock-stale:all".split()
-       + "flip-index:worker zero-index:worker".split()
+       + "zero-live:workers flip-keys:workers".split()
        + "power:all power-wipe:all power-stale:all power-flip:all cut:minority deploy:worker deploy:worker".split())
 
 
@@ -93,9 +93,21 @@ class Faults:
         self.kill(victims)
         return victims
 
+    def zero_live(self, victims):
+        self.damage(victims, "zero")
+        time.sleep(20)
+        return victims
+
+    def flip_keys(self, victims):
+        for node in victims:
+            node.damage_keys(self.rng)
+        time.sleep(20)
+        return victims
+
     def flip_index(self, victims, how="flip"):
         """A worker has these files only once its keys outgrow a share of its heap, so use a small --heap."""
-        say(f"half of {sum(node.damage(self.rng, how, nameless=True) for node in victims)} index files are damaged")
+        files = sum(node.damage(self.rng, how, nameless=True) for node in victims)
+        (say if files else self.cluster.fail)(f"half of {files} index files are damaged")
         time.sleep(10)
         return victims
 

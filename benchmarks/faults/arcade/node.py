@@ -6,6 +6,7 @@ As a command it serves runs on several hosts, where the network, the power and t
 import argparse
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -23,7 +24,7 @@ class Node:
         self.name, self.address, self.logs, self.kit, self.flags = name, address, logs, kit, list(flags)
         self.home, self.disk, self.data = home, disk, disk / "data"
         self.output, self.is_log = home / "output.txt", name.startswith("log")
-        self.heap, self.group = "1g", None
+        self.heap, self.group, self.was_damaged = "1g", None, False
         home.mkdir(parents=True, exist_ok=True)
         if not (home / "clock").exists():
             (home / "clock").write_bytes(bytes(8))
@@ -57,6 +58,13 @@ class Node:
 
     def since_start(self):
         return self.output.read_text(errors="replace").rpartition("==== started")[2]
+
+    def last_words(self):
+        return [line for line in self.since_start().splitlines() if line[:1].strip()][-1][:300]
+
+    def found_damage(self):
+        """This may be long after the fault."""
+        return self.was_damaged and "is damaged" in self.since_start()
 
     def pid(self):
         return int((self.home / "pid").read_text())
@@ -127,6 +135,7 @@ class Node:
 
     def damage(self, rng=random, how="flip", nameless=False):
         """Strikes about half of the files, in the part that has been written."""
+        self.was_damaged = True
         files = self.nameless_files() if nameless else self.files()
         for file in rng.sample(files, (len(files) + 1) // 2):
             with suppress(OSError, ValueError), open(file, "r+b", buffering=0) as content:
@@ -142,6 +151,14 @@ class Node:
                     os.pwrite(content.fileno(), new, at)
                 os.fsync(content.fileno())
         return len(files)
+
+    def damage_keys(self, rng):
+        """A store that compares keys before it checks them would take these entries for missing."""
+        self.was_damaged = True
+        for file in self.files():
+            with suppress(OSError, ValueError), open(file, "r+b", buffering=0) as content:
+                for at in rng.sample([key.start() for key in re.finditer(rb"p\d+\.0", content.read())], 200):
+                    os.pwrite(content.fileno(), b"P", at)
 
 
 if __name__ == "__main__":

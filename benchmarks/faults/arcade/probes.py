@@ -152,8 +152,8 @@ class Probes:
         self.expect(claim, seen.returncode == 0 if is_allowed else is_refused, seen.stdout + seen.stderr)
 
     def upgrades(self):
-        def expect_memo(claim, text):
-            seen = self.call("call/Memo/old/read", "[]")
+        def expect_memo(claim, text, key="old"):
+            seen = self.call(f"call/Memo/{key}/read", "[]")
             self.expect(claim, seen[1].get("result") == text, seen)
         self.deploy("a new class", True, "int a = 5; long b = 6", "a")
         self.call("call/Memo/make", '["old"]')
@@ -164,8 +164,12 @@ class Probes:
         expect_memo("the deploy outlives the workers' disks, and a new field is null", "5null")
         self.deploy("@Renamed has to stay", False, "int c; String d", "c")
         self.deploy("a removed field with another type", False, '@Renamed("a") int c; String b', "b")
-        self.deploy("a removed field with its own type", True, '@Renamed("a") int c; long b', "b")
-        expect_memo("which still has its value", "6")
+        self.deploy("a removed field with its own type", True, '@Renamed("a") int c; long b = 8', "b")
+        expect_memo("which starts at zero again", "0")
+        self.call("call/Memo/make", '["young"]')
+        self.restart(lambda node: node.is_log or node.wipe())
+        expect_memo("and stays so after a cold start", "0")
+        expect_memo("but keeps what is stored in it afterwards", "8", "young")
 
     def backup(self):
         audit = self.call("call/Machine/m0/audit", "[]", "before")
