@@ -33,6 +33,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [The stalls on 128 machines, and going round them](stalled-paths.md)
 - [A thousand workers on sixteen machines](thousand-workers.md)
 - [The state store](state-store.md)
+- [Flat memory](flat-memory.md)
 - [Between workers](transport.md)
 - [The load driver, and an audit that scales](load-driver.md)
 

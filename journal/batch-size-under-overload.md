@@ -56,3 +56,46 @@ on writing them again. It now keeps each body, which changes nothing that is sen
 
 Not done: dropping queued requests whose client has hung up, since a client that has only closed its
 sending side still wants its reply.
+
+## The third look: two rates that fell past their peaks
+
+`tpcc` fell from 52,000 to 45,000 a second, and `uniform` from 173,000 to 127,000. We suspected the caches, the young
+generation and refusals. It was none of those: both showed in counts, from a line printed for each prefix.
+
+### Repair grows with the square
+
+A late visit undoes all the later ones on its object. Counted on 16 simulated workers, with repair late:
+
+| `tpcc` in a batch | 1,000 | 2,000 | 4,000 | 8,000 | 16,000 | 32,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| visits for each | 20 | 23 | 27 | 37 | 49 | 80 |
+| work on the critical path for each | 8.6 | 9.4 | 12.1 | 16.9 | 20.8 | 27.5 |
+
+So a backlog made batches slower, and itself longer. At worst repair overran its budget, and the batches huddled on one worker.
+
+| option | |
+| --- | --- |
+| Split the batch into prefixes | Built, and no gain: the path was 22 at 3,750. A prefix is a few workers' pieces, so those few start all of it. |
+| Limit the batch, by the chooser's costs | Built: a path of 17 against 55 on six workers. But that model takes a round for 0.3 ms, and would shrink batches on a slow network too. |
+| **Limit the batch, by counted work and measured time** (`SizeLadder`, 4924284) | Only the leader needs the answer, so it may use a clock. |
+
+The limit doubles until a rung is dearer in both, and applies only while the favourite policy repairs. Four workers on eight busy
+cores, in turn, committed a second ([output](../docs/results/one-host/past-the-peak.txt)):
+
+| offered | 20,000 | 30,000 | 80,000 |
+| --- | --- | --- | --- |
+| before | 19,915; 19,945 | 29,667; 20,325 | **20,481; 13,492** |
+| after | 19,931; 19,990 | 29,716; 26,500 | **39,483; 28,525** |
+
+`chains` and `transfers`, whose work grows in line, kept their batches of about 14,000. It was not timed on the quiet host, or on
+separate machines.
+
+### A trial taught the wrong shortcut
+
+The run in which `uniform` fell sent 745 bytes a request instead of 319, which is what a guess without its shortcut sends. A trial
+of repair on part of a large batch soon overruns and huddles, and `Horizon` took that for a full guess. Repair comes to objects in
+other rounds, so a good shortcut gave way to one that fails, for up to 128 batches. In six simulated runs that happened twice (11.2 and
+9.1 rounds a batch, with 688 and 547 bytes). Now a prefix that began with repair teaches it nothing, and the same six took 7.0 rounds.
+We never caught the fall again on a real cluster, so this fits the numbers but is not proved to be that run's cause.
+
+Our first guess was that repair had won its trial. But that sends 1,257 bytes, in 32 rounds.

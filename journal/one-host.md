@@ -55,7 +55,7 @@ the rest to be cold caches and shared cores, which these machines give us no cou
 ## Other misses
 
 - A light load is still dear: 6.5 cores at 1,000 requests a second on 12 cold workers, and 1.5 on six warm ones.
-- Past their peaks `tpcc` falls by 14% and `uniform` by 27%, with more rounds in a batch. We did not find out why.
+- Past their peaks `tpcc` falls by 14% and `uniform` by 27%, with more rounds in a batch. [We found out why later](batch-size-under-overload.md#the-third-look-two-rates-that-fell-past-their-peaks).
 - There was no time to run 8929541 beside the final commit, or most profiles on the quiet host.
 
 ## Wrong guesses and failures

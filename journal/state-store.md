@@ -44,10 +44,9 @@ a slot. It can be this simple because the disk is only a cache: damage is answer
 folder, and the tables are never saved. It gives up three things:
 
 - A start reads every entry to rebuild the tables, where RocksDB opens at once.
-- The tables take 11 to 21 bytes for each key, request IDs included. Past a quarter of the heap they
-  move to mapped files, so the heap stays flat, but once they outgrow the page cache each write will
-  be a random disk access. RocksDB's filters take about a tenth of that. We did not measure either
-  with more keys than memory.
+- The tables take 14 bytes for each key, request IDs included, and want to be in the page cache. (At first they were on the
+  heap: see [flat memory](flat-memory.md).) RocksDB's filters take about a tenth of that. We did not measure either with more
+  keys than memory.
 - Its files may be twice the size of the live data.
 
 `rocksdb` has bloom filters, leveled compaction, no compression and no write-ahead log.

@@ -10,7 +10,7 @@ public enum Disks {
   /** Sorted. It opens at once, and copes with far more keys than memory could index. */
   ROCKSDB,
 
-  /** Far cheaper to read and write, while the system can cache 12 bytes for each key. */
+  /** Far cheaper to read and write, while the system can cache 14 bytes for each key. */
   HASH;
 
   /** {@code memoryBytes} is what it may keep for itself, besides the system's page cache. */
