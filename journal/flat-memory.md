@@ -10,7 +10,7 @@ moved to mapped files that were changed in place, so the obvious fix was to star
 
 A scratch program held 16 million keys in 512 partitions. One thread wrote 100,000 a second while another read, and every
 few seconds the tables' files were written back, as Linux does every 30 s. These are nanoseconds of CPU for each key,
-over two or more runs in turn, on a busy host. The program is not kept.
+in turn with the first row and on a busy host. The fourth row is one run, and the others two or more. The program is not kept.
 
 | tables | a read | a read during write-back: median, p99 | a write |
 | --- | --- | --- | --- |
