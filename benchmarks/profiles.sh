@@ -14,7 +14,7 @@ down() {
 
 up() {
   down
-  bin/baton cluster up "examples/$1/src/main/java" --workers "${WORKERS:-16}" \
+  bin/baton cluster up "examples/$1/src/main/java" --workers "${WORKERS:-10}" \
     --dir "$scratch/cluster" --port "${PORT:-9000}" >/dev/null
 }
 

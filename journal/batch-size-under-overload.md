@@ -99,3 +99,15 @@ other rounds, so a good shortcut gave way to one that fails, for up to 128 batch
 We never caught the fall again on a real cluster, so this fits the numbers but is not proved to be that run's cause.
 
 Our first guess was that repair had won its trial. But that sends 1,257 bytes, in 32 rounds.
+
+## Checkout, on a quiet host at last
+
+One run at scale 1 stayed overloaded for its whole minute, with full batches, and we suspected again that those are slower. So the limit
+changed every 2.5 s within one overloaded run, at scale 0.5 (scratch code, at about 6a9b7ff, unaudited). In µs for each request:
+
+| batches of about | 7,000 | 11,000 | 17,000 | 32,000 |
+| --- | --- | --- | --- | --- |
+| 10 workers | 4.60 | 4.40 | 4.18 | 4.04 |
+| 11 workers | 5.66 | 4.94 | 4.78 | 4.46 |
+
+The guess was wrong again: for huddled traffic, larger is cheaper. That host was simply slower, at 4.85 µs.

@@ -119,6 +119,10 @@ and that is what limits the main job. It makes the best policy for `tpcc` 3.5 ti
 like `user.123` would have all of them on one worker, and no rule that is stored can be changed later. A hint that the
 programmer gives would avoid that last fault; it was not built.
 
+Much later we timed the two in turn, three short runs each ([output](../docs/results/scheduling/placement-timed.txt)). Checkout sold
+178, 168 and 229 thousand a second with lending, and 163, 208 and 194 with placement, which is no difference that those runs can show.
+`tpcc` did 30, 47 and 50 thousand against 17, 20 and 44.
+
 ## Our wrong guesses
 
 1. *"A huddled checkout will cost the hot worker 8 µs."* It cost about 15. Eight four-core machines sold 99,679/s at
