@@ -48,15 +48,31 @@ through their views. Another 36 programs tried to smuggle a mutable object past 
 ## Left as it is
 
 These differ from the plain run, but not between workers, and are [documented](../docs/programming-model.md#time-chance-and-the-machine).
-Java's own specification leaves all but the last two open.
+Java's own specification leaves them open.
 
 - `Math.pow` and `Math.exp` differ in the last digit, since we use `StrictMath`. The JVM's own may differ between processors.
 - How often a comparator, a `peek` before `count()`, or an overridden `get` beneath a view is called.
 - A key that changes while it is in a table or a tree, `equals` without `hashCode`, and an entry that is read after its map has changed.
 - How far a `forEach` or `replaceAll` gets before it throws, if its function adds to the collection.
 - Whether two evaluations of a lambda that captures nothing are one object.
-- An array, a `Pattern`, a bare `Object` or a JDK exception is not found as its own copy by `List.of(..).contains`, `Optional.equals` or `distinct()`.
-  Mending that would put a test in every such call.
-- A copy of an exception that was made with a null cause can still be given one.
 
 These abort, although they never change: a `DateTimeFormatter`, a `TemporalAdjuster` or a `Date` that is passed and is not a constant.
+
+## Two more, which Java does not leave open
+
+These were at first left too, and said to be the same on every worker. Both cases below fail on a build from before the fix. No speed was measured.
+The compiled jars of `chains`, `kestrel`, `loops`, `tpcc` and `transfers` are the same, byte for byte.
+
+**A bare object differed from its copy wherever the JDK called `equals`** (`values/copies-inside-the-jdk`). That is an array, a `Pattern`, a bare `Object`
+or a JDK exception. Writing the case showed that the list was longer than we had said: `Map.equals`, `values().contains` and `Arrays.equals` were on it too.
+
+- `equals` of the JDK's containers, the helpers of `Collections` and `Arrays`, and `distinct()` now give Java's answer: see `Equality` and `Copies`.
+- A search of one of the JDK's own collections aborts if it might meet a copy. Giving Java's answer would have meant rewriting every `contains` and
+  `indexOf`, while the meter already sees those calls. It aborts even if the very object is there, since only marks are known to be alike on every worker.
+  Look-ups in sets and maps are watched only in a program that makes a singleton, or extends `AbstractSet` or `AbstractMap`.
+- Still wrong: the `equals` that an application's class inherits from `AbstractList` and its like, and its bulk searches for another such class's elements.
+
+**A copy of an exception that was given a null cause could be given another** (`values/null-causes`). Here the claim was false: an exception that was
+only held across a call **refused a cause on one worker, and took it on two**. The JDK does not say whether a cause is null or not yet given. Asking
+`initCause(itself)` would tell, but it makes an exception for each one that is sent, and runs the application's `toString`. So a program that calls `initCause`
+notes each null cause as it is given, and the note travels with the copies. Other programs are compiled as before.

@@ -16,6 +16,7 @@ import baton.compiler.entities.BindApi;
 import baton.compiler.entities.Gates;
 import baton.compiler.entities.MarkConstants;
 import baton.compiler.exceptions.CheapExceptions;
+import baton.compiler.exceptions.GivenCauses;
 import baton.compiler.exceptions.QuietExceptions;
 import baton.compiler.exceptions.SteadyExceptions;
 import baton.compiler.explain.Explanation;
@@ -106,6 +107,7 @@ public final class Compiler {
 
     // These come after splitting, so that they reach the later steps as well.
     QuietExceptions.note(application);
+    GivenCauses.note(application);
     replaceTheJdk(holdsBuilders);
     trackState(new StateClasses(application, freeRecords));
 

@@ -11,6 +11,7 @@ import baton.compiler.code.Types;
 import baton.steps.jdk.Collecting;
 import baton.steps.jdk.Composing;
 import baton.steps.jdk.Defaults;
+import baton.steps.jdk.Equality;
 import baton.steps.jdk.Exceptions;
 import baton.steps.jdk.Factories;
 import baton.steps.jdk.Hashes;
@@ -126,6 +127,7 @@ public final class RedirectCalls {
     Stream.of(
             Hashes.class,
             Sameness.class,
+            Equality.class,
             Factories.class,
             Collecting.class,
             Composing.class,

@@ -9,6 +9,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.MemberTable;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
 import baton.compiler.code.Types;
 import baton.compiler.meter.Cost.Term;
 import baton.compiler.meter.Site.Scratch;
@@ -31,6 +32,7 @@ final class CallMeter {
       new MemberTable<>(CallMeter.class, "costs.txt", Cost::parse);
   private static final Cost STREAM_SOURCE = Cost.parse("result=MeteredStreams.source(result)");
   private static final Cost FREE = Cost.parse("");
+  private static final Cost WATCHED = Cost.parse("Copies.searched(this,0)");
   private static final Charge LINK = Charge.named("Chains.link", 2);
   private static final Charge PRINTED = Charge.named("Nesting.printed", 1);
   private static final Charge DEEP = Charge.named("Nesting.deep", 1);
@@ -42,16 +44,35 @@ final class CallMeter {
       Pattern.compile(
           "java/util/(function/.*|Iterator|Spliterator|Enumeration|stream/(BaseStream|Collector|Gatherer))");
 
+  private static final Pattern MAKES_A_TABLE =
+      Pattern.compile("java/util/(Collections\\.singleton(Map)?|Abstract(Set|Map)\\.<init>)");
+
   /** Up to this many strings are joined first and paid for afterwards, which is cheaper. */
   private static final int FEW_STRINGS = 6;
 
   private final Application application;
   private final Hierarchy hierarchy;
+  private final boolean watchesTables;
   private final Map<String, Optional<Cost>> known = new HashMap<>();
 
   CallMeter(Application application) {
     this.application = application;
     this.hierarchy = application.hierarchy();
+    this.watchesTables = hasTablesOfTheJdk();
+  }
+
+  /** Whether some set or map may be searched by the JDK's own code, and not by a stand-in's. */
+  private boolean hasTablesOfTheJdk() {
+    return application.methods().stream()
+        .flatMap(method -> Instructions.calls(method.node()).stream())
+        .anyMatch(call -> MAKES_A_TABLE.matcher(call.owner + "." + call.name).matches());
+  }
+
+  private boolean searchesTable(MethodInsnNode call) {
+    return call.getOpcode() != INVOKESTATIC
+        && call.name.matches("get|getOrDefault|contains(Key|Value)?|remove")
+        && (hierarchy.isSubtype(call.owner, "java/util/Set")
+            || hierarchy.isSubtype(call.owner, "java/util/Map"));
   }
 
   void meter(Site site, MethodInsnNode call) {
@@ -112,6 +133,7 @@ final class CallMeter {
             .orElse(isStreamSource ? STREAM_SOURCE : FREE);
     List<Term> terms = new ArrayList<>(listed.terms());
     terms.addAll(isLink(result) ? linksOf(call) : List.of());
+    terms.addAll(watchesTables && searchesTable(call) ? WATCHED.terms() : List.of());
     return terms.isEmpty() && listed.instead() == null
         ? Optional.empty()
         : Optional.of(new Cost(listed.instead(), terms));

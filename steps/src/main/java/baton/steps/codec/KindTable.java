@@ -151,6 +151,10 @@ public final class KindTable {
     return constant != null ? constant : BuiltIns.familyOf(value);
   }
 
+  public boolean isConstant(Object value) {
+    return constants.containsKey(value);
+  }
+
   Kind constantFor(Object value) {
     return constants.get(value);
   }

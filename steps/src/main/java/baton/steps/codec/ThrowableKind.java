@@ -1,6 +1,7 @@
 package baton.steps.codec;
 
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.journal.NullCauses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
@@ -83,7 +84,8 @@ final class ThrowableKind extends Kind {
   static void writeLinks(ValueWriter out, Throwable thrown) {
     out.writeValue(thrown instanceof CodedThrowable own ? own.batonCause() : thrown.getCause());
     Throwable[] suppressed = thrown.getSuppressed();
-    out.writeInt(suppressed.length);
+    // A negative count says that the cause is null for good.
+    out.writeInt(NullCauses.has(thrown) ? ~suppressed.length : suppressed.length);
     for (Throwable each : suppressed) {
       out.writeValue(each);
     }
@@ -96,7 +98,12 @@ final class ThrowableKind extends Kind {
     } else if (cause != null && thrown.getCause() == null) {
       var _ = takesCause(thrown, cause);
     }
-    for (int left = in.readInt(); left > 0; left--) {
+    int count = in.readInt();
+    if (count < 0) {
+      var _ = takesCause(thrown, null);
+      NullCauses.causeGiven(thrown);
+    }
+    for (int left = count < 0 ? ~count : count; left > 0; left--) {
       thrown.addSuppressed(in.read());
     }
   }

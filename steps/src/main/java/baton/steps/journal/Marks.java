@@ -97,7 +97,8 @@ public final class Marks {
     return mixed ^ (mixed >>> 32);
   }
 
-  private static final class Key extends WeakReference<Object> {
+  /** Holds an object weakly, by its identity. */
+  static final class Key extends WeakReference<Object> {
     private final int hash;
 
     Key(Object value, ReferenceQueue<Object> queue) {

@@ -81,7 +81,7 @@ public final class Nesting {
     new Nesting(meter, Purpose.PRINT, true).elements(array, 0);
   }
 
-  private static boolean isFlat(Object value) {
+  static boolean isFlat(Object value) {
     return value == null
         || value instanceof String
         || value instanceof Integer
@@ -123,7 +123,7 @@ public final class Nesting {
     }
   }
 
-  private Iterable<?> parts(Object value) {
+  static Iterable<?> parts(Object value) {
     if (!LibrarySizes.isLibrary(value)) {
       return List.of();
     }

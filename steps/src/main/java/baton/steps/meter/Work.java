@@ -62,10 +62,17 @@ public final class Work {
       meter.spendTicks(count(container) * TICKS_PER_COMPARISON);
     }
     Nesting.deep(element, meter);
+    Copies.searched(container, element);
   }
 
   /** Looking for each element of one collection in another. */
   public static void probes(Object elements, Object searched, Meter meter) {
+    pairs(elements, searched, meter);
+    Copies.probed(elements, searched);
+  }
+
+  /** The comparisons of {@link #probes}, for a search that knows a copy when it sees one. */
+  public static void pairs(Object elements, Object searched, Meter meter) {
     long comparisons = searched instanceof Set ? 1 : Math.max(count(searched), 1);
     meter.spendTicks(times(count(elements), comparisons * TICKS_PER_COMPARISON));
   }

@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.steps.jdk.Equality;
 import baton.steps.values.Identity;
 import java.util.SequencedCollection;
 
@@ -16,6 +17,16 @@ final class MapValues<K, V> extends MapView<K, V, V> implements SequencedCollect
   @Override
   V elementOf(Node<K, V> node) {
     return node.value;
+  }
+
+  @Override
+  public boolean contains(Object value) {
+    return super.contains(Equality.probe(value));
+  }
+
+  @Override
+  public boolean remove(Object value) {
+    return super.remove(Equality.probe(value));
   }
 
   @Override

@@ -5,6 +5,7 @@ import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Tracked;
+import baton.steps.meter.Copies;
 import baton.steps.values.Identity;
 import java.util.AbstractCollection;
 import java.util.AbstractMap.SimpleImmutableEntry;
@@ -64,6 +65,7 @@ public class ReadOnlyCollection<E> extends AbstractCollection<E>
 
   @Override
   public boolean contains(Object element) {
+    Copies.searched(backing, element);
     return backing.contains(style == Style.IMMUTABLE ? Objects.requireNonNull(element) : element);
   }
 

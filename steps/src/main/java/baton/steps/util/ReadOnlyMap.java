@@ -3,6 +3,7 @@ package baton.steps.util;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Barriers;
+import baton.steps.meter.Copies;
 import baton.steps.util.ReadOnlyCollection.Style;
 import java.util.Collection;
 import java.util.Iterator;
@@ -81,6 +82,7 @@ public final class ReadOnlyMap<K, V> extends TrackedMap<K, V> implements Sequenc
   }
 
   private Object checked(Object part) {
+    Copies.searched(backing, part);
     return immutable ? Objects.requireNonNull(part) : part;
   }
 

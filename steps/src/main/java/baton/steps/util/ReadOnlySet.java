@@ -1,6 +1,7 @@
 package baton.steps.util;
 
 import baton.steps.jdk.Hashes;
+import baton.steps.values.Identity;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.Spliterator;
@@ -29,7 +30,7 @@ public final class ReadOnlySet<E> extends ReadOnlyCollection<E> implements Seque
 
   @Override
   public boolean equals(Object other) {
-    return other == this || backing.equals(other);
+    return other == this || Identity.equal(backing, other);
   }
 
   @Override

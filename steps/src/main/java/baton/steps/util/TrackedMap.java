@@ -1,6 +1,7 @@
 package baton.steps.util;
 
 import baton.steps.codec.Coded;
+import baton.steps.jdk.Equality;
 import baton.steps.jdk.Hashes;
 import baton.steps.journal.Tracked;
 import baton.steps.values.Identity;
@@ -325,7 +326,7 @@ public abstract class TrackedMap<K, V> extends AbstractMap<K, V> implements Trac
 
   @Override
   public boolean equals(Object other) {
-    return super.equals(other);
+    return Equality.maps(this, other);
   }
 
   @Override

@@ -3,6 +3,7 @@ package baton.steps.values;
 import baton.Entity;
 import baton.steps.Context;
 import baton.steps.codec.Sizes;
+import baton.steps.jdk.Equality;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
@@ -58,8 +59,15 @@ public final class Identity {
     } else if (first == null) {
       return second == null;
     }
-    boolean comparesByIdentity = !(first instanceof Tracked) && hasIdentity(first);
-    return comparesByIdentity ? same(first, second) : first.equals(second);
+    if (first instanceof Tracked || first instanceof Number) {
+      return first.equals(second);
+    }
+    return hasIdentity(first) ? same(first, second) : Equality.ofValues(first, second);
+  }
+
+  /** Whether it has an identity, but no {@code equals} that knows its copies. */
+  public static boolean isBare(Object value) {
+    return !(value instanceof Tracked) && hasIdentity(value);
   }
 
   private static boolean hasIdentity(Object value) {

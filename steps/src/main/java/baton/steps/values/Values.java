@@ -31,6 +31,7 @@ public final class Values {
   private final Journal journal;
   private final Additions additions;
   private final ByteWriter stateBytes = new ByteWriter(4096);
+  private KindTable kinds;
   private ValueWriter messageWriter;
   private ValueReader messageReader;
   private ValueWriter stateWriter;
@@ -47,12 +48,17 @@ public final class Values {
 
   /** Must come before anything else. */
   public void open(KindTable kinds) {
+    this.kinds = kinds;
     messageWriter = new ValueWriter(kinds);
     messageReader = new ValueReader(kinds, context);
     stateWriter = new ValueWriter(kinds);
     stateReader = new ValueReader(kinds, context);
     keeper = new Keeper(context, kinds);
     crossing = new Crossing(context, kinds, keeper, moves);
+  }
+
+  public boolean isConstant(Object value) {
+    return kinds != null && kinds.isConstant(value);
   }
 
   public void beginVisit(Facts facts) {

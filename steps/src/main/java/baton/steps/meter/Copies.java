@@ -1,0 +1,130 @@
+package baton.steps.meter;
+
+import baton.steps.Context;
+import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
+import baton.steps.values.Identity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Watches the JDK's own searches, to which a {@linkplain Identity#isBare bare} object differs from
+ * its copy. It goes by marks, and never by which of the two it holds, so every worker agrees.
+ */
+public final class Copies {
+  private static final ClassValue<Boolean> JDK_SEARCHES =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return Arrays.stream(type.getMethods())
+              .filter(method -> method.getName().matches("contains(Key|Value)?|get"))
+              .filter(
+                  method ->
+                      Arrays.equals(method.getParameterTypes(), new Class<?>[] {Object.class}))
+              .anyMatch(method -> isOfTheJdk(method.getDeclaringClass()));
+        }
+      };
+
+  private Copies() {}
+
+  /**
+   * Before a collection or a map is searched. Aborts if the JDK might pass over a copy of what is
+   * wanted.
+   */
+  public static void searched(Object collection, Object wanted) {
+    if (collection == null
+        || Nesting.isFlat(wanted)
+        || wanted instanceof Tracked
+        || !JDK_SEARCHES.get(collection.getClass())) {
+      return;
+    }
+    List<Long> names = new ArrayList<>();
+    for (Object bare : bareIn(wanted, false)) {
+      if (hasPassed(bare)) {
+        names.add(Marks.of(bare));
+      }
+    }
+    if (!names.isEmpty()
+        && (!LibrarySizes.isLibrary(collection)
+            || bareIn(collection, true).stream()
+                .map(Marks::of)
+                .anyMatch(Set.copyOf(names)::contains))) {
+      throw Context.current()
+          .meter
+          .unsupported(
+              "a search of one of the JDK's own collections for an array, a Pattern, a bare Object"
+                  + " or a JDK exception that has passed between entities. Search an ArrayList or a HashMap");
+    }
+  }
+
+  /** Before a collection is searched for each element of another. */
+  public static void probed(Object elements, Object collection) {
+    if (elements instanceof Collection<?> wanted
+        && collection != null
+        && JDK_SEARCHES.get(collection.getClass())
+        && LibrarySizes.isLibrary(wanted)) {
+      wanted.forEach(each -> searched(collection, each));
+    }
+  }
+
+  /** Before {@code distinct}: drops the repeats that it would take for new. */
+  public static Object distinct(Object stream) {
+    if (!(stream instanceof Stream<?> objects)) {
+      return stream;
+    }
+    List<Object> earlier = new ArrayList<>();
+    return objects.filter(each -> bareIn(each, false).isEmpty() || isNew(each, earlier));
+  }
+
+  private static boolean isNew(Object element, List<Object> earlier) {
+    if (bareIn(element, false).stream().anyMatch(Copies::hasPassed)) {
+      for (Object other : earlier) {
+        Context.current().meter.spendTicks(1);
+        if (Identity.equal(element, other)) {
+          return false;
+        }
+      }
+    }
+    return earlier.add(element);
+  }
+
+  /**
+   * Stand-ins compare their own parts rightly, so they matter only on the side that is searched.
+   */
+  private static List<Object> bareIn(Object value, boolean entersStandIns) {
+    if (Nesting.isFlat(value) || (value instanceof Tracked && !entersStandIns)) {
+      return List.of();
+    }
+    List<Object> found = new ArrayList<>();
+    collect(value, entersStandIns, 0, found);
+    return found;
+  }
+
+  private static void collect(Object value, boolean entersStandIns, int depth, List<Object> found) {
+    if (Nesting.isFlat(value)) {
+      return;
+    } else if (Identity.isBare(value)) {
+      found.add(value);
+    } else if (entersStandIns || isOfTheJdk(value.getClass())) {
+      for (Object part : Nesting.parts(value)) {
+        Meter meter = Context.current().meter;
+        meter.spendTicks(Meter.TICKS_PER_TURN);
+        meter.noteChain(depth);
+        collect(part, entersStandIns, depth + 1, found);
+      }
+    }
+  }
+
+  /** A constant is frozen too, but is never copied. */
+  private static boolean hasPassed(Object bare) {
+    return Marks.isFrozen(Marks.of(bare)) && !Context.current().values.isConstant(bare);
+  }
+
+  private static boolean isOfTheJdk(Class<?> type) {
+    return type.getClassLoader() == null;
+  }
+}
