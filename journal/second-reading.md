@@ -69,10 +69,29 @@ or a JDK exception. Writing the case showed that the list was longer than we had
 - `equals` of the JDK's containers, the helpers of `Collections` and `Arrays`, and `distinct()` now give Java's answer: see `Equality` and `Copies`.
 - A search of one of the JDK's own collections aborts if it might meet a copy. Giving Java's answer would have meant rewriting every `contains` and
   `indexOf`, while the meter already sees those calls. It aborts even if the very object is there, since only marks are known to be alike on every worker.
-  Look-ups in sets and maps are watched only in a program that makes a singleton, or extends `AbstractSet` or `AbstractMap`.
-- Still wrong: the `equals` that an application's class inherits from `AbstractList` and its like, and its bulk searches for another such class's elements.
+  Look-ups in sets and maps were watched only in a program that makes a singleton, or extends `AbstractSet` or `AbstractMap`.
 
 **A copy of an exception that was given a null cause could be given another** (`values/null-causes`). Here the claim was false: an exception that was
 only held across a call **refused a cause on one worker, and took it on two**. The JDK does not say whether a cause is null or not yet given. Asking
 `initCause(itself)` would tell, but it makes an exception for each one that is sent, and runs the application's `toString`. So a program that calls `initCause`
 notes each null cause as it is given, and the note travels with the copies. Other programs are compiled as before.
+
+## What those two fixes missed
+
+Three gaps were left, two of them known only from reading. Each case below failed on the build before. The five examples' jars are again the same, byte for byte.
+No speed was measured.
+
+| gap | before | now | case |
+| --- | --- | --- | --- |
+| What a class inherits from `AbstractList`, `AbstractSet` or `AbstractMap` | `equals` was false for a copy. So was a look-up of such a collection in a `HashSet`, which we had not expected: `hashCode` is inherited too | Java's answer, from the overrides that `InheritedSearches` adds. A search that ends in one of the JDK's own collections aborts | `values/copies-in-own-collections` |
+| `initCause(null)`, where some subclass overrides it | refused a second cause on one worker, and took it on two | the receiver's class is asked when the call runs | `values/null-causes-overridden` |
+| A singleton that only an earlier version made | `contains` was false for its own element | aborts, as it did in the earlier version | `UpgradeTest` |
+
+For the last, watching every look-up would have cost every program, and refusing the upgrade would have stopped anyone who merely drops a `Collections.singleton`.
+Neither was built. `JdkTables` instead watches a program that has a field whose declared type could hold a singleton of a bare object. It trusts the type arguments,
+so an unchecked cast can hide one from it.
+
+Still wrong:
+
+- `super.initCause` on a stored exception is neither refused nor undone. This was reproduced. `super.addSuppressed` reads the same.
+- From reading only: a map class gets no override of `remove(key, value)` or `replace(key, old, new)` if that would hide a default method of the application's from a subclass.

@@ -23,6 +23,7 @@ import baton.compiler.explain.Explanation;
 import baton.compiler.fuse.FuseLookups;
 import baton.compiler.jdk.Builders;
 import baton.compiler.jdk.HideStandIns;
+import baton.compiler.jdk.InheritedSearches;
 import baton.compiler.jdk.RecordMethods;
 import baton.compiler.jdk.RedirectCalls;
 import baton.compiler.jdk.RenameLibrary;
@@ -150,6 +151,7 @@ public final class Compiler {
     RecordMethods.expand(application);
     RenameLibrary.run(application, holdsBuilders);
     RedirectCalls.run(application);
+    InheritedSearches.run(application);
   }
 
   private static void trackState(StateClasses classes) {

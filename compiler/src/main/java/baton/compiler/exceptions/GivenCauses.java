@@ -1,6 +1,7 @@
 package baton.compiler.exceptions;
 
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.NEW;
 
@@ -9,6 +10,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import baton.steps.jdk.Exceptions;
 import baton.steps.journal.NullCauses;
 import java.util.Arrays;
 import org.objectweb.asm.Type;
@@ -52,6 +54,9 @@ public final class GivenCauses {
           Code code = constructsThis ? new Code().self() : new Code().op(DUP);
           method.instructions.insert(
               call, code.call(NullCauses.class, "causeGiven").instructions());
+        } else if (reachesTheJdk(call)) {
+          Code code = new Code().op(DUP2).call(Exceptions.class, "beforeInitCause");
+          method.instructions.insertBefore(call, code.instructions());
         }
       }
     }
@@ -66,10 +71,16 @@ public final class GivenCauses {
               .anyMatch(
                   type -> type.getSort() == Type.OBJECT && isThrowable(type.getInternalName()));
     }
-    return call.name.equals(INIT_CAUSE)
-        && hierarchy.resolve(call) instanceof Method target
-        && !application.contains(target.owner().name)
+    return reachesTheJdk(call)
         && (call.getOpcode() == INVOKESPECIAL || hierarchy.targets(call).isEmpty());
+  }
+
+  /** Whether this is the JDK's {@code initCause}, unless the receiver's class overrides it. */
+  private boolean reachesTheJdk(MethodInsnNode call) {
+    return call.name.equals(INIT_CAUSE)
+        && isThrowable(call.owner)
+        && hierarchy.resolve(call) instanceof Method target
+        && !application.contains(target.owner().name);
   }
 
   private boolean isThrowable(String type) {

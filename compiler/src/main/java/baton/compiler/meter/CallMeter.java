@@ -9,7 +9,6 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.MemberTable;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
-import baton.compiler.code.Instructions;
 import baton.compiler.code.Types;
 import baton.compiler.meter.Cost.Term;
 import baton.compiler.meter.Site.Scratch;
@@ -44,9 +43,6 @@ final class CallMeter {
       Pattern.compile(
           "java/util/(function/.*|Iterator|Spliterator|Enumeration|stream/(BaseStream|Collector|Gatherer))");
 
-  private static final Pattern MAKES_A_TABLE =
-      Pattern.compile("java/util/(Collections\\.singleton(Map)?|Abstract(Set|Map)\\.<init>)");
-
   /** Up to this many strings are joined first and paid for afterwards, which is cheaper. */
   private static final int FEW_STRINGS = 6;
 
@@ -58,14 +54,7 @@ final class CallMeter {
   CallMeter(Application application) {
     this.application = application;
     this.hierarchy = application.hierarchy();
-    this.watchesTables = hasTablesOfTheJdk();
-  }
-
-  /** Whether some set or map may be searched by the JDK's own code, and not by a stand-in's. */
-  private boolean hasTablesOfTheJdk() {
-    return application.methods().stream()
-        .flatMap(method -> Instructions.calls(method.node()).stream())
-        .anyMatch(call -> MAKES_A_TABLE.matcher(call.owner + "." + call.name).matches());
+    this.watchesTables = JdkTables.mayBeSearched(application);
   }
 
   private boolean searchesTable(MethodInsnNode call) {

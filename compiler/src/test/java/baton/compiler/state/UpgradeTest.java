@@ -72,6 +72,32 @@ class UpgradeTest {
   }
 
   @Test
+  void aSingletonThatOnlyAnEarlierVersionMadeIsStillWatched() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Cart("c").fill(); }
+          @Workflow public static boolean ask() {
+            Cart cart = Entity.get(Cart.class, "c");
+            return cart.has(cart.any());
+          }
+        }
+        class Cart extends Entity {
+          Set<Object> tokens;
+          Cart(String key) { super(key); }
+          void fill() { tokens = Collections.singleton(new Object()); }
+          Object any() { return tokens.iterator().next(); }
+          boolean has(Object token) { return tokens.contains(token); }
+        }
+        """;
+    OneWorker before = new OneWorker(OneWorker.compile(source), Map.of());
+    before.run("open", "[]");
+
+    Program next = OneWorker.compile(source.replace("Collections.singleton", "Set.of"));
+    assertThat(new OneWorker(next, before.store()).run("ask", "[]")).contains("baton.Unsupported");
+  }
+
+  @Test
   void everyChangeThatWouldStrandDataIsNamed() {
     String changed =
         FIRST

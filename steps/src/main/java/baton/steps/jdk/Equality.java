@@ -1,6 +1,7 @@
 package baton.steps.jdk;
 
 import baton.steps.codec.Sizes;
+import baton.steps.meter.Copies;
 import baton.steps.values.Identity;
 import java.util.Arrays;
 import java.util.Collection;
@@ -69,15 +70,50 @@ public final class Equality {
 
   private static boolean lists(List<?> first, List<?> second) {
     // Only these of the JDK's lists skip equals when they have one object twice.
-    boolean skips = Sizes.isImmutableList(first);
-    Iterator<?> theirs = second.iterator();
-    for (Object own : first) {
-      if (!theirs.hasNext()
-          || !(skips ? isSamePart(own, theirs.next()) : Identity.equal(own, theirs.next()))) {
+    return elements(first.iterator(), second.iterator(), Sizes.isImmutableList(first));
+  }
+
+  private static boolean elements(Iterator<?> ours, Iterator<?> theirs, boolean skips) {
+    while (ours.hasNext()) {
+      if (!theirs.hasNext()) {
+        return false;
+      }
+      Object own = ours.next();
+      if (!(skips ? isSamePart(own, theirs.next()) : Identity.equal(own, theirs.next()))) {
         return false;
       }
     }
     return !theirs.hasNext();
+  }
+
+  /** The {@code equals} that the application's list would inherit. */
+  public static boolean inheritedByList(List<?> first, Object second) {
+    return Identity.isSurelySame(first, second)
+        || (second instanceof List<?> other
+            && elements(first.listIterator(), other.listIterator(), false));
+  }
+
+  /** The {@code remove} that the application's map would inherit. */
+  public static boolean removePair(Map<?, ?> map, Object key, Object value) {
+    boolean found = hasPair(map, key, value);
+    if (found) {
+      map.remove(key);
+    }
+    return found;
+  }
+
+  /** The {@code replace} that the application's map would inherit. */
+  public static boolean replacePair(Map<Object, Object> map, Object key, Object old, Object value) {
+    boolean found = hasPair(map, key, old);
+    if (found) {
+      map.put(key, value);
+    }
+    return found;
+  }
+
+  private static boolean hasPair(Map<?, ?> map, Object key, Object value) {
+    Object held = map.get(key);
+    return held == null ? value == null && map.containsKey(key) : Hashes.equal(held, value);
   }
 
   /** A map that refuses to be asked for one of the keys is not equal. */
@@ -89,6 +125,7 @@ public final class Equality {
       for (Map.Entry<?, ?> entry : first.entrySet()) {
         Object key = entry.getKey();
         Object value = entry.getValue();
+        Copies.searched(other, key);
         if (!Identity.equal(value, other.get(key)) || (value == null && !other.containsKey(key))) {
           return false;
         }

@@ -3,9 +3,16 @@ package baton.steps.jdk;
 import baton.steps.Context;
 import baton.steps.codec.CodedThrowable;
 import baton.steps.journal.Marks;
+import baton.steps.journal.NullCauses;
 
 /** The JDK's ways to change an exception. They cannot be undone, so a stored one refuses them. */
 public final class Exceptions {
+  private static final MethodTest INHERITS_INIT_CAUSE =
+      new MethodTest(
+          "initCause",
+          method -> method.getDeclaringClass().getClassLoader() == null,
+          Throwable.class);
+
   private Exceptions() {}
 
   @Replaces(Throwable.class)
@@ -19,6 +26,16 @@ public final class Exceptions {
   @Replaces(Throwable.class)
   public static Throwable initCause(Throwable exception, Throwable cause) {
     return requireOwn(exception).initCause(cause);
+  }
+
+  /** Before a call that may run the JDK's {@code initCause}, or the application's. */
+  public static void beforeInitCause(Throwable exception, Throwable cause) {
+    if (exception != null && INHERITS_INIT_CAUSE.get(exception.getClass())) {
+      requireOwn(exception);
+      if (cause == null) {
+        NullCauses.causeGiven(exception);
+      }
+    }
   }
 
   private static Throwable requireOwn(Throwable exception) {

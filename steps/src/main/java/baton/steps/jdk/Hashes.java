@@ -35,7 +35,7 @@ public final class Hashes {
       case Tracked own -> own.hashCode();
       case List<?> list -> ofList(list);
       case Set<?> set -> ofSet(set);
-      case Map<?, ?> map -> ofSet(map.entrySet());
+      case Map<?, ?> map -> ofMap(map);
       case Map.Entry<?, ?> entry -> of(entry.getKey()) ^ of(entry.getValue());
       case Optional<?> optional -> of(optional.orElse(null));
       case Class<?> type -> type.getName().hashCode();
@@ -102,6 +102,10 @@ public final class Hashes {
       hash = 31 * hash + of(element);
     }
     return hash;
+  }
+
+  public static int ofMap(Map<?, ?> map) {
+    return ofSet(map.entrySet());
   }
 
   public static int ofSet(Set<?> set) {

@@ -3,20 +3,22 @@ package baton.steps.jdk;
 import java.lang.reflect.Method;
 import java.util.function.Predicate;
 
-/** A question about one public method without parameters, which is asked once for each class. */
+/** A question about one public method, which is asked once for each class. */
 public final class MethodTest extends ClassValue<Boolean> {
   private final String methodName;
   private final Predicate<Method> test;
+  private final Class<?>[] parameters;
 
-  public MethodTest(String methodName, Predicate<Method> test) {
+  public MethodTest(String methodName, Predicate<Method> test, Class<?>... parameters) {
     this.methodName = methodName;
     this.test = test;
+    this.parameters = parameters;
   }
 
   @Override
   protected Boolean computeValue(Class<?> type) {
     try {
-      return test.test(type.getMethod(methodName));
+      return test.test(type.getMethod(methodName, parameters));
     } catch (NoSuchMethodException e) {
       throw new IllegalStateException(type + " has no " + methodName, e);
     }

@@ -53,21 +53,29 @@ public final class Copies {
             || bareIn(collection, true).stream()
                 .map(Marks::of)
                 .anyMatch(Set.copyOf(names)::contains))) {
-      throw Context.current()
-          .meter
-          .unsupported(
-              "a search of one of the JDK's own collections for an array, a Pattern, a bare Object"
-                  + " or a JDK exception that has passed between entities. Search an ArrayList or a HashMap");
+      refuseSearch();
     }
+  }
+
+  private static void refuseSearch() {
+    throw Context.current()
+        .meter
+        .unsupported(
+            "a search of one of the JDK's own collections for an array, a Pattern, a bare Object"
+                + " or a JDK exception that has passed between entities. Search an ArrayList or a HashMap");
   }
 
   /** Before a collection is searched for each element of another. */
   public static void probed(Object elements, Object collection) {
     if (elements instanceof Collection<?> wanted
         && collection != null
-        && JDK_SEARCHES.get(collection.getClass())
-        && LibrarySizes.isLibrary(wanted)) {
-      wanted.forEach(each -> searched(collection, each));
+        && JDK_SEARCHES.get(collection.getClass())) {
+      if (LibrarySizes.isLibrary(wanted)) {
+        wanted.forEach(each -> searched(collection, each));
+      } else if (bareIn(collection, true).stream().anyMatch(Copies::hasPassed)) {
+        // Only the application's code could tell what is wanted.
+        refuseSearch();
+      }
     }
   }
 

@@ -1,0 +1,116 @@
+package baton.compiler.jdk;
+
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
+import baton.steps.jdk.Equality;
+import baton.steps.jdk.Hashes;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * What a class inherits from AbstractList and its like compares and hashes the elements itself, and
+ * so takes an array and its copy for two. The class gets overrides that call {@code super}, and
+ * each such call goes by way of {@link Equality} or {@link Hashes}. The bulk searches are built on
+ * these.
+ */
+public final class InheritedSearches {
+  private static final String SKELETON =
+      "java/util/Abstract(Collection|List|SequentialList|Set|Queue|Map)";
+  private static final String ONE = "(Ljava/lang/Object;)";
+
+  /** These do nothing with their argument but call its {@code equals}. */
+  private static final List<String> SEARCHES =
+      List.of(
+          "contains" + ONE + "Z",
+          "containsKey" + ONE + "Z",
+          "containsValue" + ONE + "Z",
+          "indexOf" + ONE + "I",
+          "lastIndexOf" + ONE + "I",
+          "remove" + ONE + "Z",
+          "remove" + ONE + "Ljava/lang/Object;",
+          "get" + ONE + "Ljava/lang/Object;");
+
+  private record Replacement(Class<?> owner, String name) {}
+
+  private static final Map<String, Replacement> REPLACED =
+      Map.of(
+          "java/util/AbstractList.equals" + ONE + "Z",
+          new Replacement(Equality.class, "inheritedByList"),
+          "java/util/AbstractMap.equals" + ONE + "Z",
+          new Replacement(Equality.class, "maps"),
+          "java/util/Map.remove(Ljava/lang/Object;Ljava/lang/Object;)Z",
+          new Replacement(Equality.class, "removePair"),
+          "java/util/Map.replace(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/Object;)Z",
+          new Replacement(Equality.class, "replacePair"),
+          "java/util/AbstractList.hashCode()I",
+          new Replacement(Hashes.class, "ofList"),
+          "java/util/AbstractSet.hashCode()I",
+          new Replacement(Hashes.class, "ofSet"),
+          "java/util/AbstractMap.hashCode()I",
+          new Replacement(Hashes.class, "ofMap"));
+
+  private InheritedSearches() {}
+
+  public static void run(Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    for (ClassNode type : application.classes()) {
+      if (type.superName.matches(SKELETON)) {
+        hierarchy.supertypes(type.superName).stream()
+            .flatMap(name -> hierarchy.find(name).methods.stream())
+            .forEach(inherited -> override(type, inherited, application));
+      }
+    }
+    for (Method method : application.methods()) {
+      for (MethodInsnNode call : Instructions.calls(method.node())) {
+        if (call.getOpcode() == INVOKESPECIAL && hierarchy.resolve(call) instanceof Method target) {
+          if (isSearch(target)) {
+            Code probe = new Code().call(Equality.class, "probe");
+            method.node().instructions.insertBefore(call, probe.instructions());
+          } else if (replacementOf(target) instanceof Replacement(Class<?> owner, String name)) {
+            Instructions.replace(method.node(), call, new Code().call(owner, name));
+          }
+        }
+      }
+    }
+  }
+
+  private static void override(ClassNode type, MethodNode inherited, Application application) {
+    Hierarchy hierarchy = application.hierarchy();
+    Method target = hierarchy.resolveMethod(type.name, inherited.name, inherited.desc);
+    if (target == null || !(isSearch(target) || replacementOf(target) != null)) {
+      return;
+    }
+    boolean hidesADefault =
+        hierarchy.subtypes(type.name).stream()
+            .map(heir -> hierarchy.resolveMethod(heir.name, inherited.name, inherited.desc))
+            .map(method -> method.owner().name)
+            .anyMatch(owner -> application.contains(owner) && hierarchy.isInterface(owner));
+    if (!hidesADefault) {
+      new Code()
+          .self()
+          .loadAll(Type.getArgumentTypes(inherited.desc), 1)
+          .invokeSuper(type, inherited.name, inherited.desc)
+          .returnValue(Type.getReturnType(inherited.desc))
+          .define(type, ACC_PUBLIC, inherited.name, inherited.desc);
+    }
+  }
+
+  private static boolean isSearch(Method method) {
+    return method.owner().name.matches(SKELETON)
+        && SEARCHES.contains(method.node().name + method.node().desc);
+  }
+
+  private static Replacement replacementOf(Method method) {
+    return REPLACED.get(method.owner().name + "." + method.node().name + method.node().desc);
+  }
+}
