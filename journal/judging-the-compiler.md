@@ -74,6 +74,9 @@ time for a sale, median (maximum) of 10 runs of 100,000 new sales, with every an
 The target was 2. It is met like for like by CPU time (by the wall clock, 2.2 and 1.5, with errors of up to 40%), and
 **missed against a bare Java call**.
 
+After [search loops got quicker](a-second-thread.md), one noisy run at 4a84ec7 gave 1.7 and 2.1, or about 1.45 with the receipt
+([output](../docs/results/one-host/compiled-code.txt)).
+
 A second look, at 3dc0caa and a load of 20 to 40, gave 2.4 for both sizes (937 against 2,234 ns, and 1,944 against 4,601). In a profile of the
 compiled checkout with 1,000 buyers, 27% is the application's own scan for seats, and 26% is the host finding entities by key in a hash table, which
 the plain run mostly does by following a pointer. Reading the call is 6%, checking that values may pass as they are is 6%, and nothing else is over 4%.
