@@ -91,7 +91,7 @@ For the last, watching every look-up would have cost every program, and refusing
 Neither was built. `JdkTables` instead watches a program that has a field whose declared type could hold a singleton of a bare object. It trusts the type arguments,
 so an unchecked cast can hide one from it.
 
-Still wrong:
+A fourth turned up on the way: `super.initCause` and `super.addSuppressed` changed a stored exception, and an abort did not undo that. They now abort, as the
+ordinary calls do (`values/stored-exception-changed-by-super`).
 
-- `super.initCause` on a stored exception is neither refused nor undone. This was reproduced. `super.addSuppressed` reads the same.
-- From reading only: a map class gets no override of `remove(key, value)` or `replace(key, old, new)` if that would hide a default method of the application's from a subclass.
+Still wrong, from reading only: a map class gets no override of `remove(key, value)` or `replace(key, old, new)` if that would hide a default method of the application's from a subclass.

@@ -76,13 +76,21 @@ public final class RedirectCalls {
 
   private void redirectSuperCall(MethodNode method, MethodInsnNode call) {
     Method declared = hierarchy.resolve(call);
-    if (declared == null || !declared.owner().name.equals(Hierarchy.OBJECT)) {
+    if (declared != null && changesAnException(declared)) {
+      Code check = new Code().op(DUP2, POP).call(Exceptions.class, "requireOwn").op(POP);
+      method.instructions.insertBefore(call, check.instructions());
+    } else if (declared == null || !declared.owner().name.equals(Hierarchy.OBJECT)) {
       return;
     } else if (call.name.equals("equals")) {
       Instructions.replace(method, call, new Code().call(Identity.class, "same"));
     } else if (call.name.equals("hashCode")) {
       Instructions.replace(method, call, new Code().op(POP, ICONST_0));
     }
+  }
+
+  private static boolean changesAnException(Method method) {
+    return method.owner().name.equals("java/lang/Throwable")
+        && method.node().name.matches("initCause|addSuppressed");
   }
 
   private boolean fits(MethodInsnNode call, Replacement replacement) {

@@ -38,7 +38,7 @@ public final class Exceptions {
     }
   }
 
-  private static Throwable requireOwn(Throwable exception) {
+  public static Throwable requireOwn(Throwable exception) {
     long mark = Marks.of(exception);
     if (Marks.isFrozen(mark) || Marks.isKept(mark)) {
       throw Context.current()
