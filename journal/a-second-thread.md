@@ -45,6 +45,13 @@ but these machines have no counters to show it. It is a real trade-off:
 So `cluster up` turns it on for at most three workers to eight cores, and **ten workers now beat sixteen**. A worker that is
 started by hand sleeps unless told otherwise. Only work of a millisecond or more earns a vigil, so a light load costs what it did.
 
+## Where that leaves us
+
+At 4a84ec7, three runs at scale 1 sold 201,042, 200,999 and 198,486 a second, at a p99 of 184, 244 and 1,270 ms
+([output](../docs/results/one-host/final.txt)). In turn with e6c822b under overload, it sold 213 to 217 thousand against 184 to 205.
+That is less than the rows above add up to. Meanwhile [the index left the heap](flat-memory.md), and job threads went from 13 to 18 µs a
+sale to 18 to 26, on cores that the engines share.
+
 ## What we did not build
 
 - **The next batch's first rounds during the huddle** would save up to a fifth, but only if the hot worker owned no other keys. It

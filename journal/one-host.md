@@ -1,9 +1,8 @@
 # The main job on one host
 
-The aim was 200,000 sold a second at a p99 of 250 ms on one 32-core host, log and load included. **We missed it.** At
-scale 1, three runs of 60 s each sold 171,400 a second, at a p99 of 178 to 243 ms and 81 to 86 µs of CPU a sale. We chose
-that rate from earlier runs, in which 193,000 had a p99 of 354 ms and the peak was 199,000. That is about 48 times
-PostgreSQL, where the aim was 60. [Performance](../docs/performance.md) has every figure, and
+The aim was 200,000 sold a second at a p99 of 250 ms on one 32-core host, log and load included. This page ends at e6c822b,
+which **missed it**: three runs at scale 1 sold 171,400 a second at a p99 of 178 to 243 ms, and the peak was 199,000.
+[A second thread](a-second-thread.md) has the steps that then just reached it. [Performance](../docs/performance.md) has every figure, and
 [docs/results/one-host](../docs/results/one-host) the output.
 
 ## The first attempt
