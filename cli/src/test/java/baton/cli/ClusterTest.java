@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -100,17 +101,45 @@ class ClusterTest {
   private void awaitTrimmings(int count) throws Exception {
     String server = node("log-0").path("address").asText();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
-      for (int stream : List.of(Streams.CONTROL, Streams.input(0), Streams.state(0))) {
-        TopicPartition partition = new TopicPartition("baton", stream);
-        Set<Long> starts = new HashSet<>(Set.of(0L));
-        Patience.until(
-            () -> {
-              var listing = admin.listOffsets(Map.of(partition, OffsetSpec.earliest()));
-              starts.add(listing.partitionResult(partition).get().offset());
-              return starts.size() > count;
-            });
-      }
+      awaitTrimmings(admin, Streams.CONTROL, count, () -> false);
+      awaitTrimmingsOfInput(admin, count);
+      awaitTrimmings(admin, Streams.state(0), count, () -> false);
     }
+  }
+
+  /** A scribe leaves a stream for good if another wins a race, so only those in use can move. */
+  private static void awaitTrimmingsOfInput(Admin admin, int count) throws Exception {
+    boolean hasAnyMoved = false;
+    for (int stream = Streams.input(0); stream < Streams.state(0); stream++) {
+      int each = stream;
+      hasAnyMoved |= awaitTrimmings(admin, stream, count, () -> isUnused(admin, each));
+    }
+    assertThat(hasAnyMoved).as("some input stream is in use").isTrue();
+  }
+
+  /** Whether it takes no record while the control stream takes twenty, so a stall excuses none. */
+  private static boolean isUnused(Admin admin, int stream) throws Exception {
+    long end = offsetOf(admin, stream, OffsetSpec.latest());
+    long controlEnd = offsetOf(admin, Streams.CONTROL, OffsetSpec.latest());
+    Patience.until(() -> offsetOf(admin, Streams.CONTROL, OffsetSpec.latest()) >= controlEnd + 20);
+    return offsetOf(admin, stream, OffsetSpec.latest()) == end;
+  }
+
+  /** Returns false if it was excused first. */
+  private static boolean awaitTrimmings(
+      Admin admin, int stream, int count, Callable<Boolean> isExcused) throws Exception {
+    Set<Long> starts = new HashSet<>(Set.of(0L));
+    Patience.until(
+        () -> {
+          starts.add(offsetOf(admin, stream, OffsetSpec.earliest()));
+          return starts.size() > count || isExcused.call();
+        });
+    return starts.size() > count;
+  }
+
+  private static long offsetOf(Admin admin, int stream, OffsetSpec which) throws Exception {
+    TopicPartition partition = new TopicPartition("baton", stream);
+    return admin.listOffsets(Map.of(partition, which)).partitionResult(partition).get().offset();
   }
 
   private void kill(String name) throws IOException {
