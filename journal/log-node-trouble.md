@@ -89,3 +89,13 @@ gives the frozen broker a whole new session of 1 s.
 An independent check set one log node's clock back by two hours, and nobody was served until it was mended. Kafka refuses a
 record whose time is an hour ahead of the broker's, and ours carried the worker's. A setting of the topic lifts that limit, but
 only for new topics. Nothing reads that time, so records now carry zero.
+
+## A test that waited for the wrong stream
+
+`ClusterTest` once hung until its timeout, at fe8397d on two cores, while the cluster served. It waited for the first input stream to be
+trimmed three times. But a scribe stays with the stream that last won a race, and after a log node was killed nobody wrote to that one again.
+The streams in use were trimmed to within a few records of their ends.
+
+The test now waits for every input stream, and excuses one only if it is nearly empty and takes nothing while the others take forty records. A
+second reader found that the first replacement could excuse a live stream by chance, and asked for both of those conditions. Two small things
+remain: the losers of races stay in a stream that nobody uses, and scribes never go back, so the log nodes' loads can stay uneven.

@@ -117,12 +117,27 @@ class ClusterTest {
     assertThat(hasAnyMoved).as("some input stream is in use").isTrue();
   }
 
-  /** Whether it takes no record while the control stream takes twenty, so a stall excuses none. */
+  /**
+   * Whether it holds no more than the losers of a few races, and takes no record while the other
+   * input streams take forty.
+   */
   private static boolean isUnused(Admin admin, int stream) throws Exception {
     long end = offsetOf(admin, stream, OffsetSpec.latest());
-    long controlEnd = offsetOf(admin, Streams.CONTROL, OffsetSpec.latest());
-    Patience.until(() -> offsetOf(admin, Streams.CONTROL, OffsetSpec.latest()) >= controlEnd + 20);
-    return offsetOf(admin, stream, OffsetSpec.latest()) == end;
+    if (end - offsetOf(admin, stream, OffsetSpec.earliest()) >= 20) {
+      return false;
+    }
+    long wantedCount = countInput(admin) + 40;
+    Callable<Boolean> isQuiet = () -> offsetOf(admin, stream, OffsetSpec.latest()) == end;
+    Patience.until(() -> countInput(admin) >= wantedCount || !isQuiet.call());
+    return isQuiet.call();
+  }
+
+  private static long countInput(Admin admin) throws Exception {
+    long count = 0;
+    for (int stream = Streams.input(0); stream < Streams.state(0); stream++) {
+      count += offsetOf(admin, stream, OffsetSpec.latest());
+    }
+    return count;
   }
 
   /** Returns false if it was excused first. */
