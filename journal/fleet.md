@@ -64,7 +64,7 @@ because a recovery takes as long as the pause. What helps is room to catch up.
 
 A second run is no result: the driver failed, and we had already started other load on the same cluster.
 
-## The last run, at 8ad4f48
+## At 8ad4f48
 
 Scale 1, three runs of 60 s at 213,500 requests a second, audited. Loading took 66 s.
 
@@ -125,9 +125,9 @@ With rounds this dear only a huge batch is quick, and a huge batch needs one wor
 rate and the 256 MB pull against each other.
 
 At 018ab6e, on crowded hosts, they sold 19,227 a second in 200 MB each and survived the leader's death, audited. 128
-workers sold 135,588 there, so it is still a miss.
+workers sold 135,588 there, so it was still a miss. [Hubs came next](thousand-workers.md).
 
-## The last runs, at 018ab6e
+## At 018ab6e
 
 We started 224 machines for every measurement at once, and got crowded ones. A median of 20% of a worker's busy time
 was stolen by its host, where an hour earlier it was 1%. We do not know how much of that was our own doing.
@@ -141,3 +141,15 @@ was stolen by its host, where an hour earlier it was 1%. We do not know how much
   and a ping in either order. Each copies one link's traffic for 0.4 s, which makes under 1% of the links at a time.
 - **The fault simulator failed 2 seeds,** both with a worker that stayed out for too long after it was dismissed as slow. With
   the cure (e6c822b), all 100,000 pass.
+
+## The last runs, at 4a84ec7
+
+[Performance](../docs/performance.md) has the figures. The main job sold 203,431 a second at a p99 of 295 ms, eleven failovers were all within their limits, and
+the ten minutes were audited at last. The machines were quiet and much code had changed, and we cannot say how much of the gain is due to which.
+
+- **The audit** had needed about nine minutes, and now took 23 s for as many orders. We had planned more drivers. But each of its requests read 20 objects one after
+  another, in over 80 rounds. With `--bulk 100` a request names enough keys for the scheduler to bring it its objects, in about six.
+- **Snapshots** cannot be judged within one run, since one begins every 0.7 s. We compared on with off on packed machines, and stalls drowned the difference at p99. The median
+  was 45% longer with them. The fleet's steadier p99 would have told us more, and we spent its last minutes on the curve instead.
+- **The curve ran out of time** before uniform was audited on 8 and 32 workers. We had allowed under three minutes for what needed over four.
+- **Our first request for 141 machines was refused,** for want of capacity. Ten minutes later we got 45, and then the rest.

@@ -54,3 +54,8 @@ No answer was wrong in any of these, but three took the cluster out of service.
 The flood that caused the second, a million requests in flight on a cold cluster, then lost no worker and passed its audit. But it sold only 10,600 a
 second, and an ordinary trial after it about 40,000. One of those machines had 52% of its time stolen, and batches outlasted the driver's patience. We
 did not get to separate those causes. Nothing dismisses 62 slow workers at once, so a packed cluster is as slow as its worst machine.
+
+## At 4a84ec7
+
+On quiet machines the slow trial did not recur. With four large workers, 1,000 sold 181,457 a second against 356,566 from 128, or 51%. All small,
+they sold 96,924, or 27%, which is a miss. Each passed its audit after a kill. The flood, and the loss of a whole machine, were not repeated there.
