@@ -141,7 +141,7 @@ def start_cluster(flags, folder):
     bounds = {
         "maxBatchSize": 2 * flags.parcels,
         "maxHeldSubmissions": flags.parcels,
-        "maxHeldBytes": 1 << 32,
+        "maxHeldBytes": flags.worker_memory << 19,
         "maxUnsnapshotted": 8 * flags.parcels,
         "prefixCount": 2 * flags.parcels,
         "prefixBytes": 1 << 34,

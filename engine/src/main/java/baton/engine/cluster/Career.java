@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.layout.Tree;
@@ -88,7 +89,7 @@ final class Career implements Succession.Outcomes {
       case Frame.Inner _ -> {}
       case Frame.Pong pong when isIn(pong.ping().generation()) -> generation.answered(pong);
       case Frame.Pong pong -> asOutsider(outsider -> outsider.answered(from, pong));
-      case Frame.Enter(Roster roster, Snapshot snapshot) -> entered(roster, snapshot);
+      case Frame.Enter entry -> entered(entry);
       case Frame.Summon(long itsGeneration, Member leader) -> follow(itsGeneration, leader);
       case Frame.Join join -> joined(join);
       case Frame.NotLeading(long itsGeneration) ->
@@ -133,7 +134,7 @@ final class Career implements Succession.Outcomes {
   private void founded(Founding.Charter charter) {
     founding = null;
     Roster roster = charter.roster();
-    enter(roster, charter.snapshot());
+    enter(roster, charter.agreement(), charter.snapshot());
     generation.lead(charter, awaitsDeploy.test(roster));
     for (Member last : charter.history().roster().map(Roster::members).orElse(roster.members())) {
       if (roster.shares().stream()
@@ -143,18 +144,19 @@ final class Career implements Succession.Outcomes {
     }
   }
 
-  private void entered(Roster roster, Snapshot snapshot) {
+  private void entered(Frame.Enter entry) {
+    Roster roster = entry.roster();
     if (standing.isNew(roster.generation()) && roster.indexOf(environment.self) > Tree.LEADER) {
       if (seeker != null) {
         standing.admitted();
       }
       endRole();
       standing.use(roster.generation());
-      enter(roster, snapshot);
+      enter(roster, entry.agreement(), entry.snapshot());
     }
   }
 
-  private void enter(Roster roster, Snapshot snapshot) {
+  private void enter(Roster roster, Agreement agreement, Snapshot snapshot) {
     environment.notice(
         Notice.ENTERED_GENERATION,
         "%d, with %d workers led by %s, from snapshot %d"
@@ -163,8 +165,9 @@ final class Career implements Succession.Outcomes {
                 roster.size(),
                 roster.member(Tree.LEADER).name(),
                 snapshot.number()));
+    environment.adoptSettings(agreement.toMap());
     generation = new Generation(household, roster, snapshot, this);
-    generation.start();
+    generation.start(agreement);
   }
 
   private void follow(long itsGeneration, Member leader) {

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.control.Snapshot;
@@ -62,12 +63,14 @@ final class Generation implements Channel, Scheduler.Effects {
     monitor = new Monitor(environment, household.post(), jobs, this);
   }
 
-  void start() {
+  void start(Agreement agreement) {
     children.forEach(
         child ->
             household
                 .post()
-                .send(roster.member(child), new Frame.Enter(roster, duties.latestSnapshot())));
+                .send(
+                    roster.member(child),
+                    new Frame.Enter(roster, agreement, duties.latestSnapshot())));
     household.admission().generationBegan(roster.size());
     household.shelf().suspendOthers();
     household.shelf().want(share().owned(), share().standby());

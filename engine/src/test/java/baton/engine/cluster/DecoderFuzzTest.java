@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.Piece;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Pieces;
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Codec;
@@ -56,7 +57,10 @@ class DecoderFuzzTest {
             new Frame.Join(3, new Newcomer(Samples.member(1), PARTITIONS, true), true),
             new Frame.Suspect(3, 1, List.of(0, 2), true),
             new Frame.Copy(3, 4, PARTITIONS, List.of(new byte[9])),
-            new Frame.Enter(Samples.roster(3, 2), Snapshot.first(9, 3)));
+            new Frame.Enter(
+                Samples.roster(3, 2),
+                new Agreement(List.of(new Agreement.Value("a", "1"))),
+                Snapshot.first(9, 3)));
     fuzz(
         Stream.concat(numbered, others).map(Frame.CODEC::encode).toList(),
         bytes -> {

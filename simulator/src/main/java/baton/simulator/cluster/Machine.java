@@ -2,8 +2,10 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.Timeline.MILLI;
 
+import baton.engine.cluster.port.Settings;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 
 /** A host with a disk, on which one worker process runs at a time. */
 final class Machine {
@@ -26,12 +28,16 @@ final class Machine {
   /** Whether connections to a stopped process are refused, rather than left unanswered. */
   boolean isPowered = true;
 
+  /** Gives each new process its settings. */
+  Supplier<Settings> settings;
+
   private final Cluster cluster;
   private SimulatedProcess process;
 
   Machine(Cluster cluster, int number) {
     this.cluster = cluster;
     this.number = number;
+    settings = () -> cluster.settings;
   }
 
   String name() {

@@ -52,7 +52,10 @@ final class SimulatedProcess implements Effects {
     byte[] code = cluster.startsWithCode ? Releases.codeOf(cluster.startRelease) : null;
     worker =
         new Worker(
-            member, cluster.settings, code, new Ports(this, log, machine.disk, cluster.releases));
+            member,
+            machine.settings.get(),
+            code,
+            new Ports(this, log, machine.disk, cluster.releases));
     timeline.after(timeline.random.nextLong(Settings.TICK_MILLIS * MILLI), this::tick);
   }
 

@@ -5,6 +5,7 @@ import baton.engine.batch.Piece;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Pieces;
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Entry;
 import baton.engine.cluster.control.Manifest;
@@ -129,6 +130,7 @@ final class Truth {
         require(next.position() <= position, "a snapshot is ahead of the manifests");
         snapshot = next;
       }
+      case Agreement _ -> {}
       case Roster next -> {
         int nextRelease = bytesOf(next.code().receipt())[0];
         require(

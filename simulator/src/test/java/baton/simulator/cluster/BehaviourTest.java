@@ -10,14 +10,44 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.Status;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What a cluster does beyond being right, in simulated time. */
 class BehaviourTest extends ClusterFixture {
+  @Test
+  void membersUseTheSettingsOfWhoeverLeads() {
+    Map<Machine, Settings> inUse = new HashMap<>();
+    for (int i = 0; i < 5; i++) {
+      Machine machine = cluster.addMachine();
+      Settings own = new Settings();
+      own.expectedWorkers = 5;
+      own.maxBatchSize = 10 + machine.number;
+      own.tuning.mostWorkersWithoutHubs = i % 2 == 0 ? 1 : 100;
+      own.maxHeldSubmissions = 1_000 + machine.number;
+      inUse.put(machine, own);
+      machine.settings = () -> own;
+      machine.start();
+    }
+    for (int failovers = 0; failovers < 2; failovers++) {
+      serveFor(10 * SECOND);
+      Machine leader = machineOf(0);
+      inUse.forEach(
+          (machine, used) -> {
+            assertThat(used.maxBatchSize).isEqualTo(10 + leader.number);
+            assertThat(used.maxHeldSubmissions).isEqualTo(1_000 + machine.number);
+          });
+      leader.stop();
+      inUse.remove(leader);
+    }
+  }
+
   @Test
   void workersThatCannotReadTheCodeDoNotSpinThroughGenerations() {
     form(3);

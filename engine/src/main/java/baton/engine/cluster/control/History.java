@@ -157,6 +157,7 @@ public final class History {
         manifests.add(manifest);
         settledPosition = Math.max(settledPosition, manifest.settledPosition());
       }
+      case Agreement _ -> {} // Each leader logs its own, and takes none from the last.
       case Roster next -> {
         roster = next;
         leader = next.member(0);

@@ -1,6 +1,7 @@
 package baton.engine.cluster.membership;
 
 import baton.engine.cluster.code.Library;
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.control.History;
@@ -30,7 +31,8 @@ public final class Founding {
   private static final int SUMMONS_COUNT = 3;
 
   /** All that the leader of a new generation starts from. */
-  public record Charter(Roster roster, Snapshot snapshot, History history, Chain chain) {}
+  public record Charter(
+      Roster roster, Agreement agreement, Snapshot snapshot, History history, Chain chain) {}
 
   private final Environment environment;
   private final Post post;
@@ -168,12 +170,15 @@ public final class Founding {
 
   private void record(List<Share> shares) {
     Roster roster = new Roster(generation(), shares, code);
+    Agreement agreement = Agreement.of(environment.proposedSettings());
     Snapshot snapshot =
         history
             .snapshot()
             .orElseGet(() -> Snapshot.first(environment.effects.secretRandom(), generation()));
     chain.record(
-        history.snapshot().isPresent() ? List.of(roster) : List.of(roster, snapshot),
-        () -> founded.accept(new Charter(roster, snapshot, history, chain)));
+        history.snapshot().isPresent()
+            ? List.of(roster, agreement)
+            : List.of(roster, agreement, snapshot),
+        () -> founded.accept(new Charter(roster, agreement, snapshot, history, chain)));
   }
 }

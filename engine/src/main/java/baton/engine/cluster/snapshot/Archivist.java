@@ -1,6 +1,7 @@
 package baton.engine.cluster.snapshot;
 
 import baton.engine.cluster.batching.Sequencer;
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Snapshot;
@@ -149,7 +150,8 @@ public final class Archivist {
       draft.recorded = true;
       Snapshot next = finish(draft);
       // The roster is said again, so that the records before this one can be trimmed.
-      chain.record(List.of(channel.roster(), next), () -> counted(next));
+      Agreement agreement = Agreement.of(environment.proposedSettings());
+      chain.record(List.of(channel.roster(), agreement, next), () -> counted(next));
     }
   }
 

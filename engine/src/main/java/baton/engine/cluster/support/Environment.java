@@ -3,15 +3,19 @@ package baton.engine.cluster.support;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Effects;
+import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Programs;
 import baton.engine.cluster.port.Settings;
+import baton.engine.settings.SettingsTable;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -32,12 +36,16 @@ public final class Environment {
 
   private final Map<String, Long> counters = new TreeMap<>();
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+  private final SettingsTable settingsTable;
+  private final SortedMap<String, String> proposedSettings;
   private long lastTickMillis;
   private long attentiveMillis;
 
   public Environment(Member self, Settings settings, Ports ports) {
     this.self = self;
     this.settings = settings;
+    settingsTable = new SettingsTable(settings, Long.MAX_VALUE);
+    proposedSettings = Collections.unmodifiableSortedMap(settingsTable.agreed());
     effects = ports.effects();
     log = ports.log();
     disk = ports.disk();
@@ -51,6 +59,26 @@ public final class Environment {
    */
   public long now() {
     return attentiveMillis;
+  }
+
+  /** This worker's own values of the agreed settings, which apply whenever it leads. */
+  public SortedMap<String, String> proposedSettings() {
+    return proposedSettings;
+  }
+
+  /** Call it only between generations, since their parts copy settings when they are built. */
+  public void adoptSettings(Map<String, String> agreed) {
+    if (!agreed.keySet().equals(proposedSettings.keySet())) {
+      throw new Halt("The leader has other settings, so it runs another version of Baton.");
+    }
+    settingsTable.adopt(agreed);
+    agreed.forEach(
+        (name, text) -> {
+          String own = proposedSettings.get(name);
+          if (!text.equals(own)) {
+            notice(Notice.USING_LEADERS_SETTING, "%s=%s instead of %s".formatted(name, text, own));
+          }
+        });
   }
 
   public long realMillis() {

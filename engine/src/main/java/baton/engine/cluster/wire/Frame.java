@@ -1,5 +1,6 @@
 package baton.engine.cluster.wire;
 
+import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -64,7 +65,7 @@ public sealed interface Frame {
   record Handover(long generation, Roster plan) implements Inner {}
 
   /** A roster has counted. Passed down its tree. */
-  record Enter(Roster roster, Snapshot snapshot) implements Frame {}
+  record Enter(Roster roster, Agreement agreement, Snapshot snapshot) implements Frame {}
 
   /** A new leader calls on last members: to learn who is alive, or to say that they are out. */
   record Summon(long generation, Member leader) implements Frame {}
