@@ -138,7 +138,7 @@ class Probes:
                     not self.cluster.serves(twin) and self.cluster.serves(self.worker))
         twin.kill()
 
-    def deploy(self, claim, is_allowed, field, value):
+    def deploy(self, claim, is_allowed, field, value, *flags):
         """Deploys the arcade, with a class Memo that has that field."""
         app = shutil.copytree(tools.HERE / "app", self.folder / "memo", dirs_exist_ok=True)
         (app / "Memo.java").write_text(f"""import baton.*; public class Memo extends Entity {{
@@ -146,7 +146,7 @@ class Probes:
             @Workflow public static void make(String key) {{ new Memo(key); }}
             @Workflow public String read() {{ return "" + {value}; }} }}""")
         seen = subprocess.run([tools.BATON, "deploy", app, "--url", self.cluster.urls[self.worker], "--ca",
-                               self.secrets / "ca.pem", "--token-file", self.secrets / "admin.tokens"],
+                               self.secrets / "ca.pem", "--token-file", self.secrets / "admin.tokens", *flags],
                               capture_output=True, text=True)
         is_refused = "Memo" in seen.stderr and "error" not in seen.stderr
         self.expect(claim, seen.returncode == 0 if is_allowed else is_refused, seen.stdout + seen.stderr)
@@ -157,14 +157,16 @@ class Probes:
             self.expect(claim, seen[1].get("result") == text, seen)
         self.deploy("a new class", True, "int a = 5; long b = 6", "a")
         self.call("call/Memo/make", '["old"]')
-        self.deploy("a rename and a removal", True, '@Renamed("a") int c', "c")
+        self.deploy("a removal that is not named", False, '@Renamed("a") int c', "c")
+        self.deploy("a rename and a removal", True, '@Renamed("a") int c', "c", "--drop", "Memo.b")
         expect_memo("a renamed field keeps its value", "5")
         self.deploy("a new field", True, '@Renamed("a") int c; String d = "new"', "c + d")
         self.restart(lambda node: node.is_log or node.wipe())
-        expect_memo("the deploy outlives the workers' disks, and a new field is null", "5null")
+        expect_memo("the deploy outlives the workers' disks, and a new field has its initial value", "5new")
         self.deploy("@Renamed has to stay", False, "int c; String d", "c")
-        self.deploy("a removed field with another type", False, '@Renamed("a") int c; String b', "b")
-        self.deploy("a removed field with its own type", True, '@Renamed("a") int c; long b = 8', "b")
+        self.deploy("a removed field with another type", False, '@Renamed("a") int c; String b', "b", "--drop", "Memo.d")
+        self.deploy("a removed field with its own type", True, '@Renamed("a") int c; long b = 8', "b",
+                    "--drop", "Memo.d", "--leave-empty", "Memo.b")
         expect_memo("which starts at zero again", "0")
         self.call("call/Memo/make", '["young"]')
         self.restart(lambda node: node.is_log or node.wipe())

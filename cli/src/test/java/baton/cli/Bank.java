@@ -31,6 +31,7 @@ final class Bank {
 
       public class Account extends Entity {
         private long balance = 100;
+        private String madeIn_VERSION = "VERSION";
 
         Account(String key) {
           super(key);

@@ -54,7 +54,11 @@ class ClusterTest {
       empty("worker-" + worker);
     }
     bank.useWorkers(port, 7);
-    up(application, 7, "hash");
+    up(Bank.writeSource(application, "two"), 7, "hash");
+    assertThat(bank.version()).as("a start deploys nothing").isEqualTo("one");
+    assertThat(folder.resolve("cluster/output/worker-0.log"))
+        .content()
+        .contains("started with other code");
     loading = false;
     load.join();
     bank.audit();

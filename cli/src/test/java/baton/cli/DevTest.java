@@ -36,11 +36,13 @@ class DevTest {
 
     Bank.writeSource(application, "two");
     Patience.until(() -> bank.version().equals("two"));
+    Patience.until(() -> output().contains("Drops Account.madeIn_one"));
     bank.moveSome();
     kill();
 
     start(Bank.writeSource(application, "three"));
     assertThat(bank.version()).isEqualTo("three");
+    assertThat(output()).contains("Drops Account.madeIn_two");
     bank.audit();
     assertThat(bank.callFirstVersion("old-", 5)).isEqualTo(firstReplies);
     assertThat(bank.callFirstVersion("old-", 6).findValuesAsText("type"))

@@ -39,6 +39,7 @@ import baton.compiler.split.Splitter;
 import baton.compiler.state.ArrayBarriers;
 import baton.compiler.state.Codecs;
 import baton.compiler.state.FieldBarriers;
+import baton.compiler.state.FieldInitialisers;
 import baton.compiler.state.StateClasses;
 import baton.compiler.values.CompareIdentities;
 import baton.compiler.values.FreeRecords;
@@ -92,6 +93,7 @@ public final class Compiler {
     check();
     lower();
     Orders orders = SortOrders.of(application);
+    FieldInitialisers.extract(application);
     HideStandIns.run(application);
     Meters.insert(application);
 

@@ -1,6 +1,7 @@
 package baton.steps;
 
 import baton.steps.calls.Catalogue;
+import java.util.BitSet;
 import java.util.List;
 
 /** A compiled application, loaded and ready to run. Safe to share between threads. */
@@ -18,6 +19,14 @@ public interface Program {
   /** An entity's stored form as JSON, for people to read. Any thread may call it. */
   default String stateJson(EntityType type, String key, byte[] state) {
     return "{}";
+  }
+
+  /**
+   * The classes and constants that this program's runners have encoded into stored forms so far, by
+   * numbers that later versions keep. Any thread may call it.
+   */
+  default BitSet storedKinds() {
+    return new BitSet();
   }
 
   /** The bytes of an entry of the compiled jar, or null if there is none. */

@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "up",
     showDefaultValues = true,
-    description = "Starts every node, and returns when they serve. On a used folder it resumes.")
+    description =
+        "Starts every node, and returns when they serve. On a used folder it resumes, with the application that the log holds.")
 final class UpCommand implements Callable<Integer> {
   private static final int LOG_NODE_COUNT = 3;
   private static final int MOST_WORKERS = 4_096;
@@ -97,9 +98,11 @@ final class UpCommand implements Callable<Integer> {
     ClusterFolder folder = ClusterFolder.create(path);
     Processes processes = new Processes(folder);
     List<Node> nodes;
+    boolean isResumed;
     try (Closeable _ = folder.lock()) {
       List<Node> wanted = Stream.concat(workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
+      isResumed = !folder.nodes().isEmpty();
       CompiledApplication compiled = CompiledApplication.in(folder.path(), application);
       nodes = bringAbout(wanted, compiled, processes);
     }
@@ -109,6 +112,11 @@ final class UpCommand implements Callable<Integer> {
               .formatted(timeoutSeconds, folder.path().resolve("output")));
     }
     System.out.printf("%d workers serve, the first at %s%n", workerCount, nodes.getFirst().http());
+    if (isResumed) {
+      System.out.printf(
+          "They run the application in the cluster's log. To replace it: baton deploy %s --dir %s%n",
+          application, path);
+    }
     return 0;
   }
 
@@ -134,17 +142,12 @@ final class UpCommand implements Callable<Integer> {
     List<Node> kept = new ArrayList<>(processes.folder().nodes());
     kept.removeIf(node -> node.process().isEmpty());
     List<Node> unwanted =
-        kept.stream()
-            .filter(
-                node ->
-                    !wanted.contains(node.withPid(Node.NO_PID))
-                        || (node.hasRole(Node.WORKER) && compiled.isNew()))
-            .toList();
+        kept.stream().filter(node -> !wanted.contains(node.withPid(Node.NO_PID))).toList();
     processes.kill(unwanted);
     kept.removeAll(unwanted);
     List<Node> nodes = wanted.stream().map(node -> named(kept, node).orElse(node)).toList();
     nodes.stream().filter(node -> node.pid() == Node.NO_PID).forEach(UpCommand::requireFreePorts);
-    // Only `up` names the application, or restarting one worker would undo a deploy.
+
     return processes.startAndList(nodes, List.of("--app", compiled.jar().toString()));
   }
 

@@ -15,18 +15,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * An application's compiled jar, kept beside the data so that a restart need not compile again.
- *
- * @param isNew whether it had to be compiled
- */
-public record CompiledApplication(Path jar, boolean isNew) {
+/** An application's compiled jar, kept beside the data so that a restart need not compile again. */
+public record CompiledApplication(Path jar) {
   private static final String PREFIX = "application-";
 
   public static CompiledApplication in(Path folder, Path application) throws IOException {
     Path jar = folder.resolve(PREFIX + fingerprint(application) + ".jar");
     if (Files.exists(jar)) {
-      return new CompiledApplication(jar, false);
+      return new CompiledApplication(jar);
     }
     byte[] code = compile(application);
     try (Stream<Path> files = Files.list(folder)) {
@@ -35,7 +31,7 @@ public record CompiledApplication(Path jar, boolean isNew) {
       }
     }
     DurableFiles.publish(Files.write(folder.resolve(PREFIX + "draft"), code), jar);
-    return new CompiledApplication(jar, true);
+    return new CompiledApplication(jar);
   }
 
   /** Takes sources, classes, a plain jar, or a jar that is compiled already. */

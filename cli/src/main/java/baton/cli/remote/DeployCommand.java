@@ -1,12 +1,19 @@
 package baton.cli.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import baton.cli.compile.CompiledApplication;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -14,11 +21,27 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "deploy",
     description =
-        "Switches a running cluster to new code between two batches, unless that would strand"
-            + " stored data.")
+        "Switches a running cluster to new code between two batches, and prints what changes. It refuses to lose stored data unless told to.")
 public final class DeployCommand implements Callable<Integer> {
   @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
   Path application;
+
+  @Option(names = "--dry-run", description = "Only say what would change, and whether it may.")
+  boolean isDryRun;
+
+  @Option(
+      names = "--drop",
+      split = ",",
+      paramLabel = "CLASS.FIELD",
+      description = "Lose the stored values of this removed field for good.")
+  List<String> dropped = new ArrayList<>();
+
+  @Option(
+      names = "--leave-empty",
+      split = ",",
+      paramLabel = "CLASS.FIELD",
+      description = "Leave this new field zero or null in stored objects, despite its initialiser.")
+  List<String> leftEmpty = new ArrayList<>();
 
   @Mixin Destination destination = new Destination();
   @Spec CommandSpec spec;
@@ -27,7 +50,18 @@ public final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     AdminClient admin = new AdminClient(destination);
     byte[] jar = CompiledApplication.compile(application);
-    spec.commandLine().getOut().println(admin.change("/v1/admin/deploy", jar));
+    spec.commandLine().getOut().println(admin.change(path(), jar));
     return 0;
+  }
+
+  private String path() {
+    StringJoiner path =
+        new StringJoiner("&", "/v1/admin/deploy?", "").setEmptyValue("/v1/admin/deploy");
+    if (isDryRun) {
+      path.add("dry-run");
+    }
+    dropped.forEach(field -> path.add("drop=" + URLEncoder.encode(field, UTF_8)));
+    leftEmpty.forEach(field -> path.add("leave-empty=" + URLEncoder.encode(field, UTF_8)));
+    return path.toString();
   }
 }

@@ -4,6 +4,8 @@ import baton.cli.Flags;
 import baton.cli.Mistake;
 import baton.cli.compile.CompiledApplication;
 import baton.compiler.diagnostics.CompileFailed;
+import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
 import baton.server.filelog.FileLog;
@@ -12,12 +14,14 @@ import baton.server.http.HttpSettings;
 import baton.server.net.Address;
 import baton.server.worker.RunningWorker;
 import baton.server.worker.Sizes;
+import baton.steps.upgrade.Consent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import picocli.CommandLine.Command;
@@ -30,7 +34,7 @@ import picocli.CommandLine.Parameters;
     name = "dev",
     description = "Serves an application from one durable process, and reloads it when it changes.")
 public final class DevCommand implements Callable<Integer> {
-  private static final int POLL_MILLIS = 10;
+
   private static final int RELOAD_MILLIS = 300;
 
   @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
@@ -55,14 +59,15 @@ public final class DevCommand implements Callable<Integer> {
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);
       Disk disk = tuning.store.open(folder, Sizes.diskBytes());
+      byte[] code = codeOf(compiled);
       RunningWorker worker =
-          RunningWorker.alone(
-              "dev", new RunningWorker.Parts(settings, codeOf(compiled), log, disk));
-      Serving.overHttp(worker, httpSettings);
-      while (!worker.backend().isReady() && !worker.end().isDone()) {
-        Thread.sleep(POLL_MILLIS);
-      }
-      if (!worker.end().isDone()) {
+          RunningWorker.alone("dev", new RunningWorker.Parts(settings, code, log, disk));
+      // The data may be that of an earlier version, whose code must not answer any new call.
+      CompletableFuture<DeployResult> first = deploy(worker, code);
+      CompletableFuture.anyOf(first, worker.end().exceptionally(reportedBelow -> null)).get();
+      if (first.isDone()) {
+        requireAccepted(first.get());
+        Serving.overHttp(worker, httpSettings);
         System.out.printf("Serving %s at %s://%s%n", application, httpSettings.scheme(), address);
       }
       reloadUntilEnd(worker, fingerprint);
@@ -77,6 +82,19 @@ public final class DevCommand implements Callable<Integer> {
     } catch (ExecutionException failure) {
       throw failure.getCause() instanceof Exception cause ? cause : failure;
     }
+  }
+
+  /** In development a removed field is dropped without asking, but never without a word. */
+  private static CompletableFuture<DeployResult> deploy(RunningWorker worker, byte[] code) {
+    return worker.deploy(new DeployRequest(code, Consent.ALL, false));
+  }
+
+  private static void requireAccepted(DeployResult result) {
+    if (result.refusal().isPresent()) {
+      throw new Mistake(
+          "This application cannot replace the one in the log. " + result.refusal().get());
+    }
+    result.changes().forEach(System.out::println);
   }
 
   private void reloadUntilEnd(RunningWorker worker, String firstFingerprint)
@@ -97,15 +115,18 @@ public final class DevCommand implements Callable<Integer> {
   private void reload(RunningWorker worker) {
     try {
       byte[] code = Files.readAllBytes(CompiledApplication.in(folder, application).jar());
-      worker
-          .deploy(code)
-          .thenAccept(
-              refusal ->
-                  refusal.ifPresentOrElse(
-                      DevCommand::keepOldCode,
-                      () -> System.out.println("Reloaded " + application)));
+      var _ = deploy(worker, code).thenAccept(this::reloaded);
     } catch (IOException | CompileFailed | Mistake failure) {
       keepOldCode(failure.getMessage());
+    }
+  }
+
+  private void reloaded(DeployResult result) {
+    if (result.refusal().isPresent()) {
+      keepOldCode(result.refusal().get());
+    } else {
+      result.changes().forEach(System.out::println);
+      System.out.println("Reloaded " + application);
     }
   }
 

@@ -71,7 +71,8 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--app",
       paramLabel = "APP",
-      description = "The application, if the log has none yet or a cold start is to replace it.")
+      description =
+          "The application of a new cluster. Once the log has one, only a deploy changes it.")
   Path application;
 
   @ArgGroup(exclusive = false)

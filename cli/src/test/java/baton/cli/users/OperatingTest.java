@@ -96,6 +96,28 @@ class OperatingTest {
   }
 
   @Test
+  void aStoredFieldIsNotDroppedUnlessNamedNorByADryRun() throws Exception {
+    for (Tutorial.Source source : GuardedBank.sources()) {
+      new Tutorial.Source(source.path(), source.text().replace("cents", "pennies"))
+          .writeUnder(folder.resolve("renamed"));
+    }
+    String before = bank.getJson("/v1/admin/status").get("codeHash").asText();
+    Terminal.Output refused = bank.terminal.run("baton deploy renamed");
+    Terminal.Output tried =
+        bank.terminal.run("baton deploy renamed --drop Account.cents --dry-run");
+
+    assertThat(refused.status()).isNotZero();
+    assertThat(refused.text()).contains("Refused", "@Renamed", "--drop Account.cents");
+    assertThat(tried.status()).isZero();
+    assertThat(tried.text())
+        .contains("Drops Account.cents", "Adds Account.pennies", "changed nothing");
+    assertThat(
+            bank.terminal.run(curl("$BATON_ADMIN_TOKEN", "/v1/admin/deploy?dryrun", "jar")).text())
+        .contains("takes only dry-run");
+    assertThat(bank.getJson("/v1/admin/status").get("codeHash").asText()).isEqualTo(before);
+  }
+
+  @Test
   void openApiDescribesTheDeployedWorkflows() throws Exception {
     JsonNode api = bank.getJson("/v1/openapi.json");
     JsonNode transfer = api.get("paths").get("/v1/call/Bank/transfer").get("post");

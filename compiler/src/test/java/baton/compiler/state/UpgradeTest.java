@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.steps.Program;
 import baton.steps.run.Compatibility;
 import baton.steps.run.Programs;
+import baton.steps.upgrade.Consent;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,10 +61,29 @@ class UpgradeTest {
 
   private static final Program OLD = OneWorker.compile(FIRST);
 
+  /** As if every class and constant had been stored. */
+  private static final BitSet EVERYTHING = new BitSet();
+
+  static {
+    EVERYTHING.set(0, 1_000);
+  }
+
+  private static List<String> check(Program old, Program next) {
+    return Compatibility.check(old, next, EVERYTHING);
+  }
+
+  private static byte[] successor(byte[] present, byte[] next, Consent consent) {
+    return Compatibility.review(present, next, EVERYTHING, consent).code();
+  }
+
+  private static Program deployed(String present, String next) {
+    return Programs.load(successor(OneWorker.jarOf(present), OneWorker.jarOf(next), Consent.ALL));
+  }
+
   @Test
   void addedRemovedRenamedAndWidenedFieldsAreRead() {
-    Program next = OneWorker.compile(SECOND);
-    assertThat(Compatibility.check(OLD, next)).isEmpty();
+    Program next = deployed(FIRST, SECOND);
+    assertThat(check(OLD, next)).isEmpty();
     OneWorker before = new OneWorker(OLD, Map.of());
     before.run("open", "[]");
 
@@ -93,7 +115,7 @@ class UpgradeTest {
     OneWorker before = new OneWorker(OneWorker.compile(source), Map.of());
     before.run("open", "[]");
 
-    Program next = OneWorker.compile(source.replace("Collections.singleton", "Set.of"));
+    Program next = deployed(source, source.replace("Collections.singleton", "Set.of"));
     assertThat(new OneWorker(next, before.store()).run("ask", "[]")).contains("baton.Unsupported");
   }
 
@@ -106,7 +128,7 @@ class UpgradeTest {
             .replace("Size.LARGE", "Size.BIG")
             .replace("Note", "Remark")
             .replace("tags.addAll(", "tags.removeIf(String::isEmpty); tags.addAll(");
-    List<String> reasons = Compatibility.check(OLD, OneWorker.compile(changed));
+    List<String> reasons = check(OLD, OneWorker.compile(changed));
     assertThat(reasons)
         .anyMatch(reason -> reason.contains("Cart.total was int and is now String"))
         .anyMatch(reason -> reason.contains("shop.Size.LARGE is gone"))
@@ -154,7 +176,7 @@ class UpgradeTest {
             .replace("BUY, SELL", "HOLD, BUY, SELL")
             .replace("static int rank", "static final Object NOTE = List.of();\nstatic int rank")
             .replace("rank(", "placeOf(");
-    assertThat(Compatibility.check(old, OneWorker.compile(harmless))).isEmpty();
+    assertThat(check(old, OneWorker.compile(harmless))).isEmpty();
 
     String changed =
         SORTED
@@ -163,7 +185,7 @@ class UpgradeTest {
             .replace("number - other.number", "other.number - number")
             .replace("SMALL, LARGE", "LARGE, SMALL")
             .replace("\"gold\", \"silver\"", "\"silver\", \"gold\"");
-    assertThat(Compatibility.check(old, OneWorker.compile(changed)))
+    assertThat(check(old, OneWorker.compile(changed)))
         .map(reason -> reason.replaceFirst(" has changed how it compares, but (\\S+) .*", " in $1"))
         .contains(
             "The constant shop.Main.BY_PRICE in Book.bids",
@@ -215,7 +237,7 @@ class UpgradeTest {
             .replace("a - b", "a / 2 - b / 2")
             .replace("b - a", "a - b")
             .replace("number - other.number", "other.number - number");
-    assertThat(Compatibility.check(OneWorker.compile(source), OneWorker.compile(changed)))
+    assertThat(check(OneWorker.compile(source), OneWorker.compile(changed)))
         .anyMatch(reason -> reason.contains("how it compares, but " + holder + " may be stored"));
   }
 
@@ -223,7 +245,7 @@ class UpgradeTest {
   void aViewThatIsOnlyReadGuardsNothing() {
     String source = VIEWS.replace("FILL", "keys = new HashSet<>(new Index().map.keySet());");
     Program changed = OneWorker.compile(source.replace("b - a", "a - b"));
-    assertThat(Compatibility.check(OneWorker.compile(source), changed)).isEmpty();
+    assertThat(check(OneWorker.compile(source), changed)).isEmpty();
   }
 
   /** Each step passes by itself, which is why a deploy is checked against every earlier version. */
@@ -234,9 +256,9 @@ class UpgradeTest {
     String third = second.replace("b - a", "a - b").replace("keys;", "keys; String copy;");
     List<Program> versions = Stream.of(first, second, third).map(OneWorker::compile).toList();
 
-    assertThat(Compatibility.check(versions.get(0), versions.get(1))).isEmpty();
-    assertThat(Compatibility.check(versions.get(1), versions.get(2))).isEmpty();
-    assertThat(Compatibility.check(versions.get(0), versions.get(2)))
+    assertThat(check(versions.get(0), versions.get(1))).isEmpty();
+    assertThat(check(versions.get(1), versions.get(2))).isEmpty();
+    assertThat(check(versions.get(0), versions.get(2)))
         .anyMatch(reason -> reason.contains("DOWN has changed how it compares, but Book.keys"))
         .anyMatch(reason -> reason.contains("Book.copy was Queue<Integer> and is now String"));
   }
@@ -278,7 +300,8 @@ class UpgradeTest {
       assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
           .isEqualTo("\"789true\"");
 
-      jar = Compatibility.successor(Compatibility.successor(jar, without), with);
+      Consent leftEmpty = new Consent(Set.of(), Set.of("Cart.total", "Note.total"), true);
+      jar = successor(successor(jar, without, Consent.ALL), with, leftEmpty);
       assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
           .isEqualTo("\"009true\"");
     }
@@ -287,7 +310,7 @@ class UpgradeTest {
   @Test
   void aFieldCannotForgetItsOldName() {
     Program forgetful = OneWorker.compile(SECOND.replace("@Renamed(\"owner\")", ""));
-    assertThat(Compatibility.check(OneWorker.compile(SECOND), forgetful))
+    assertThat(check(OneWorker.compile(SECOND), forgetful))
         .singleElement()
         .asString()
         .startsWith("Cart.customer may still be stored as owner");
@@ -295,7 +318,7 @@ class UpgradeTest {
 
   @Test
   void anEntityClassCannotGo() {
-    assertThat(Compatibility.check(OLD, OneWorker.compile(FIRST.replace("Cart", "Basket"))))
+    assertThat(check(OLD, OneWorker.compile(FIRST.replace("Cart", "Basket"))))
         .singleElement()
         .asString()
         .startsWith("The class Cart is gone");

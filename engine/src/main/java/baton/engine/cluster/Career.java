@@ -16,7 +16,6 @@ import baton.engine.cluster.wire.Frame;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * A worker is an outsider, a founder or a member. This moves it between those, and routes frames.
@@ -25,7 +24,6 @@ final class Career implements Succession.Outcomes {
   private final Household household;
   private final Environment environment;
   private final Standing standing;
-  private final Predicate<Roster> awaitsDeploy;
   private final Consumer<Generation> ended;
 
   // Exactly one is set, or none after the worker has retired.
@@ -34,12 +32,10 @@ final class Career implements Succession.Outcomes {
   private Generation generation;
 
   /**
-   * @param awaitsDeploy asked when this worker starts to lead; see {@link Leadership}
    * @param ended told of each generation that this worker is done with
    */
-  Career(Household household, Predicate<Roster> awaitsDeploy, Consumer<Generation> ended) {
+  Career(Household household, Consumer<Generation> ended) {
     this.household = household;
-    this.awaitsDeploy = awaitsDeploy;
     this.ended = ended;
     environment = household.environment();
     standing = household.standing();
@@ -135,7 +131,7 @@ final class Career implements Succession.Outcomes {
     founding = null;
     Roster roster = charter.roster();
     enter(roster, charter.agreement(), charter.snapshot());
-    generation.lead(charter, awaitsDeploy.test(roster));
+    generation.lead(charter);
     for (Member last : charter.history().roster().map(Roster::members).orElse(roster.members())) {
       if (roster.shares().stream()
           .noneMatch(share -> share.member().address().equals(last.address()))) {

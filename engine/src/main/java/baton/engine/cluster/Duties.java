@@ -60,7 +60,7 @@ final class Duties {
     agenda = new Agenda(environment, jobs, channel, household.admission());
     scribe = new Scribe(environment, jobs, channel);
     sealer = new Sealer(channel, household.admission(), scribe, agenda);
-    reports = new Reports(environment, channel);
+    reports = new Reports(environment, channel, () -> code.program().storedKinds());
     deltaWriter = new DeltaWriter(environment, jobs, channel, household.shelf(), reports);
     baseWriter = new BaseWriter(environment, jobs, channel, household.shelf(), reports);
   }

@@ -79,8 +79,8 @@ final class Generation implements Channel, Scheduler.Effects {
     duties.progressed();
   }
 
-  void lead(Charter charter, boolean awaitsDeploy) {
-    leadership = new Leadership(household, jobs, this, charter, awaitsDeploy);
+  void lead(Charter charter) {
+    leadership = new Leadership(household, jobs, this, charter);
   }
 
   void close() {

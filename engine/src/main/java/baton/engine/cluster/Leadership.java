@@ -30,20 +30,15 @@ final class Leadership {
   private final Steward steward;
   private final Doctor doctor;
   private final Every handover;
-  private final boolean awaitsDeploy;
+
   private final long firstPosition;
   private final byte[] lessons;
   private boolean going;
 
-  /**
-   * {@code awaitsDeploy}: whether to replay and then serve nothing, as the code is about to change.
-   */
-  Leadership(
-      Household household, Jobs jobs, Channel channel, Charter charter, boolean awaitsDeploy) {
+  Leadership(Household household, Jobs jobs, Channel channel, Charter charter) {
     environment = household.environment();
     post = household.post();
     this.channel = channel;
-    this.awaitsDeploy = awaitsDeploy;
     chain = charter.chain();
     lessons = household.library().lessonsOf(charter.roster().code());
     firstPosition = charter.snapshot().position();
@@ -77,7 +72,7 @@ final class Leadership {
       case Message.Report report -> {
         switch (report.task()) {
           case RESTORE -> go();
-          case DELTA -> archivist.deltaWritten(report.parts());
+          case DELTA -> archivist.deltaWritten(report.parts(), report.storedKinds());
           case BASE -> archivist.baseWritten(report.parts());
         }
       }
@@ -131,9 +126,7 @@ final class Leadership {
   private void go() {
     going = true;
     channel.send(Tree.LEADER, new Message.Go(lessons));
-    if (!awaitsDeploy) {
-      channel.send(Tree.LEADER, new Message.Serve());
-      sequencer.allowBatches(true);
-    }
+    channel.send(Tree.LEADER, new Message.Serve());
+    sequencer.allowBatches(true);
   }
 }

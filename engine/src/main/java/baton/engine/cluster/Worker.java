@@ -3,6 +3,8 @@ package baton.engine.cluster;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Admission;
+import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.code.Deployer;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
@@ -23,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * One worker. One thread calls every method, runs the events that jobs return, and gets every
@@ -43,8 +44,8 @@ public final class Worker {
   private final List<Runnable> leaveCallbacks = new ArrayList<>();
 
   /**
-   * @param code the compiled application that the process was started with, or null to run whatever
-   *     the log holds
+   * @param code the compiled application that the process was started with, or null. Only an empty
+   *     log takes it.
    */
   public Worker(Member self, Settings settings, byte[] code, Ports ports) {
     environment = new Environment(self, settings, ports);
@@ -52,15 +53,13 @@ public final class Worker {
     admission = new Admission(environment);
     shelf = new Shelf(environment, this::progressed);
     library = new Library(environment, code, this::progressed);
-    deployer = new Deployer(environment, post, library);
+    deployer = new Deployer(environment, post);
     Standing standing = new Standing(environment);
     Household household =
         new Household(
             environment, post, admission, shelf, library, standing, new Fitness(environment));
     dashboard = new Dashboard(household);
-    Predicate<Roster> awaitsDeploy =
-        roster -> !standing.hasServed() && deployer.deployStartCode(roster);
-    career = new Career(household, awaitsDeploy, dashboard::ended);
+    career = new Career(household, dashboard::ended);
     leaveReminder = new Every(environment);
   }
 
@@ -115,9 +114,9 @@ public final class Worker {
     }
   }
 
-  /** Calls back with nothing once every worker runs that code, or else with the reason. */
-  public void deploy(byte[] code, Consumer<Optional<String>> refusal) {
-    deployer.deploy(code, refusal);
+  /** Calls back once every worker runs that code, or it has been refused, or a dry run is over. */
+  public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
+    deployer.deploy(request, callback);
   }
 
   /** Hands this worker's partitions over, and calls back when the process may exit. */
@@ -154,14 +153,16 @@ public final class Worker {
 
   private void advanceDeployment() {
     deployer.giveUpIfLate();
-    career.generation().ifPresent(this::advanceDeploymentIn);
+    career.generation().filter(Generation::isServing).ifPresent(this::advanceDeploymentIn);
   }
 
   private void advanceDeploymentIn(Generation generation) {
-    generation
-        .duties()
-        .runningCode()
-        .ifPresent(code -> deployer.tick(generation.roster(), code, generation.isServing()));
+    Duties duties = generation.duties();
+    deployer.tick(
+        generation.roster(),
+        duties.runningCode().orElseThrow(),
+        duties.latestSnapshot(),
+        duties.agenda().settledPosition());
   }
 
   private void advanceLeaving() {

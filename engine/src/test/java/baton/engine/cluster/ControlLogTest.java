@@ -61,7 +61,18 @@ class ControlLogTest {
     Snapshot first = Snapshot.first(9, generation);
     Snapshot next =
         new Snapshot(
-            9, 1, generation, 5, 0, 0, List.of(), first.marks(), first.base(), first.spare(), 0);
+            9,
+            1,
+            generation,
+            5,
+            0,
+            0,
+            List.of(),
+            first.marks(),
+            first.base(),
+            first.spare(),
+            0,
+            first.storedKinds());
     long counted = link(mark, Samples.roster(generation, 2), next);
     link(counted, manifest(5, 9));
 

@@ -2,6 +2,7 @@ package baton.engine.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Receipt;
@@ -121,7 +122,8 @@ class RestoreTest {
     Receipt index =
         Blobs.write(log, Streams.CATALOG, Index.CODEC.encode(new Index(1, List.of(), parts)));
     Snapshot.Base none = Snapshot.Base.EMPTY;
-    return new Snapshot(7, 1, 0, 1, 0, 0, List.of(index), none.marks(), none, none, 0);
+    return new Snapshot(
+        7, 1, 0, 1, 0, 0, List.of(index), none.marks(), none, none, 0, KindSet.EMPTY);
   }
 
   private Effects effects() {

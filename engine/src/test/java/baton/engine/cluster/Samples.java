@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Plausible records. */
 final class Samples {
   static final Receipt RECEIPT = new Receipt(3, List.of(7L, 8L), 1_000_000, 42);
-  static final Code CODE = new Code(RECEIPT, "abc", "abc");
+  static final Code CODE = new Code(RECEIPT, "abc", 0);
 
   private Samples() {}
 

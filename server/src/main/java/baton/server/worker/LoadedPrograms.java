@@ -3,7 +3,10 @@ package baton.server.worker;
 import baton.engine.cluster.port.Programs;
 import baton.steps.Program;
 import baton.steps.run.Compatibility;
-import java.util.Optional;
+import baton.steps.upgrade.Consent;
+import baton.steps.upgrade.Review;
+import java.util.BitSet;
+import java.util.List;
 
 /** Loads compiled applications into this process. */
 final class LoadedPrograms implements Programs {
@@ -15,13 +18,12 @@ final class LoadedPrograms implements Programs {
   }
 
   @Override
-  public Optional<String> refusal(byte[] earlierCode, byte[] nextCode) {
-    var reasons = Compatibility.check(earlierCode, nextCode);
-    return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", reasons));
+  public List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds) {
+    return Compatibility.check(load(earlierCode), load(nextCode), storedKinds);
   }
 
   @Override
-  public byte[] successor(byte[] presentCode, byte[] nextCode) {
-    return Compatibility.successor(presentCode, nextCode);
+  public Review review(byte[] presentCode, byte[] nextCode, BitSet storedKinds, Consent consent) {
+    return Compatibility.review(presentCode, nextCode, storedKinds, consent);
   }
 }

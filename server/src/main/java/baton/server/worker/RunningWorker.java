@@ -1,6 +1,8 @@
 package baton.server.worker;
 
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
@@ -12,7 +14,6 @@ import baton.server.http.backend.Backend;
 import baton.server.net.Identity;
 import baton.server.timing.TimedLog;
 import java.security.SecureRandom;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -21,7 +22,7 @@ public final class RunningWorker {
   /**
    * What a worker is started on.
    *
-   * @param code the compiled application, or null to run whatever the log holds
+   * @param code the compiled application, or null. Only an empty log takes it.
    */
   public record Parts(Settings settings, byte[] code, Log log, Disk disk) {}
 
@@ -65,11 +66,11 @@ public final class RunningWorker {
     return backend;
   }
 
-  /** Completes with nothing once every worker runs that code, or else with the reason. */
-  public CompletableFuture<Optional<String>> deploy(byte[] code) {
-    CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
-    engine.post(worker -> worker.deploy(code, refusal::complete));
-    return refusal;
+  /** Completes once every worker runs that code, or it has been refused. */
+  public CompletableFuture<DeployResult> deploy(DeployRequest request) {
+    CompletableFuture<DeployResult> result = new CompletableFuture<>();
+    engine.post(worker -> worker.deploy(request, result::complete));
+    return result;
   }
 
   /** Hands this worker's partitions to the others, and then completes {@link #end}. */

@@ -1,9 +1,12 @@
 package baton.server.worker;
 
 import baton.engine.cluster.Status;
+import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Member;
 import baton.server.http.backend.Admin;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,17 +71,28 @@ final class WorkerAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<String> deploy(byte[] jar) {
-    CompletableFuture<String> outcome = new CompletableFuture<>();
-    engine.post(
-        worker ->
-            worker.deploy(
-                jar,
-                refusal ->
-                    refusal.ifPresentOrElse(
-                        reason -> outcome.completeExceptionally(new Refused(reason)),
-                        () -> outcome.complete("Every worker runs the new code."))));
-    return outcome;
+  public CompletableFuture<String> deploy(DeployRequest request) {
+    CompletableFuture<DeployResult> result = new CompletableFuture<>();
+    engine.post(worker -> worker.deploy(request, result::complete));
+    return result.thenApply(done -> describe(done, request.isDryRun()));
+  }
+
+  private static String describe(DeployResult result, boolean isDryRun) {
+    List<String> lines = new ArrayList<>(result.changes());
+    if (result.refusal().isPresent()) {
+      lines.addFirst(
+          result.refusal().get()
+              + (lines.isEmpty() ? "" : "\n\nNothing was deployed. The new code:"));
+      throw new Refused(String.join("\n", lines));
+    } else if (result.wasRunning()) {
+      lines.add("Every worker runs this code already.");
+    } else {
+      lines.add(
+          isDryRun
+              ? "The deploy would be accepted. This dry run changed nothing."
+              : "Every worker runs the new code.");
+    }
+    return String.join("\n", lines);
   }
 
   @Override

@@ -4,6 +4,7 @@ import baton.Entity;
 import baton.Workflow;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
+import baton.engine.cluster.code.DeployRequest;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
@@ -186,7 +187,7 @@ class EchoBackend implements Backend, Admin, Program {
   public void refresh(MeterRegistry registry) {}
 
   @Override
-  public CompletableFuture<String> deploy(byte[] jar) {
+  public CompletableFuture<String> deploy(DeployRequest request) {
     return leave();
   }
 

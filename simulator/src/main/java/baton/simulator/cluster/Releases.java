@@ -2,9 +2,11 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.Programs;
 import baton.steps.Program;
+import baton.steps.upgrade.Consent;
+import baton.steps.upgrade.Review;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
 record Releases(List<Program> programs) implements Programs {
@@ -19,21 +21,29 @@ record Releases(List<Program> programs) implements Programs {
     return new byte[] {0, 1, (byte) release};
   }
 
+  /** Code that can read what any release stored, so long as no kind has been stored at all. */
+  static byte[] needingNoKinds(int release) {
+    return new byte[] {(byte) release, 2, 2, 2};
+  }
+
   @Override
   public Program load(byte[] code) {
     return programs.get(code[0]);
   }
 
   @Override
-  public Optional<String> refusal(byte[] earlierCode, byte[] nextCode) {
+  public List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds) {
     boolean strands =
-        Arrays.equals(nextCode, INCOMPATIBLE) || Arrays.equals(nextCode, stranding(earlierCode[0]));
-    return strands ? Optional.of("It would strand stored data.") : Optional.empty();
+        Arrays.equals(nextCode, INCOMPATIBLE)
+            || Arrays.equals(nextCode, stranding(earlierCode[0]))
+            || (Arrays.equals(nextCode, needingNoKinds(nextCode[0])) && !storedKinds.isEmpty());
+    return strands ? List.of("It would strand stored data.") : List.of();
   }
 
-  /** Every other release is amended, as a jar is once a deploy has removed a field. */
+  /** Every other release is amended, as a jar is that takes over a dictionary. */
   @Override
-  public byte[] successor(byte[] presentCode, byte[] nextCode) {
-    return nextCode[0] % 2 == 0 ? nextCode : new byte[] {nextCode[0], presentCode[0]};
+  public Review review(byte[] presentCode, byte[] nextCode, BitSet storedKinds, Consent consent) {
+    byte[] logged = nextCode[0] % 2 == 0 ? nextCode : new byte[] {nextCode[0], presentCode[0]};
+    return new Review(List.of(), obstacles(presentCode, nextCode, storedKinds), logged);
   }
 }

@@ -4,9 +4,11 @@ import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 
 import baton.engine.cluster.Operator;
+import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -177,8 +179,9 @@ final class Saboteur {
                 process.post(
                     worker ->
                         worker.deploy(
-                            code,
-                            refusal -> {
+                            new DeployRequest(code),
+                            result -> {
+                              Optional<String> refusal = result.refusal();
                               Truth.require(
                                   isCompatible || refusal.isPresent(),
                                   "incompatible code was deployed");

@@ -8,11 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.Status;
+import baton.engine.cluster.Worker;
+import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.port.Streams;
+import baton.steps.Program;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +103,7 @@ class BehaviourTest extends ClusterFixture {
     List<Optional<String>> verdicts = new ArrayList<>();
     cluster.addMachine().start();
     timeline.after(
-        SECOND, () -> entrance.post(worker -> worker.deploy(Releases.codeOf(1), verdicts::add)));
+        SECOND, () -> entrance.post(worker -> deploy(worker, Releases.codeOf(1), verdicts)));
     timeline.after(2 * SECOND, () -> leader.post(worker -> worker.leave(() -> {})));
     for (Submission call : workload.calls()) {
       entrance.post(worker -> worker.submit(List.of(call), answers -> replies.add(answers[0])));
@@ -115,7 +121,10 @@ class BehaviourTest extends ClusterFixture {
   @Test
   void aPowerCutDoesNotTakeBackADeploy() {
     form(2);
-    machineOf(1).process().orElseThrow().post(worker -> worker.deploy(Releases.codeOf(1), _ -> {}));
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> deploy(worker, Releases.codeOf(1), new ArrayList<>()));
     timeline.runFor(3 * SECOND);
     String deployed = truth.roster().orElseThrow().code().hash();
 
@@ -130,7 +139,7 @@ class BehaviourTest extends ClusterFixture {
     form(2);
     List<Optional<String>> verdicts = new ArrayList<>();
     for (byte[] code : List.of(Releases.codeOf(1), Releases.stranding(0), Releases.codeOf(0))) {
-      machineOf(1).process().orElseThrow().post(worker -> worker.deploy(code, verdicts::add));
+      machineOf(1).process().orElseThrow().post(worker -> deploy(worker, code, verdicts));
       timeline.runFor(3 * SECOND);
     }
 
@@ -139,7 +148,7 @@ class BehaviourTest extends ClusterFixture {
   }
 
   @Test
-  void startingWithOtherCodeReplaysWithTheOldFirst() {
+  void startingWithOtherCodeReplaysAndGoesOnWithTheLoggedCode() {
     settings.snapshotMillis = Integer.MAX_VALUE;
     form(3);
     serveFor(5 * SECOND);
@@ -150,8 +159,91 @@ class BehaviourTest extends ClusterFixture {
     timeline.runFor(5 * SECOND);
 
     assertThat(clients.openCount()).isZero();
+    assertThat(notices).contains(Notice.REPLAYING).doesNotContain(Notice.DEPLOYED);
+    assertThat(count(Notice.STARTED_WITH_OTHER_CODE)).isEqualTo(3);
+    assertThat(truth.hasRun(1)).isFalse();
+  }
+
+  @Test
+  void aDeployAfterARestartReplaysWithTheOldCodeFirst() {
+    settings.snapshotMillis = Integer.MAX_VALUE;
+    form(3);
+    serveFor(5 * SECOND);
+
+    cluster.machines.forEach(Machine::stop);
+    cluster.machines.forEach(Machine::start);
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> deploy(worker, Releases.codeOf(1), new ArrayList<>()));
+    timeline.runFor(10 * SECOND);
+    clients.repeatAll();
+    timeline.runFor(5 * SECOND);
+
+    assertThat(clients.openCount()).isZero();
     assertThat(notices).containsSubsequence(Notice.REPLAYING, Notice.DEPLOYED);
     assertThat(truth.hasRun(1)).isTrue();
+  }
+
+  /** No snapshot has told of the stored kind when the deploy is reviewed, but the switch's does. */
+  @Test
+  void aDeployIsRefusedForWhatWasStoredAfterItsReview() {
+    settings.snapshotMillis = Integer.MAX_VALUE;
+    programs.set(0, storingAKind(programs.getFirst()));
+    form(3);
+    serveFor(5 * SECOND);
+    List<Optional<String>> verdicts = new ArrayList<>();
+
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> deploy(worker, Releases.needingNoKinds(1), verdicts));
+    timeline.runFor(5 * SECOND);
+
+    assertThat(notices).contains(Notice.PLANNED_CHANGE);
+    assertThat(verdicts).containsExactly(Optional.of("It would strand stored data."));
+    assertThat(truth.hasRun(1)).isFalse();
+
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> deploy(worker, Releases.codeOf(1), verdicts));
+    timeline.runFor(5 * SECOND);
+    assertThat(truth.hasRun(1)).isTrue();
+  }
+
+  @Test
+  void ofTwoDeploysThatWereReviewedAgainstTheSameCodeOnlyOneTakesEffect() {
+    form(3);
+    List<Optional<String>> verdicts = new ArrayList<>();
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> deploy(worker, Releases.codeOf(1), verdicts));
+    machineOf(2)
+        .process()
+        .orElseThrow()
+        .post(worker -> deploy(worker, Releases.stranding(1), verdicts));
+    timeline.runFor(5 * SECOND);
+
+    assertThat(verdicts)
+        .containsExactlyInAnyOrder(Optional.empty(), Optional.of("Another deploy came first."));
+    assertThat(truth.roster().orElseThrow().code().ancestors()).hasSize(1);
+  }
+
+  private static void deploy(Worker worker, byte[] code, List<Optional<String>> verdicts) {
+    worker.deploy(new DeployRequest(code), result -> verdicts.add(result.refusal()));
+  }
+
+  private static Program storingAKind(Program program) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("storedKinds")
+                ? BitSet.valueOf(new long[] {1})
+                : method.invoke(program, arguments);
+    return (Program)
+        Proxy.newProxyInstance(
+            Program.class.getClassLoader(), new Class<?>[] {Program.class}, handler);
   }
 
   @Test

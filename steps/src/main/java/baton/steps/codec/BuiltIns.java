@@ -109,6 +109,7 @@ final class BuiltIns {
       throw new IllegalStateException("tag " + tag + " is taken");
     }
     kind.tag = tag;
+    kind.storedTag = tag;
     return kind;
   }
 

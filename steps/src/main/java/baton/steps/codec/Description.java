@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How stored state names one of the application's kinds.
+ * One of the application's kinds by its name and fields, as the {@link Dictionary} lists it.
  *
  * @param baseTag the tag of the stand-in that the class extends, or 0
  */
@@ -18,7 +18,9 @@ record Description(Sort sort, String name, int baseTag, List<Member> members) {
     CONSTANT,
     OBJECT,
     FREE_RECORD,
-    THROWABLE
+    THROWABLE,
+    /** The class itself, as an array or an {@code EnumMap} names it. */
+    CLASS
   }
 
   /** The type is the first letter of the JVM's descriptor, with L for every reference. */
@@ -28,21 +30,18 @@ record Description(Sort sort, String name, int baseTag, List<Member> members) {
     this(sort, name, 0, List.of());
   }
 
-  byte[] toBytes() {
-    ByteWriter out = new ByteWriter().writeByte(sort.ordinal()).writeString(name);
-    if (baseTag != 0 || !members.isEmpty()) {
-      out.writeUnsigned(baseTag);
-    }
+  void write(ByteWriter out) {
+    out.writeByte(sort.ordinal()).writeString(name).writeUnsigned(baseTag);
+    out.writeUnsigned(members.size());
     members.forEach(member -> out.writeByte(member.type).writeString(member.name));
-    return out.toByteArray();
   }
 
   static Description read(ByteReader in) {
     Sort sort = Sort.values()[in.readBelow(Sort.values().length)];
     String name = in.readString();
-    int baseTag = in.hasMore() ? in.readBelow(Tags.FIRST_OWN) : 0;
+    int baseTag = in.readBelow(Tags.FIRST_OWN);
     List<Member> members = new ArrayList<>();
-    while (in.hasMore()) {
+    for (long left = in.readUnsigned(); left > 0; left--) {
       members.add(new Member((char) in.readByte(), in.readString()));
     }
     return new Description(sort, name, baseTag, members);

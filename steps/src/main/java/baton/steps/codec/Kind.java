@@ -5,8 +5,14 @@ abstract class Kind {
   /** Its tag in messages. A built-in kind has the same tag in stored state. */
   int tag;
 
-  /** What stored state says in place of the tag. Null for a built-in kind. */
-  byte[] description;
+  /** Null for a built-in kind. */
+  Description description;
+
+  /** Its tag in stored state. For one of the application's, that comes from the dictionary. */
+  int storedTag;
+
+  /** Whether it is the application's, and this process has never written it into stored state. */
+  volatile boolean isUnstored;
 
   /** Whether sharing and cycles among its values survive. */
   boolean hasIdentity() {

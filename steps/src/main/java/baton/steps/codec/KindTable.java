@@ -3,15 +3,15 @@ package baton.steps.codec;
 import baton.Entity;
 import baton.steps.CompiledEntity;
 import baton.steps.EntityType;
-import baton.steps.bytes.ByteReader;
+import baton.steps.Lambda;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.codec.Description.Sort;
 import baton.steps.jdk.Defaults;
 import baton.steps.util.Node;
 import java.lang.reflect.Modifier;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Every kind of value that one program can write: the built-in ones, its classes, references to its
@@ -30,22 +31,34 @@ public final class KindTable {
   private final Map<Object, Kind> constants = new IdentityHashMap<>(BuiltIns.constants());
   private final Map<Description, Kind> byName = new HashMap<>();
   private final Map<String, Class<?>> classesByName = new ConcurrentHashMap<>();
-  private final Map<ByteBuffer, Kind> byDescription = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Kind> classKinds = new IdentityHashMap<>();
   private final Map<String, Object> constantNames = new TreeMap<>();
   private final List<Class<?>> classes;
   private final RetiredFields retired;
   private final Kind[] stateKinds;
   private final Kind[] referenceKinds;
+  private final Dictionary dictionary;
+
+  /** The built-in kinds, and then what reads each entry of the dictionary. */
+  private final Kind[] byStoredTag;
+
   private int build;
 
   /** Has only the built-in kinds. */
   public KindTable() {
-    this(List.of(), List.of(), RetiredFields.NONE);
+    this(List.of(), List.of(), RetiredFields.NONE, Dictionary.EMPTY);
   }
 
-  /** The classes' static initialisers must have run. Whatever their statics hold is frozen. */
+  /**
+   * The classes' static initialisers must have run. Whatever their statics hold is frozen.
+   *
+   * @param inherited the dictionary of the versions before this one
+   */
   public KindTable(
-      List<Class<?>> applicationClasses, List<EntityType> entityTypes, RetiredFields retired) {
+      List<Class<?>> applicationClasses,
+      List<EntityType> entityTypes,
+      RetiredFields retired,
+      Dictionary inherited) {
     this.retired = retired;
     stateKinds = new Kind[entityTypes.size()];
     referenceKinds = new Kind[entityTypes.size()];
@@ -61,6 +74,43 @@ public final class KindTable {
     entityTypes.forEach(type -> addEntity(type, entityClasses.get(type.name())));
     classes.forEach(this::addClass);
     Constants.register(this, classes);
+    Stream.concat(Stream.of(String.class, Object.class), classes.stream())
+        .forEach(this::addClassKind);
+    List<Kind> own = ownKinds();
+    dictionary = inherited.with(own.stream().map(kind -> kind.description).toList());
+    byStoredTag = number(own);
+  }
+
+  /** The first few get tags of one byte, so those that are seldom stored come last. */
+  private List<Kind> ownKinds() {
+    return Stream.concat(byTag.stream().skip(Tags.FIRST_OWN), Arrays.stream(stateKinds))
+        .sorted(Comparator.comparingInt(KindTable::rarity))
+        .toList();
+  }
+
+  /** An entity's own number is written without the offset of a tag, so it is short for longer. */
+  private static int rarity(Kind kind) {
+    return switch (kind.description.sort()) {
+      case REFERENCE -> 0;
+      case OBJECT, FREE_RECORD -> Lambda.class.isAssignableFrom(((Layout) kind).type) ? 4 : 1;
+      case CONSTANT -> kind.readHead(null) instanceof Enum ? 2 : 4;
+      case STATE -> 3;
+      case THROWABLE, CLASS -> 4;
+    };
+  }
+
+  private Kind[] number(List<Kind> own) {
+    List<Kind> readers = new ArrayList<>(BuiltIns.byTag());
+    Map<Description, Integer> tags = new HashMap<>();
+    for (Dictionary.Entry entry : dictionary.entries()) {
+      tags.put(entry.description(), readers.size());
+      readers.add(readerOf(entry));
+    }
+    for (Kind kind : own) {
+      kind.storedTag = tags.get(kind.description);
+      kind.isUnstored = true;
+    }
+    return readers.toArray(Kind[]::new);
   }
 
   static String nameForPeople(Class<?> type) {
@@ -90,6 +140,17 @@ public final class KindTable {
     }
   }
 
+  private void addClassKind(Class<?> type) {
+    classKinds.put(type, SimpleKind.constant(type));
+    // An entity is known by its simple name, so that it may move to another package.
+    boolean isEntity =
+        Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers());
+    add(
+        classKinds.get(type),
+        Sort.CLASS,
+        isEntity ? List.of("entity " + type.getSimpleName()) : StoredClasses.namesOf(type));
+  }
+
   /** The first name that an object is given is the one it is stored under. */
   void addConstant(Object value, List<String> names) {
     Kind kind = SimpleKind.constant(value);
@@ -104,7 +165,7 @@ public final class KindTable {
     byTag.add(kind);
     names.forEach(name -> byName.put(new Description(sort, name), kind));
     if (kind.description == null) {
-      kind.description = new Description(sort, names.getFirst()).toBytes();
+      kind.description = new Description(sort, names.getFirst());
     }
   }
 
@@ -114,6 +175,24 @@ public final class KindTable {
 
   public RetiredFields retired() {
     return retired;
+  }
+
+  public Dictionary dictionary() {
+    return dictionary;
+  }
+
+  /** The numbers in the dictionary of all that this table's writers have put into stored state. */
+  public BitSet storedNumbers() {
+    BitSet numbers = new BitSet();
+    for (List<Kind> kinds :
+        List.of(byTag.subList(Tags.FIRST_OWN, byTag.size()), List.of(stateKinds))) {
+      for (Kind kind : kinds) {
+        if (!kind.isUnstored) {
+          numbers.set(kind.storedTag - Tags.FIRST_OWN);
+        }
+      }
+    }
+    return numbers;
   }
 
   /** The constants by the names that they are stored under. */
@@ -167,30 +246,37 @@ public final class KindTable {
     return kind;
   }
 
-  /** The kind that is returned has a description, though a renamed one's is not this one. */
-  Kind kindDescribed(byte[] description) {
-    return byDescription.computeIfAbsent(
-        ByteBuffer.wrap(description),
-        _ -> {
-          Kind kind = match(description);
-          kind.description = kind.description == null ? description : kind.description;
-          return kind;
-        });
+  /** Null unless it is one of the application's classes, or a very common one. */
+  Kind classKind(Class<?> type) {
+    return classKinds.get(type);
   }
 
-  private Kind match(byte[] bytes) {
-    Description stored = Description.read(new ByteReader(bytes));
+  Kind kindStoredAs(int tag) {
+    Kind kind = tag >= 0 && tag < byStoredTag.length ? byStoredTag[tag] : null;
+    if (kind == null) {
+      throw new MalformedBytes("nothing is stored under the tag " + tag);
+    }
+    return kind;
+  }
+
+  Kind kindNumbered(int dictionaryNumber) {
+    return kindStoredAs(Tags.FIRST_OWN + dictionaryNumber);
+  }
+
+  private Kind readerOf(Dictionary.Entry entry) {
+    Description stored = entry.description();
     boolean isClass = stored.sort() == Sort.FREE_RECORD || stored.sort() == Sort.THROWABLE;
     Kind current =
         byName.get(new Description(isClass ? Sort.OBJECT : stored.sort(), stored.name()));
     Object gone = new Migration.Gone(stored.name());
     return switch (stored.sort()) {
+      case CLASS -> current != null ? current : SimpleKind.constant(Object.class);
       case CONSTANT -> current != null ? current : SimpleKind.constant(gone);
       case REFERENCE -> current != null ? current : new SimpleKind<>(null, in -> skipKey(in, gone));
       default ->
-          current != null && Arrays.equals(bytes, current.description)
+          current != null && stored.equals(current.description)
               ? current
-              : new Migration(stored, (Layout) current, retired);
+              : new Migration(entry, (Layout) current, retired);
     };
   }
 

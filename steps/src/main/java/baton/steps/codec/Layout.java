@@ -51,7 +51,7 @@ class Layout extends Kind {
         .forEach(
             (key, field) ->
                 members.add(new Member(letterOf(field), retired.storedName(type, key))));
-    description = new Description(sort, name, BuiltIns.baseTagOf(type), members).toBytes();
+    description = new Description(sort, name, BuiltIns.baseTagOf(type), members);
     return this;
   }
 

@@ -3,28 +3,33 @@ package baton.steps.codec;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.codec.Description.Member;
 import baton.steps.codec.Description.Sort;
+import baton.steps.codec.Dictionary.InitialValue;
 import java.lang.reflect.Field;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Reads a class as another version of the application stored it, matching fields by name. A field
- * that is new stays zero or null, and one that is gone is read and dropped.
+ * that is new gets the initial value that its deploy recorded, if any, and one that is gone is read
+ * and dropped.
  */
 final class Migration extends Layout {
   /** Stands for an object whose class or name is gone. It can only be dropped, never stored. */
   record Gone(String name) implements Coded {}
 
   private final Description stored;
+  private final List<InitialValue> initialValues;
   private final Map<String, Field> fields = new HashMap<>();
 
   /** {@code current} is null if the class is gone. */
-  Migration(Description stored, Layout current, RetiredFields retired) {
+  Migration(Dictionary.Entry entry, Layout current, RetiredFields retired) {
     super(
         current == null ? null : current.type,
-        stored.sort(),
+        entry.description().sort(),
         current == null ? null : current.prototype());
-    this.stored = stored;
+    stored = entry.description();
+    initialValues = entry.initialValues();
     StoredClasses.fieldsByAnyName(type)
         .forEach((name, field) -> fields.put(retired.storedName(type, name), field));
   }
@@ -45,15 +50,24 @@ final class Migration extends Layout {
   void readBody(ValueReader in, Object object) {
     readInherited(in, object);
     for (Member member : stored.members()) {
-      Object value = read(in, member.type());
-      Field field = fields.get(member.name());
-      try {
-        if (field != null) {
-          field.set(object, value);
-        }
-      } catch (IllegalAccessException | IllegalArgumentException e) {
-        throw new MalformedBytes("what is stored does not fit " + field + ": " + e.getMessage());
+      set(object, fields.get(member.name()), read(in, member.type()));
+    }
+    for (InitialValue initial : initialValues) {
+      if (fields.get(initial.field()) instanceof Field field) {
+        set(object, field, in.readInitialValue(initial.storedForm()));
       }
+    }
+    in.noteMigration();
+  }
+
+  /** A null field is one that is gone. */
+  private static void set(Object object, Field field, Object value) {
+    try {
+      if (field != null) {
+        field.set(object, value);
+      }
+    } catch (IllegalAccessException | IllegalArgumentException e) {
+      throw new MalformedBytes("what is stored does not fit " + field + ": " + e.getMessage());
     }
   }
 

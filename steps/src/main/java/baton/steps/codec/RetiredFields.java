@@ -24,7 +24,7 @@ public record RetiredFields(SortedMap<String, SortedMap<String, Integer>> counts
     return counts.getOrDefault(type.getName(), Collections.emptySortedMap());
   }
 
-  String storedName(Class<?> type, String field) {
+  public String storedName(Class<?> type, String field) {
     return of(type).get(field) instanceof Integer count ? field + "/" + count : field;
   }
 

@@ -16,13 +16,12 @@ final class Tags {
   /** A name, and then the frozen object that has it. */
   static final int FROZEN = 5;
 
-  /** In stored state, the description of a kind. It takes the next tag from {@link #FIRST_OWN}. */
-  static final int DESCRIPTION = 6;
-
   /** In an array, a count, and then the null or the string that occurs so many times in a row. */
   static final int RUN = 7;
 
   static final int FIRST_BUILT_IN = 8;
+
+  /** In stored state, a tag from here on is this plus a number of the {@link Dictionary}. */
   static final int FIRST_OWN = 104;
 
   private Tags() {}

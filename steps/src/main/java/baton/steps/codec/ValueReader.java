@@ -8,7 +8,6 @@ import baton.steps.bytes.MalformedBytes;
 import baton.steps.journal.Marks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Reads what a {@link ValueWriter} wrote. One reader serves many encodings in turn. */
@@ -21,11 +20,6 @@ public final class ValueReader {
 
   private final List<Object> seen = new ArrayList<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final List<Kind> described = new ArrayList<>();
-
-  /** Kinds that stored state has described lately, each at a place chosen by its description. */
-  private final Kind[] recent = new Kind[256];
-
   private boolean stored;
   private boolean migrated;
   private long newMark;
@@ -56,8 +50,8 @@ public final class ValueReader {
     begin(new ByteReader(state), Marks.KEPT);
     stored = true;
     migrated = false;
-    described.clear();
-    if (!(readKind(readTag()) instanceof Layout layout) || layout.type != shell.getClass()) {
+    if (!(kinds.kindNumbered(readTag()) instanceof Layout layout)
+        || layout.type != shell.getClass()) {
       throw new MalformedBytes("this is not the state of " + shell);
     }
     readBody(layout, shell);
@@ -68,6 +62,18 @@ public final class ValueReader {
     if (migrated) {
       entity.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
     }
+  }
+
+  /** Reads a value that was written apart from the state that is being read. */
+  Object readInitialValue(byte[] storedForm) {
+    ValueReader apart =
+        new ValueReader(kinds, context).begin(new ByteReader(storedForm), Marks.KEPT);
+    apart.stored = true;
+    return apart.readValue();
+  }
+
+  void noteMigration() {
+    migrated = true;
   }
 
   public Object readValue() {
@@ -122,7 +128,8 @@ public final class ValueReader {
   }
 
   Class<?> readClass() {
-    return kinds.classNamed((String) readValue());
+    Object value = readValue();
+    return value instanceof Class<?> numbered ? numbered : kinds.classNamed((String) value);
   }
 
   private int readTag() {
@@ -188,35 +195,7 @@ public final class ValueReader {
     depth--;
   }
 
-  private Kind readDescription() {
-    int length = bytes.readCount();
-    int start = bytes.skip(length);
-    byte[] source = bytes.array();
-    int place =
-        (31 * length + source[start + length - 1] + 7 * source[start + length / 2])
-            & (recent.length - 1);
-    Kind kind = recent[place];
-    if (kind == null
-        || !Arrays.equals(
-            kind.description, 0, kind.description.length, source, start, start + length)) {
-      kind = kinds.kindDescribed(Arrays.copyOfRange(source, start, start + length));
-      recent[place] = kind;
-    }
-    migrated |= kind instanceof Migration;
-    described.add(kind);
-    return kind;
-  }
-
   private Kind readKind(int tag) {
-    if (tag == Tags.DESCRIPTION) {
-      return readDescription();
-    }
-    if (!stored || tag < Tags.FIRST_OWN) {
-      return kinds.kindTagged(tag);
-    }
-    if (tag - Tags.FIRST_OWN >= described.size()) {
-      throw new MalformedBytes("tag " + tag + " was never described");
-    }
-    return described.get(tag - Tags.FIRST_OWN);
+    return stored ? kinds.kindStoredAs(tag) : kinds.kindTagged(tag);
   }
 }

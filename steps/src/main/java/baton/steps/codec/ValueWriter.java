@@ -5,8 +5,6 @@ import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.journal.Marks;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -27,8 +25,8 @@ public final class ValueWriter {
 
   private final Seen seen = new Seen();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final List<Kind> described = new ArrayList<>();
   private boolean stored;
+  private boolean notesKinds;
   private Walk walk;
   private Consumer<Entity> referenceListener;
   private String lastString;
@@ -46,6 +44,7 @@ public final class ValueWriter {
     this.limitBytes = limitBytes;
     bytes = out;
     stored = false;
+    notesKinds = false;
     lastString = null;
     depth = 0;
     sizeBytes = 0;
@@ -68,12 +67,22 @@ public final class ValueWriter {
     writeString(entity.key());
   }
 
+  /**
+   * Says that what is written next goes into stored state, and is not merely measured. From then on
+   * a deploy must keep the classes and constants in it.
+   */
+  public ValueWriter forStorage() {
+    stored = true;
+    notesKinds = true;
+    return this;
+  }
+
   /** Writes an entity's stored form, straight after {@link #begin}. */
   public void writeState(Entity entity) {
     stored = true;
-    described.clear();
     Kind kind = kinds.stateKind(((CompiledEntity) entity).batonTypeNumber);
-    writeTag(kind);
+    note(kind);
+    bytes.writeUnsigned(kind.storedTag - Tags.FIRST_OWN);
     writeBody(kind, entity);
     requireWithinLimit();
     bytes.writeUnsigned(sizeBytes);
@@ -169,6 +178,17 @@ public final class ValueWriter {
   }
 
   void writeClass(Class<?> type) {
+    if (kinds.classKind(type) instanceof Kind numbered) {
+      writeTag(numbered);
+      return;
+    }
+    Class<?> element = type;
+    while (element.isArray()) {
+      element = element.componentType();
+    }
+    if (kinds.classKind(element) instanceof Kind numbered) {
+      note(numbered);
+    }
     writeString(type.getName());
   }
 
@@ -261,16 +281,13 @@ public final class ValueWriter {
   }
 
   private void writeTag(Kind kind) {
-    if (!stored || kind.description == null) {
-      bytes.writeUnsigned(kind.tag);
-      return;
-    }
-    int number = described.indexOf(kind);
-    if (number >= 0) {
-      bytes.writeUnsigned(Tags.FIRST_OWN + number);
-    } else {
-      described.add(kind);
-      bytes.writeByte(Tags.DESCRIPTION).writeBytes(kind.description);
+    note(kind);
+    bytes.writeUnsigned(stored ? kind.storedTag : kind.tag);
+  }
+
+  private void note(Kind kind) {
+    if (notesKinds && kind.isUnstored) {
+      kind.isUnstored = false;
     }
   }
 }

@@ -3,7 +3,7 @@
  * code for each of the application's classes. Decoding never runs application code.
  *
  * <p>A value is a tag and then its body. In a message the tag of an application's class is its
- * number in the {@link baton.steps.codec.KindTable}. Stored state spells out each class's name and
- * fields where it is first used, so that later versions of the application can read it.
+ * number in the {@link baton.steps.codec.KindTable}. In stored state it is its number in the {@link
+ * baton.steps.codec.Dictionary}, which later versions of the application take over.
  */
 package baton.steps.codec;

@@ -34,10 +34,10 @@ public final class JarLoader extends ClassLoader {
     return entries.get(name);
   }
 
-  /** A jar like this one, but for that entry. */
-  public byte[] with(String name, byte[] content) {
+  /** A jar like this one, but for those entries. */
+  public byte[] with(Map<String, byte[]> replacements) {
     SortedMap<String, byte[]> all = new TreeMap<>(entries);
-    all.put(name, content);
+    all.putAll(replacements);
     return Jars.of(all);
   }
 

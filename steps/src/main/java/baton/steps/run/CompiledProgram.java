@@ -10,6 +10,7 @@ import baton.steps.Program;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.codec.Dictionary;
 import baton.steps.codec.KindTable;
 import baton.steps.codec.RetiredFields;
 import baton.steps.jar.JarLoader;
@@ -18,11 +19,12 @@ import baton.steps.meter.Meter;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A loaded jar. Nothing in it changes after loading. */
+/** A loaded jar. Nothing in it changes after loading, but for the note of what it has stored. */
 final class CompiledProgram implements Program {
   private final JarLoader loader;
   private final boolean isTracing;
@@ -52,7 +54,8 @@ final class CompiledProgram implements Program {
     try {
       List<Class<?>> classes = index.classes().stream().<Class<?>>map(this::initialise).toList();
       RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
-      kinds = new KindTable(classes, entityTypes, retired);
+      Dictionary dictionary = Dictionary.fromBytes(loader.entry(Dictionary.RESOURCE));
+      kinds = new KindTable(classes, entityTypes, retired, dictionary);
       catalogue = Catalogue.of(classes, entityTypes);
     } finally {
       Context.install(outer);
@@ -131,6 +134,11 @@ final class CompiledProgram implements Program {
   public String stateJson(EntityType type, String key, byte[] state) {
     StepRunner reader = new StepRunner(this, null);
     return reader.json(reader.decode(type, key, state));
+  }
+
+  @Override
+  public BitSet storedKinds() {
+    return kinds.storedNumbers();
   }
 
   @Override

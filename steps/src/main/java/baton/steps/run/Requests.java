@@ -1,6 +1,7 @@
 package baton.steps.run;
 
 import java.time.Instant;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** The compiled meaning of {@link baton.Request}. */
@@ -18,7 +19,7 @@ public final class Requests {
   private Requests() {}
 
   public static String id() {
-    return Execution.current().transaction.requestId;
+    return Objects.requireNonNull(Execution.current().transaction.requestId, "no request runs");
   }
 
   public static Instant time() {

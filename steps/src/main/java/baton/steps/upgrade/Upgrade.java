@@ -13,12 +13,14 @@ import baton.steps.Lambda;
 import baton.steps.codec.Coded;
 import baton.steps.codec.KindTable;
 import baton.steps.codec.StoredClasses;
+import baton.steps.codec.StoredKinds;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -32,7 +34,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Compares two versions of an application, following the types of the fields that survive from
- * every entity class. It judges what could have been stored, without looking at what was.
+ * every entity class. It knows which classes and constants were ever stored, but not where.
  */
 public final class Upgrade {
   private static final List<Class<?>> ORDERING =
@@ -47,19 +49,22 @@ public final class Upgrade {
   private final KindTable next;
   private final Succession succession;
   private final OrderChanges orderChanges;
+  private final StoredKinds stored;
   private final Set<Class<?>> checked = new HashSet<>();
   private final Set<String> obstacles = new LinkedHashSet<>();
 
-  private Upgrade(KindTable old, Orders oldOrders, KindTable next, Orders nextOrders) {
+  private Upgrade(
+      KindTable old, Orders oldOrders, KindTable next, Orders nextOrders, BitSet storedKinds) {
     this.old = old;
     this.next = next;
     succession = new Succession(old, next);
+    stored = new StoredKinds(old, storedKinds);
     orderChanges = new OrderChanges(old, oldOrders, next, nextOrders, succession::successor);
   }
 
   public static List<String> obstacles(
-      KindTable old, Orders oldOrders, KindTable next, Orders nextOrders) {
-    Upgrade upgrade = new Upgrade(old, oldOrders, next, nextOrders);
+      KindTable old, Orders oldOrders, KindTable next, Orders nextOrders, BitSet storedKinds) {
+    Upgrade upgrade = new Upgrade(old, oldOrders, next, nextOrders, storedKinds);
     old.classes().stream()
         .filter(Entity.class::isAssignableFrom)
         .forEach(type -> upgrade.checkClass(type, "the cluster"));
@@ -69,7 +74,7 @@ public final class Upgrade {
   private void checkClass(Class<?> type, String holder) {
     boolean isAbstract = Modifier.isAbstract(type.getModifiers()) && !type.isEnum();
     boolean isConstantBody = Enum.class.isAssignableFrom(type) && !type.isEnum();
-    if (isAbstract || isConstantBody || !checked.add(type)) {
+    if (isAbstract || isConstantBody || !stored.mentions(type) || !checked.add(type)) {
       return;
     }
     Class<?> successor = succession.successor(type);
@@ -158,7 +163,7 @@ public final class Upgrade {
       return;
     }
     for (Class<?> type : old.classes()) {
-      if (mayBeHeld(type, raw, field)) {
+      if (stored.mentions(type) && mayBeHeld(type, raw, field)) {
         checkClass(type, holder);
         Class<?> successor = succession.successor(type);
         if (raw.isAssignableFrom(type) && successor != null && !isSupertype(now, raw, successor)) {
@@ -215,6 +220,7 @@ public final class Upgrade {
               boolean mayBeHeld =
                   declared.isInstance(value) && (declared != Object.class || value instanceof Enum);
               if (mayBeHeld
+                  && stored.hasConstant(value)
                   && next.constantNamed(name) == null
                   && succession.successor(classOf(value)) != null) {
                 obstacles.add(

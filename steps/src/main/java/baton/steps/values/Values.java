@@ -149,7 +149,10 @@ public final class Values {
   }
 
   public byte[] encode(Entity entity) {
-    stateWriter.begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE).writeState(entity);
+    stateWriter
+        .begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE)
+        .forStorage()
+        .writeState(entity);
     return stateBytes.toByteArray();
   }
 
@@ -157,7 +160,7 @@ public final class Values {
   public void forEachReference(Entity entity, Consumer<Entity> action) {
     stateWriter.listen(action);
     try {
-      encode(entity);
+      stateWriter.begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE).writeState(entity);
     } catch (Unencodable _) {
       // A guess leaves the writes of aborted transactions in place. Those named so far will do.
     } finally {

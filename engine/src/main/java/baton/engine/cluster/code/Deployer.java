@@ -1,86 +1,50 @@
 package baton.engine.cluster.code;
 
 import baton.engine.cluster.control.Roster;
-import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.wire.Post;
-import java.util.Optional;
 import java.util.function.Consumer;
 
-/**
- * Holds this worker's one {@link Deployment}: an operator's, or that of the code it started with.
- */
+/** Holds this worker's one {@link Deployment}. */
 public final class Deployer {
   private static final long PATIENCE_MILLIS = 60_000;
 
   private final Environment environment;
   private final Post post;
-  private final Library library;
   private Deployment deployment;
-
-  /** Never, for the start code, since nothing is served until that runs. */
   private long giveUpAt;
 
-  public Deployer(Environment environment, Post post, Library library) {
+  public Deployer(Environment environment, Post post) {
     this.environment = environment;
     this.post = post;
-    this.library = library;
   }
 
-  /** Calls back with nothing once every worker runs that code, or else with the reason. */
-  public void deploy(byte[] code, Consumer<Optional<String>> refusal) {
+  public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
     if (isBusy()) {
-      refusal.accept(Optional.of("This worker is in the middle of another deploy."));
+      callback.accept(DeployResult.refused("This worker is in the middle of another deploy."));
       return;
     }
-    deployment = new Deployment(environment, post, code, false, refusal);
+    deployment = new Deployment(environment, post, request, callback);
     giveUpAt = environment.now() + PATIENCE_MILLIS;
-  }
-
-  /**
-   * For a leader that has never served. Returns whether it was started with a changed application,
-   * which it must deploy first.
-   */
-  public boolean deployStartCode(Roster roster) {
-    String hash = library.startHash();
-    if (library.startCode().isEmpty()
-        || hash.equals(roster.code().startHash())
-        || hash.equals(roster.code().givenHash())) {
-      return false;
-    }
-    if (isBusy() && giveUpAt != Environment.NEVER) {
-      deployment.finish(Optional.of("The cluster is starting with another application."));
-    }
-    if (!isBusy()) {
-      deployment =
-          new Deployment(
-              environment, post, library.startCode().get(), true, Deployer::haltIfRefused);
-      giveUpAt = Environment.NEVER;
-    }
-    return true;
   }
 
   public void giveUpIfLate() {
     if (isBusy() && environment.now() >= giveUpAt) {
       deployment.finish(
-          Optional.of("The deploy has not finished within a minute. It may still take effect."));
+          DeployResult.refused(
+              "The deploy has not finished within a minute. It may still take effect."));
     }
   }
 
-  /** Call it on each tick in a generation that has got going. */
-  public void tick(Roster roster, Library.Loaded running, boolean isServing) {
+  /** Call it on each tick while this worker serves. */
+  public void tick(Roster roster, Library.Loaded running, Snapshot latest, long settledPosition) {
     if (isBusy()) {
-      deployment.tick(roster, running.code(), isServing);
+      deployment.tick(roster, running.code(), latest, settledPosition);
     }
   }
 
   private boolean isBusy() {
     return deployment != null && !deployment.isDone();
-  }
-
-  private static void haltIfRefused(Optional<String> refusal) {
-    if (refusal.isPresent()) {
-      throw new Halt("This application cannot replace the one in the log. " + refusal.get());
-    }
   }
 }

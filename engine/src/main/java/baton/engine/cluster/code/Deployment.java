@@ -2,7 +2,9 @@ package baton.engine.cluster.code;
 
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.control.Roster;
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Streams;
@@ -11,42 +13,45 @@ import baton.engine.cluster.support.Every;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Post;
+import baton.steps.upgrade.Review;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * One request to change the code, at the worker that was asked. It checks the code, logs it, and
+ * One request to change the code, at the worker that was asked. It reviews the code, logs it, and
  * asks whoever leads until a generation runs it. Generations may come and go meanwhile.
+ *
+ * <p>A review holds only for the code that it replaces and for the kinds that had been stored by
+ * then. The switch happens only if both are still the same. If more kinds have been stored, the
+ * review is repeated, which ends since an application has only so many.
  */
 final class Deployment {
-  private sealed interface Verdict {}
-
-  private record Accepted(Code code) implements Verdict {}
-
-  private record Refused(String reason) implements Verdict {}
+  /** {@code code} is null if nothing is to be deployed. */
+  private record Verdict(DeployResult result, Code code) {}
 
   private final Environment environment;
   private final Post post;
   private final Jobs jobs;
   private final Every reminder;
-  private final byte[] bytes;
-  private final boolean isStart;
-  private final Consumer<Optional<String>> callback;
-  private String replacedHash;
-  private Code code;
+  private final DeployRequest request;
+  private final Consumer<DeployResult> callback;
+  private long askedAtPosition = Long.MAX_VALUE;
+
+  /** Null until the first review has begun. */
+  private Receipt replaced;
+
+  /** Null while a review is under way. */
+  private Verdict accepted;
+
   private boolean done;
 
-  /** {@code isStart}: whether the code is what the cluster has just been started with. */
   Deployment(
-      Environment environment,
-      Post post,
-      byte[] bytes,
-      boolean isStart,
-      Consumer<Optional<String>> callback) {
+      Environment environment, Post post, DeployRequest request, Consumer<DeployResult> callback) {
     this.environment = environment;
     this.post = post;
-    this.bytes = bytes;
-    this.isStart = isStart;
+    this.request = request;
     this.callback = callback;
     jobs = new Jobs(environment);
     reminder = new Every(environment);
@@ -56,66 +61,85 @@ final class Deployment {
     return done;
   }
 
-  /** Call it on each tick in a generation that has got going, with the code that it runs. */
-  void tick(Roster roster, byte[] presentBytes, boolean serving) {
+  void tick(Roster roster, byte[] presentBytes, Snapshot latest, long settledPosition) {
     jobs.tick();
     Code present = roster.code();
-    if (replacedHash == null) {
-      replacedHash = present.hash();
-      jobs.insist(_ -> prepare(present, presentBytes), this::prepared);
-    } else if (code == null) {
-      return;
-    } else if (present.hash().equals(code.hash())) {
-      if (serving) {
-        environment.notice(Notice.DEPLOYED, code.hash());
-        finish(Optional.empty());
+    askedAtPosition = Math.min(askedAtPosition, settledPosition);
+    if (replaced == null) {
+      // No switch will check a dry run again, so it waits to learn what recent requests stored.
+      if (!request.isDryRun() || latest.position() >= askedAtPosition) {
+        startReview(present, presentBytes, latest.storedKinds().toBitSet());
       }
-    } else if (!present.hash().equals(replacedHash)) {
-      finish(Optional.of("Another deploy came first."));
+    } else if (accepted == null) {
+      return;
+    } else if (present.hash().equals(accepted.code.hash())) {
+      environment.notice(Notice.DEPLOYED, present.hash());
+      finish(accepted.result);
+    } else if (!present.receipt().equals(replaced)) {
+      finish(DeployResult.refused("Another deploy came first."));
+    } else if (latest.storedKinds().size() > accepted.code.storedKindCount()) {
+      startReview(present, presentBytes, latest.storedKinds().toBitSet());
     } else if (reminder.isDue(environment.settings.heartbeatMillis)) {
       post.send(
-          roster.member(Tree.LEADER), new Frame.Deploy(roster.generation(), replacedHash, code));
+          roster.member(Tree.LEADER),
+          new Frame.Deploy(roster.generation(), replaced, accepted.code));
     }
   }
 
-  void finish(Optional<String> refusal) {
+  void finish(DeployResult result) {
     done = true;
     jobs.close();
-    callback.accept(refusal);
+    callback.accept(result);
   }
 
-  private void prepared(Verdict verdict) {
-    switch (verdict) {
-      case Accepted accepted -> code = accepted.code();
-      case Refused(String reason) -> finish(Optional.of(reason));
-    }
+  private void startReview(Code present, byte[] presentBytes, BitSet storedKinds) {
+    replaced = present.receipt();
+    accepted = null;
+    jobs.insist(
+        _ -> review(present, presentBytes, storedKinds),
+        verdict -> {
+          if (verdict.code == null) {
+            finish(verdict.result);
+          } else {
+            accepted = verdict;
+          }
+        });
   }
 
   /** Runs in a job. */
-  private Verdict prepare(Code present, byte[] presentBytes) {
-    String hash = Library.hashOf(bytes);
+  private Verdict review(Code present, byte[] presentBytes, BitSet storedKinds) {
+    String hash = Library.hashOf(request.code());
     if (hash.equals(present.givenHash())) {
-      return new Accepted(present);
+      return new Verdict(new DeployResult(List.of(), Optional.empty(), true), null);
+    }
+    Review review;
+    try {
+      review =
+          environment.programs.review(presentBytes, request.code(), storedKinds, request.consent());
+    } catch (RuntimeException e) {
+      return new Verdict(DeployResult.refused(cannotLoad(e)), null);
     }
     Optional<String> refusal =
-        refusalAfter(presentBytes).or(() -> refusalAfterAncestorsOf(present));
-    if (refusal.isPresent()) {
-      return new Refused(refusal.get());
+        joined(review.obstacles()).or(() -> refusalAfterAncestorsOf(present, storedKinds));
+    DeployResult result = new DeployResult(review.changes(), refusal, false);
+    if (refusal.isPresent() || request.isDryRun()) {
+      return new Verdict(result, null);
     }
-    byte[] logged = environment.programs.successor(presentBytes, bytes);
-    return new Accepted(
+    return new Verdict(
+        result,
         new Code(
-            Blobs.write(environment.log, Streams.CODE, logged),
-            Code.joinHashes(hash, Library.hashOf(logged)),
-            isStart ? hash : present.startHash()));
+            Blobs.write(environment.log, Streams.CODE, review.code()),
+            Code.joinHashes(hash, Library.hashOf(review.code())),
+            storedKinds.cardinality()));
   }
 
   /** An object stays as its last writer stored it, however many deploys have come since. */
-  private Optional<String> refusalAfterAncestorsOf(Code present) {
+  private Optional<String> refusalAfterAncestorsOf(Code present, BitSet storedKinds) {
     int versionsBack = 1;
     for (Code.Ancestor ancestor : present.ancestors().reversed()) {
       versionsBack++;
-      Optional<String> refusal = refusalAfter(Blobs.read(environment.log, ancestor.receipt()));
+      Optional<String> refusal =
+          refusalAfter(Blobs.read(environment.log, ancestor.receipt()), storedKinds);
       if (refusal.isPresent()) {
         return Optional.of(
             "Objects may still be stored as the code of %d versions before this one left them:\n%s"
@@ -125,11 +149,19 @@ final class Deployment {
     return Optional.empty();
   }
 
-  private Optional<String> refusalAfter(byte[] earlierBytes) {
+  private Optional<String> refusalAfter(byte[] earlierBytes, BitSet storedKinds) {
     try {
-      return environment.programs.refusal(earlierBytes, bytes);
+      return joined(environment.programs.obstacles(earlierBytes, request.code(), storedKinds));
     } catch (RuntimeException e) {
-      return Optional.of("The code cannot be loaded: " + e.getMessage());
+      return Optional.of(cannotLoad(e));
     }
+  }
+
+  private static Optional<String> joined(List<String> obstacles) {
+    return obstacles.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", obstacles));
+  }
+
+  private static String cannotLoad(RuntimeException problem) {
+    return "The code cannot be loaded: " + problem.getMessage();
   }
 }

@@ -3,6 +3,7 @@ package baton.engine.cluster.code;
 import baton.engine.cluster.control.Code;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.steps.Program;
@@ -29,6 +30,7 @@ public final class Library {
   private final String startHash;
   private String lessonsHash = "";
   private byte[] lessons;
+  private boolean hasComparedStartCode;
 
   /** The start code may be null. */
   public Library(Environment environment, byte[] startCode, Runnable progressed) {
@@ -58,6 +60,7 @@ public final class Library {
 
   /** If it is not loaded yet, starts on that. */
   public Optional<Loaded> get(Code code) {
+    compareStartCode(code);
     if (!loaded.containsKey(code.hash()) && loading.add(code.hash())) {
       jobs.insist(
           _ -> load(code),
@@ -90,6 +93,15 @@ public final class Library {
 
   public void tick() {
     jobs.tick();
+  }
+
+  private void compareStartCode(Code logged) {
+    if (!hasComparedStartCode && startCode != null && !startHash.equals(logged.givenHash())) {
+      environment.notice(
+          Notice.STARTED_WITH_OTHER_CODE,
+          "this worker runs the application in the log, not the one that it was given. Only a deploy changes a cluster's application.");
+    }
+    hasComparedStartCode = true;
   }
 
   /** Runs in a job. */

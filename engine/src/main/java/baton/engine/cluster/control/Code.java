@@ -8,19 +8,19 @@ import java.util.stream.Stream;
  * A compiled application in the log.
  *
  * @param hash of the code as it was given and, if the deploy amended it, as it was logged
- * @param startHash the code that the cluster was last started with. Starting with that again is no
- *     deploy, so a power cut does not take back what was deployed since.
+ * @param storedKindCount how many kinds had been stored when its deploy was reviewed. They only
+ *     grow, so the review still holds at a snapshot with as many.
  * @param ancestors all that deploys have replaced, oldest first. Only they can read a late retry,
  *     and new code must be able to read what any of them stored.
  */
-public record Code(Receipt receipt, String hash, String startHash, List<Ancestor> ancestors) {
+public record Code(Receipt receipt, String hash, int storedKindCount, List<Ancestor> ancestors) {
   private static final char AMENDED = '+';
 
   /** Code that ran up to that position. */
   public record Ancestor(Receipt receipt, long endPosition) {}
 
-  public Code(Receipt receipt, String hash, String startHash) {
-    this(receipt, hash, startHash, List.of());
+  public Code(Receipt receipt, String hash, int storedKindCount) {
+    this(receipt, hash, storedKindCount, List.of());
   }
 
   public static String joinHashes(String given, String logged) {
@@ -40,12 +40,7 @@ public record Code(Receipt receipt, String hash, String startHash, List<Ancestor
     }
     List<Ancestor> all =
         Stream.concat(ancestors.stream(), Stream.of(new Ancestor(receipt, position))).toList();
-    return new Code(next.receipt, next.hash, next.startHash, all);
-  }
-
-  /** This code, once the cluster has been started with it. */
-  public Code started() {
-    return new Code(receipt, hash, givenHash(), ancestors);
+    return new Code(next.receipt, next.hash, next.storedKindCount, all);
   }
 
   /** The code that ran that position, and then each one before it. */

@@ -12,6 +12,8 @@ import java.util.List;
  * @param recentIndexes the indexes of the last few deltas, newest first; each leads further back
  * @param marks for each stream, an offset that everything written after this cut lies beyond
  * @param spare the base before. Deltas after it are kept, for restores that are still reading them.
+ * @param storedKinds every class and constant that this or any earlier state may hold, as the
+ *     application numbers them. A deploy may remove the others.
  */
 public record Snapshot(
     long clusterId,
@@ -24,7 +26,8 @@ public record Snapshot(
     List<Long> marks,
     Base base,
     Base spare,
-    long bytesSinceBase)
+    long bytesSinceBase,
+    KindSet storedKinds)
     implements Entry {
   private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
 
@@ -39,6 +42,17 @@ public record Snapshot(
   /** The empty state that a cluster is born with. */
   public static Snapshot first(long clusterId, long generation) {
     return new Snapshot(
-        clusterId, 0, generation, 0, 0, 0, List.of(), NO_MARKS, Base.EMPTY, Base.EMPTY, 0);
+        clusterId,
+        0,
+        generation,
+        0,
+        0,
+        0,
+        List.of(),
+        NO_MARKS,
+        Base.EMPTY,
+        Base.EMPTY,
+        0,
+        KindSet.EMPTY);
   }
 }

@@ -74,8 +74,11 @@ public final class Founding {
           record(Planner.afterFailure(history.roster(), survivors));
       case Victory.Planned(_, Roster plan) -> {
         // Replay must use the code that first ran, so code changes only right at a snapshot.
-        if (history.manifests().isEmpty()) {
-          code = code.replacedBy(plan.code(), history.snapshot().orElseThrow().position());
+        // If that holds a kind which the review did not know of, the deploy is reviewed again.
+        Snapshot last = history.snapshot().orElseThrow();
+        if (history.manifests().isEmpty()
+            && last.storedKinds().size() == plan.code().storedKindCount()) {
+          code = code.replacedBy(plan.code(), last.position());
         }
         record(plan.shares());
       }
@@ -134,11 +137,9 @@ public final class Founding {
       jobs.insist(
           _ -> Blobs.write(environment.log, Streams.CODE, bytes),
           receipt -> {
-            code = new Code(receipt, library.startHash(), library.startHash());
+            code = new Code(receipt, library.startHash(), 0);
             finishGathering();
           });
-    } else if (code.givenHash().equals(library.startHash())) {
-      code = code.started();
     }
   }
 

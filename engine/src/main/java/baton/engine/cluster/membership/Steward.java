@@ -88,7 +88,7 @@ public final class Steward {
   }
 
   public void deploy(Frame.Deploy request) {
-    if (nextCode == null && request.replacedHash().equals(roster.code().hash())) {
+    if (nextCode == null && request.replaced().equals(roster.code().receipt())) {
       nextCode = request.code();
     }
   }

@@ -1,7 +1,10 @@
 package baton.engine.cluster.port;
 
 import baton.steps.Program;
-import java.util.Optional;
+import baton.steps.upgrade.Consent;
+import baton.steps.upgrade.Review;
+import java.util.BitSet;
+import java.util.List;
 
 /** Turns the bytes of a compiled application into something that runs. Only jobs call it. */
 public interface Programs {
@@ -9,11 +12,13 @@ public interface Programs {
   Program load(byte[] code);
 
   /**
-   * Why the next code must not run, if it would strand what the earlier code stored. Throws as
+   * Why the next code must not run, if it would strand what some earlier code stored. Throws as
    * {@link #load} does.
+   *
+   * @param storedKinds all that {@link Program#storedKinds} has ever said in this cluster
    */
-  Optional<String> refusal(byte[] earlierCode, byte[] nextCode);
+  List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds);
 
-  /** What to log in place of code that was not refused. It may say what deploys have removed. */
-  byte[] successor(byte[] presentCode, byte[] nextCode);
+  /** What would come of replacing the code that runs now. Throws as {@link #load} does. */
+  Review review(byte[] presentCode, byte[] nextCode, BitSet storedKinds, Consent consent);
 }

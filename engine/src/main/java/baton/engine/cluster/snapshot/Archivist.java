@@ -3,6 +3,7 @@ package baton.engine.cluster.snapshot;
 import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Chain;
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Snapshot.Base;
@@ -40,6 +41,7 @@ public final class Archivist {
     Long digest;
     Receipt index;
     long bytes;
+    KindSet storedKinds;
     boolean recorded;
   }
 
@@ -113,7 +115,8 @@ public final class Archivist {
     advance();
   }
 
-  public void deltaWritten(List<Part> parts) {
+  public void deltaWritten(List<Part> parts, KindSet storedKinds) {
+    draft.storedKinds = latest.storedKinds().union(storedKinds);
     draft.bytes =
         Math.max(
             bytesOf(parts),
@@ -170,7 +173,8 @@ public final class Archivist {
         done.marks,
         rebased ? uncountedBase : latest.base(),
         rebased ? latest.base() : latest.spare(),
-        done.bytes + latest.bytesSinceBase() - (rebased ? baseStart.bytesSinceBase() : 0));
+        done.bytes + latest.bytesSinceBase() - (rebased ? baseStart.bytesSinceBase() : 0),
+        done.storedKinds);
   }
 
   private void counted(Snapshot next) {

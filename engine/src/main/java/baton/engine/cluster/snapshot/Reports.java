@@ -2,6 +2,7 @@ package baton.engine.cluster.snapshot;
 
 import static baton.engine.cluster.support.Environment.NEVER;
 
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Part;
 import baton.engine.cluster.support.Environment;
@@ -10,11 +11,13 @@ import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Joins this worker's report with its children's, and passes one up. One of each task at a time.
@@ -25,14 +28,17 @@ public final class Reports {
   private static final class Gathering {
     final Set<Integer> missing = new TreeSet<>();
     final List<Part> parts = new ArrayList<>();
+    KindSet storedKinds = KindSet.EMPTY;
     long mostReportedAt = NEVER;
   }
 
   private final Environment environment;
   private final Channel channel;
+  private final Supplier<BitSet> ownStoredKinds;
   private final Map<Task, Gathering> gatherings = new EnumMap<>(Task.class);
 
-  public Reports(Environment environment, Channel channel) {
+  public Reports(Environment environment, Channel channel, Supplier<BitSet> ownStoredKinds) {
+    this.ownStoredKinds = ownStoredKinds;
     this.environment = environment;
     this.channel = channel;
   }
@@ -41,9 +47,13 @@ public final class Reports {
     Gathering gathering = gatherings.computeIfAbsent(report.task(), _ -> expectAll());
     gathering.missing.remove(worker);
     gathering.parts.addAll(report.parts());
+    gathering.storedKinds =
+        gathering.storedKinds.union(
+            worker == channel.self() ? KindSet.of(ownStoredKinds.get()) : report.storedKinds());
     if (gathering.missing.isEmpty()) {
       gatherings.remove(report.task());
-      channel.sendUp(new Report(report.task(), report.number(), gathering.parts));
+      channel.sendUp(
+          new Report(report.task(), report.number(), gathering.parts, gathering.storedKinds));
     } else if (2 * gathering.missing.size() <= channel.children().size()) {
       gathering.mostReportedAt = Math.min(gathering.mostReportedAt, environment.now());
     }

@@ -5,6 +5,7 @@ import baton.engine.cluster.control.Code;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Codec;
+import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.layout.Newcomer;
 import baton.engine.cluster.port.Member;
 import java.util.BitSet;
@@ -59,7 +60,7 @@ public sealed interface Frame {
 
   record Leave(long generation, int from) implements Inner {}
 
-  record Deploy(long generation, String replacedHash, Code code) implements Inner {}
+  record Deploy(long generation, Receipt replaced, Code code) implements Inner {}
 
   /** The generation has drained, and the plan's first member should start the next. */
   record Handover(long generation, Roster plan) implements Inner {}

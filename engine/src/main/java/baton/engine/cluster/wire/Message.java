@@ -1,6 +1,7 @@
 package baton.engine.cluster.wire;
 
 import baton.engine.batch.Batch;
+import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.port.Notice;
@@ -83,8 +84,12 @@ public sealed interface Message {
   /** These workers hold the others up, and the leader may be among them. */
   record Dismiss(List<Integer> workers, Notice why) implements Broadcast {}
 
-  /** A whole subtree has finished a task. */
-  record Report(Task task, long number, List<Part> parts) implements Upward {}
+  /** A whole subtree has finished a task. {@code storedKinds}: all that it has encoded so far. */
+  record Report(Task task, long number, List<Part> parts, KindSet storedKinds) implements Upward {
+    public Report(Task task, long number, List<Part> parts) {
+      this(task, number, parts, KindSet.EMPTY);
+    }
+  }
 
   enum Task {
     RESTORE,

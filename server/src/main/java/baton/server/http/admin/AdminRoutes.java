@@ -2,6 +2,7 @@ package baton.server.http.admin;
 
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
+import baton.engine.cluster.code.DeployRequest;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
@@ -13,22 +14,29 @@ import baton.steps.EntityType;
 import baton.steps.Program;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Endpoint;
+import baton.steps.upgrade.Consent;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 
 /** The routes for operators. */
 public final class AdminRoutes {
   public static final int MAX_JAR_BYTES = 16 << 20;
 
+  private static final String DRY_RUN = "dry-run";
+  private static final String DROP = "drop";
+  private static final String LEAVE_EMPTY = "leave-empty";
   private static final String STEPS_RESOURCE = "baton/steps.json";
   private static final Refusal IN_DOUBT =
       new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
@@ -58,7 +66,33 @@ public final class AdminRoutes {
   }
 
   public void deploy(Exchange exchange) {
-    await(exchange, backend.admin().deploy(Arrays.copyOf(exchange.body(), exchange.bodyLength())));
+    Map<String, List<String>> query = deployQuery(exchange.head.uri());
+    Consent consent = new Consent(fieldsIn(query, DROP), fieldsIn(query, LEAVE_EMPTY), false);
+    byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
+    await(
+        exchange,
+        backend.admin().deploy(new DeployRequest(jar, consent, query.containsKey(DRY_RUN))));
+  }
+
+  /** Anything unknown is refused, or a misspelt dry run would be a real deploy. */
+  private static Map<String, List<String>> deployQuery(String uri) {
+    Map<String, List<String>> query;
+    try {
+      query = new QueryStringDecoder(uri).parameters();
+    } catch (IllegalArgumentException e) {
+      throw Refusal.malformed("the query is not percent-encoded");
+    }
+    if (!Set.of(DRY_RUN, DROP, LEAVE_EMPTY).containsAll(query.keySet())
+        || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))) {
+      throw Refusal.malformed("a deploy takes only dry-run, drop=FIELD and leave-empty=FIELD");
+    }
+    return query;
+  }
+
+  private static Set<String> fieldsIn(Map<String, List<String>> query, String name) {
+    return query.getOrDefault(name, List.of()).stream()
+        .flatMap(fields -> Arrays.stream(fields.split(",", -1)))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public void leave(Exchange exchange) {

@@ -1,5 +1,6 @@
 package baton.server.http.backend;
 
+import baton.engine.cluster.code.DeployRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +23,8 @@ public interface Admin {
   /** Brings the worker's meters up to date, just before a scrape. */
   void refresh(MeterRegistry registry);
 
-  /** Switches to this compiled application between two batches. */
-  CompletableFuture<String> deploy(byte[] jar);
+  /** Switches to this compiled application between two batches, and says what that changes. */
+  CompletableFuture<String> deploy(DeployRequest request);
 
   /** Hands this worker's partitions to the others, after which its process ends. */
   CompletableFuture<String> leave();

@@ -1,0 +1,249 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.steps.Program;
+import baton.steps.run.Compatibility;
+import baton.steps.run.Programs;
+import baton.steps.upgrade.Consent;
+import baton.steps.upgrade.Review;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Deploys one version after another over stored state, as a cluster does. */
+class DeployTest {
+  private static final String SHOP =
+      """
+      public class Main {
+        static String tagged() { return "tag-" + Request.id(); }
+        static Buyer first() { return Entity.get(Buyer.class, "ann"); }
+        @Workflow public static void open(String key) { new Buyer(key); }
+        @Workflow public static String show(String key) { return Entity.get(Buyer.class, key).show(); }
+      }
+      enum Tier { BASIC, GOLD }
+      class Stats { int visits = 1; }
+      class Buyer extends Entity {
+        FIELDS
+        Buyer(String key) { super(key); }
+        String show() { return "" + SHOWN; }
+      }
+      """;
+
+  private final BitSet storedKinds = new BitSet();
+  private Map<String, byte[]> state = Map.of();
+  private byte[] jar;
+
+  private static String shop(String fields, String shown) {
+    return SHOP.replace("FIELDS", fields).replace("SHOWN", shown);
+  }
+
+  private void start(String source) {
+    jar = OneWorker.jarOf(source);
+    write("open", "ann");
+    write("open", "bob");
+  }
+
+  private Review deploy(String source, Consent consent) {
+    Review review = Compatibility.review(jar, OneWorker.jarOf(source), storedKinds, consent);
+    jar = review.obstacles().isEmpty() ? review.code() : jar;
+    return review;
+  }
+
+  private Review accept(String source) {
+    Review review = deploy(source, Consent.NONE);
+    assertThat(review.obstacles()).isEmpty();
+    return review;
+  }
+
+  private String write(String workflow, String key) {
+    Program program = Programs.load(jar);
+    OneWorker worker = new OneWorker(program, state);
+    String result = worker.run(workflow, "[\"" + key + "\"]");
+    state = worker.store();
+    storedKinds.or(program.storedKinds());
+    return result.replace("\"", "");
+  }
+
+  private String read(String key) {
+    return new OneWorker(Programs.load(jar), state)
+        .run("show", "[\"" + key + "\"]")
+        .replace("\"", "");
+  }
+
+  private static Consent dropping(String... fields) {
+    return new Consent(Set.of(fields), Set.of(), false);
+  }
+
+  @Test
+  void aStoredFieldIsDroppedOnlyIfItIsNamed() {
+    start(shop("String email = key() + \"@x\"; Stats stats = new Stats();", "email"));
+    String renamed = shop("String address; Stats stats;", "address").replace("int visits = 1;", "");
+
+    assertThat(deploy(renamed, dropping("Buyer.email")).obstacles())
+        .singleElement()
+        .asString()
+        .contains("--drop Stats.visits");
+    assertThat(deploy(renamed, dropping("Stats.visits")).obstacles())
+        .singleElement()
+        .asString()
+        .contains("--drop Buyer.email");
+    assertThat(read("ann")).isEqualTo("ann@x");
+    assertThat(deploy(renamed, dropping("Buyer.email", "Stats.visits")).changes())
+        .containsExactly(
+            "Drops Buyer.email, and its value in every stored object.",
+            "Adds Buyer.address, which is null in stored objects.",
+            "Drops Stats.visits, and its value in every stored object.");
+    assertThat(read("ann")).isEqualTo("null");
+  }
+
+  @Test
+  void changesThatLoseNothingAreListedAndNeedNoConsent() {
+    start(shop("String email = key(); int age;", "email"));
+    String next =
+        shop("@Renamed(\"email\") String address; long age;", "address")
+            .replace("int visits = 1;", "")
+            .replace("void open(String key)", "void register(String key)")
+            .replace("show(String key) {", "show(String key, int page) {");
+
+    assertThat(accept(next).changes())
+        .hasSize(5)
+        .contains(
+            "Removes the workflow Main.open.",
+            "Adds the workflow Main.register.",
+            "Changes the type of Buyer.age from int to long.",
+            "Renames Buyer.email to address.")
+        .anyMatch(change -> change.startsWith("Changes the workflow"));
+  }
+
+  @Test
+  void twoStoredFieldsCannotBecomeOne() {
+    start(shop("int a = 1; int b = 2;", "b"));
+
+    assertThat(deploy(shop("@Renamed(\"a\") int b;", "b"), Consent.ALL).obstacles())
+        .singleElement()
+        .asString()
+        .startsWith("Buyer.a and Buyer.b would become one field");
+  }
+
+  @Test
+  void newFieldsGetTheirInitialValuesEachObjectItsOwn() {
+    start(shop("", "0"));
+    String fields =
+        """
+        final List<String> tags = new ArrayList<>(List.of("new"));
+        int limit = Tier.values().length > 1 ? 8 : 0;
+        Tier tier = Tier.GOLD;
+        Stats stats = new Stats();
+        Map<Tier, Long> spent = new HashMap<>(Map.of(Tier.BASIC, 5L));
+        Set<String> sorted = new TreeSet<>((a, b) -> b.compareTo(a));
+        Buyer(String key, int unused) { super(key); }
+        """;
+    accept(
+        shop(
+            fields,
+            "tags.add(key()) + tags + limit + tier + ++stats.visits + spent.get(Tier.BASIC) + sorted.addAll(tags) + sorted"));
+
+    assertThat(write("show", "ann")).isEqualTo("true[new, ann]8GOLD25true[new, ann]");
+    assertThat(write("show", "bob")).isEqualTo("true[new, bob]8GOLD25true[new, bob]");
+    assertThat(write("show", "ann")).startsWith("true[new, ann, ann]8GOLD3");
+  }
+
+  @Test
+  void anInitialValueIsTheOneOfItsDeployWhetherOrNotTheObjectIsWrittenMeanwhile() {
+    start(shop("", "0"));
+    accept(shop("int limit = 8; Tier tier = Tier.GOLD;", "limit"));
+    assertThat(
+            deploy(shop("int limit; Tier tier;", "limit").replace(", GOLD", ""), Consent.NONE)
+                .obstacles())
+        .singleElement()
+        .asString()
+        .contains("Tier.GOLD is gone");
+    write("show", "ann");
+    accept(shop("@Renamed(\"limit\") long most = 9; Tier tier;", "most + tier"));
+    write("open", "eve");
+
+    assertThat(read("ann")).isEqualTo("8GOLD");
+    assertThat(read("bob")).isEqualTo("8GOLD");
+    assertThat(read("eve")).isEqualTo("9null");
+  }
+
+  @Test
+  void anInitialiserThatCannotRunIsRefusedWithTheFix() {
+    start(shop("", "0"));
+    String next =
+        shop(
+            """
+            String own = key();
+            java.time.Instant since = Request.time();
+            String tag = Main.tagged();
+            Buyer sponsor = Main.first();
+            int broken = Integer.parseInt("x");
+            """,
+            "own + since + tag + sponsor + broken");
+    Set<String> fields =
+        Set.of("Buyer.own", "Buyer.since", "Buyer.tag", "Buyer.sponsor", "Buyer.broken");
+
+    assertThat(deploy(next, Consent.NONE).obstacles())
+        .map(obstacle -> obstacle.replaceFirst(".* --leave-empty (.*)\\.$", "$1"))
+        .containsExactlyInAnyOrderElementsOf(fields);
+    assertThat(deploy(next, new Consent(Set.of(), fields, false)).obstacles()).isEmpty();
+    assertThat(read("ann")).isEqualTo("nullnullnullnull0");
+  }
+
+  @Test
+  void whatAConstructorMakesOfItsParametersIsNoInitialiser() {
+    start(shop("", "0"));
+    String next =
+        shop("String name; int limit; final List<String> tags;", "name + limit + tags")
+            .replace(
+                "super(key);",
+                "super(key); name = key; if (key.isEmpty()) limit = 2; tags = new ArrayList<>();");
+
+    assertThat(accept(next).changes())
+        .contains("Adds Buyer.limit, which is zero in stored objects.");
+    assertThat(read("ann")).isEqualTo("null0[]");
+  }
+
+  @Test
+  void goingBackPastWhatWasNeverStoredWorksUntilOneIs() {
+    String first = shop("Object extra; Tier tier = Tier.BASIC;", "tier");
+    String second =
+        first
+                .replace("GOLD", "GOLD, VIP")
+                .replace(
+                    "static String tagged()",
+                    """
+            @Workflow public static void issue(String key) { new Coupon(key); }
+            @Workflow public static void promote(String key) { first().tier = Tier.VIP; }
+            @Workflow public static void note(String key) { first().extra = new Note[0]; }
+            static String tagged()""")
+            + "record Note(String text) {} class Coupon extends Entity { Coupon(String key) { super(key); } }";
+    start(first);
+    assertThat(accept(second).changes()).contains("Adds the entity class Coupon.");
+    write("show", "ann");
+    assertThat(accept(first).changes()).contains("Removes the entity class Coupon.");
+    assertThat(read("ann")).isEqualTo("BASIC");
+
+    accept(second);
+    write("issue", "c");
+    write("promote", "");
+    write("note", "");
+    assertThat(deploy(first, Consent.ALL).obstacles())
+        .hasSize(3)
+        .anyMatch(obstacle -> obstacle.startsWith("The class Coupon is gone"))
+        .anyMatch(obstacle -> obstacle.startsWith("The class Note is gone"))
+        .anyMatch(obstacle -> obstacle.startsWith("The constant shop.Tier.VIP is gone"));
+  }
+
+  @Test
+  void storedStateNamesNoClassAndNoField() {
+    start(
+        shop(
+            "Tier tier = Tier.GOLD; Stats[] stats = {new Stats()}; Map<Tier, Integer> spent = new EnumMap<>(Map.of(tier, 1));",
+            "0"));
+
+    assertThat(state.get("Buyer/ann")).hasSizeLessThan(24);
+  }
+}

@@ -1,0 +1,62 @@
+package baton.steps.codec;
+
+import baton.steps.codec.Description.Sort;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Which of one version's classes and constants a cluster has ever stored. */
+public final class StoredKinds {
+  private final Map<Class<?>, BitSet> layouts = new HashMap<>();
+  private final Set<Class<?>> mentioned = new HashSet<>();
+  private final Set<Object> constants = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The numbers are those of the {@link Dictionary}. Any that later versions added are ignored. */
+  public StoredKinds(KindTable kinds, BitSet numbers) {
+    List<Dictionary.Entry> entries = kinds.dictionary().entries();
+    for (int number = 0; number < entries.size(); number++) {
+      if (numbers.get(number) || kinds.dictionary().isInInitialValue(number)) {
+        add(number, entries.get(number).description().sort(), kinds.kindNumbered(number));
+      }
+    }
+  }
+
+  private void add(int number, Sort sort, Kind kind) {
+    if (kind instanceof Layout layout) {
+      layouts.computeIfAbsent(layout.type, _ -> new BitSet()).set(number);
+      mentioned.add(layout.type);
+    } else if (sort == Sort.CLASS) {
+      mentioned.add((Class<?>) kind.readHead(null));
+    } else if (sort == Sort.CONSTANT) {
+      Object value = kind.readHead(null);
+      constants.add(value);
+      if (value instanceof Enum<?> constant) {
+        mentioned.add(constant.getDeclaringClass());
+      }
+    }
+  }
+
+  /** Whether an object of exactly this class has been stored with its fields. */
+  public boolean hasInstances(Class<?> type) {
+    return layouts.containsKey(type);
+  }
+
+  /** The numbers under which objects of this class have been stored. */
+  public BitSet layoutsOf(Class<?> type) {
+    return (BitSet) layouts.getOrDefault(type, new BitSet()).clone();
+  }
+
+  /** Whether stored state needs the class: for an instance, an enum constant or an array of it. */
+  public boolean mentions(Class<?> type) {
+    return mentioned.contains(type);
+  }
+
+  public boolean hasConstant(Object value) {
+    return constants.contains(value);
+  }
+}
