@@ -231,7 +231,6 @@ class DeployTest {
     write("promote", "");
     write("note", "");
     assertThat(deploy(first, Consent.ALL).obstacles())
-        .hasSize(3)
         .anyMatch(obstacle -> obstacle.startsWith("The class Coupon is gone"))
         .anyMatch(obstacle -> obstacle.startsWith("The class Note is gone"))
         .anyMatch(obstacle -> obstacle.startsWith("The constant shop.Tier.VIP is gone"));

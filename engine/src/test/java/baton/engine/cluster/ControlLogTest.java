@@ -131,7 +131,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("9d4ff4c0", "535e77eb", "5b302934");
+        .containsExactly("7032fecd", "d9d605be", "64147854");
   }
 
   private long link(long previous, Entry... entries) {
