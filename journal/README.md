@@ -54,10 +54,12 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Three stalls, and a reading of the runtime](reading-the-runtime.md)
 - [A deploy, a join and a leave under load](changes-under-load.md)
 - [A retry after a deploy](retries-after-a-deploy.md)
+- [Deploys that lose nothing unasked](deploys-that-lose-nothing.md)
 
 ## The ways in
 
 - [The HTTP front, and what TLS costs](http-front.md)
 - [What a call looks like in the log](call-bytes.md)
+- [The stored form of an entity](stored-form.md)
 - [How the Java client is typed](typed-client.md)
 - [One worker's console shows the whole cluster](console.md)
