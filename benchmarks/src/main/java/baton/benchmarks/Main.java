@@ -5,6 +5,7 @@ import baton.benchmarks.bench.DemoCommand;
 import baton.benchmarks.compiler.HopsCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
+import baton.benchmarks.mix.MixCommand;
 import baton.benchmarks.study.StudyCommand;
 import baton.cli.Mistake;
 import baton.workloads.Profile;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       DemoCommand.class,
       FaultsCommand.class,
+      MixCommand.class,
       MeasureCommand.class,
       HopsCommand.class,
       StudyCommand.class

@@ -43,7 +43,7 @@ public final class Baton {
     }
   }
 
-  private static Path home() {
+  public static Path home() {
     return Path.of(System.getProperty("baton.home", "."));
   }
 }

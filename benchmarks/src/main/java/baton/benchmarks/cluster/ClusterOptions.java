@@ -61,7 +61,17 @@ public final class ClusterOptions {
     return urls.isEmpty() && !dev;
   }
 
+  /** Whether each call of {@code open} starts an empty cluster. */
+  public boolean startsItsOwn() {
+    return urls.isEmpty() && running == null;
+  }
+
   public Cluster open(Path app) throws IOException, InterruptedException {
+    return open(app, "");
+  }
+
+  /** Keeps what it starts in a subfolder of {@code --dir}, so that one run can start several. */
+  public Cluster open(Path app, String subfolder) throws IOException, InterruptedException {
     if (!urls.isEmpty()) {
       return new Cluster.Remote(urls);
     }
@@ -69,9 +79,10 @@ public final class ClusterOptions {
       return LocalCluster.runningIn(running);
     }
     int firstPort = port > 0 ? port : Ports.freeBlock();
+    Path kept = folder == null ? null : folder.resolve(subfolder);
     return dev
-        ? DevServer.start(app, folder, firstPort)
-        : LocalCluster.up(app, workers, folder, firstPort, flagsForUp());
+        ? DevServer.start(app, kept, firstPort)
+        : LocalCluster.up(app, workers, kept, firstPort, flagsForUp());
   }
 
   private List<String> flagsForUp() {

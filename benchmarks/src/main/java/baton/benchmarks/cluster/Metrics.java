@@ -88,7 +88,8 @@ public record Metrics(Map<URI, Map<String, Double>> workers) {
                     .sum());
   }
 
-  private static String bare(String series) {
+  /** The name of a series without its labels. */
+  public static String bare(String series) {
     int brace = series.indexOf('{');
     return brace < 0 ? series : series.substring(0, brace);
   }

@@ -39,7 +39,7 @@ public final class Wire {
     return "aborted".equals(reply.path("status").textValue());
   }
 
-  static boolean isRetry(JsonNode reply) {
+  public static boolean isRetry(JsonNode reply) {
     return "retry".equals(reply.path("status").textValue());
   }
 
@@ -55,16 +55,25 @@ public final class Wire {
       String path = "/v1/call" + segment(call.type()) + key + segment(call.method());
       return post(worker, path, "Idempotency-Key: " + call.id() + "\r\n", parcel.body());
     }
-    return post(worker, "/v1/batch", "", parcel.body());
+    return batchRequest(worker, parcel.body());
+  }
+
+  static ByteBuf batchRequest(URI worker, byte[] body) {
+    return post(worker, "/v1/batch", "", body);
   }
 
   static byte[] body(List<Errand> errands, boolean single) {
     if (single) {
       return errands.getFirst().call().args().getBytes(UTF_8);
     }
-    StringBuilder body = new StringBuilder(128 * errands.size());
-    for (Errand errand : errands) {
-      appendEntry(body.append(body.isEmpty() ? '[' : ','), errand.call());
+    return batchBody(errands.stream().map(Errand::call).toList());
+  }
+
+  /** The body of a call of {@code /v1/batch}. */
+  public static byte[] batchBody(List<Call> calls) {
+    StringBuilder body = new StringBuilder(128 * calls.size());
+    for (Call call : calls) {
+      appendEntry(body.append(body.isEmpty() ? '[' : ','), call);
     }
     return body.append(']').toString().getBytes(UTF_8);
   }

@@ -16,11 +16,11 @@ import java.util.Map;
 import java.util.Set;
 
 /** Judges the history of a cluster that began empty and had no other clients. */
-final class Checker {
+public final class Checker {
   /**
    * From outside, one symptom may have several causes. At least one of these promises is broken.
    */
-  record Violation(Set<Promise> promises, String evidence) {}
+  public record Violation(Set<Promise> promises, String evidence) {}
 
   private static final Set<String> BATONS_OWN_ABORTS =
       Set.of("baton.LimitExceeded", "baton.Unsupported");
@@ -33,12 +33,12 @@ final class Checker {
    * @param oracle the uncompiled application, still empty
    * @param trustsLimits whether to accept Baton's own aborts, which uncompiled classes never give
    */
-  Checker(Testkit oracle, boolean trustsLimits) {
+  public Checker(Testkit oracle, boolean trustsLimits) {
     this.oracle = oracle;
     this.trustsLimits = trustsLimits;
   }
 
-  List<Violation> check(List<Observation> history) {
+  public List<Violation> check(List<Observation> history) {
     List<Observation> serial = new ArrayList<>(oneForEachId(history));
     serial.sort(Comparator.comparingLong(Observation::position));
     checkPositionsAndTimes(serial);

@@ -17,7 +17,7 @@ import java.util.List;
  * @param answeredNanos no earlier than the reply's arrival
  * @param reply a JSON null if there never was one
  */
-record Observation(Call request, long sentNanos, long answeredNanos, JsonNode reply) {
+public record Observation(Call request, long sentNanos, long answeredNanos, JsonNode reply) {
   static List<Observation> readAll(Path history) throws IOException {
     try (MappingIterator<Observation> lines =
         Wire.JSON.readerFor(Observation.class).readValues(Files.newInputStream(history))) {

@@ -1,7 +1,7 @@
 package baton.benchmarks.faults;
 
 /** What Baton promises, in the order in which its documents number them. */
-enum Promise {
+public enum Promise {
   DURABLE("What was acknowledged survives."),
   SERIAL("Results equal a serial run of the original code."),
   ONCE("A request ID takes effect once, and retries get the first reply."),

@@ -1,7 +1,7 @@
 package baton.benchmarks.faults;
 
+import baton.benchmarks.drive.RequestLine;
 import baton.benchmarks.drive.Wire;
-import baton.cli.Mistake;
 import baton.workloads.Books;
 import baton.workloads.Call;
 import baton.workloads.Ledger;
@@ -9,7 +9,6 @@ import baton.workloads.Share;
 import baton.workloads.Workload;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,22 +66,10 @@ record Script(List<Part> parts) {
   static Script read(Path file) throws IOException {
     Map<Integer, List<Call>> phases = new TreeMap<>();
     Set<Integer> loads = new HashSet<>();
-    Set<String> ids = new HashSet<>();
-    for (String line : Files.readAllLines(file)) {
-      if (line.isBlank()) {
-        continue;
-      }
-      JsonNode entry = Wire.JSON.readTree(line);
-      if (!entry.has("id")
-          || !entry.has("class")
-          || !entry.has("method")
-          || !ids.add(entry.get("id").asText())) {
-        throw new Mistake("Each request needs a class, a method and an id of its own: " + line);
-      }
-      int phase = entry.path("phase").asInt();
-      phases.computeIfAbsent(phase, _ -> new ArrayList<>()).add(call(entry));
-      if (entry.path("load").asBoolean()) {
-        loads.add(phase);
+    for (RequestLine line : RequestLine.readAll(file)) {
+      phases.computeIfAbsent(line.phase(), _ -> new ArrayList<>()).add(line.call());
+      if (line.isLoad()) {
+        loads.add(line.phase());
       }
     }
     return new Script(
@@ -94,15 +81,5 @@ record Script(List<Part> parts) {
                         loads.isEmpty() || loads.contains(phase),
                         () -> phases.get(phase)))
             .toList());
-  }
-
-  private static Call call(JsonNode entry) {
-    return new Call(
-        entry.get("id").asText(),
-        entry.get("class").asText(),
-        entry.path("key").textValue(),
-        entry.get("method").asText(),
-        entry.has("args") ? entry.get("args").toString() : "[]",
-        false);
   }
 }

@@ -1,0 +1,64 @@
+package baton.benchmarks.drive;
+
+import baton.cli.Mistake;
+import baton.workloads.Call;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One line of a requests file: an entry of {@code /v1/batch}, and when to send it.
+ *
+ * @param atSeconds for a request that goes by the clock, its time after the start of the load;
+ *     otherwise negative
+ */
+public record RequestLine(Call call, int phase, boolean isLoad, double atSeconds) {
+  public static List<RequestLine> readAll(Path file) throws IOException {
+    List<RequestLine> lines =
+        Files.readAllLines(file).parallelStream()
+            .filter(text -> !text.isBlank())
+            .map(RequestLine::parse)
+            .toList();
+    Set<String> ids = HashSet.newHashSet(lines.size());
+    for (RequestLine line : lines) {
+      if (!ids.add(line.call.id())) {
+        throw new Mistake("Each request needs an id of its own, but two have " + line.call.id());
+      }
+    }
+    return lines;
+  }
+
+  public boolean isTimed() {
+    return atSeconds >= 0;
+  }
+
+  private static RequestLine parse(String text) {
+    JsonNode entry;
+    try {
+      entry = Wire.JSON.readTree(text);
+    } catch (JsonProcessingException malformed) {
+      throw new Mistake("This request is not JSON: " + text);
+    }
+    if (!entry.has("id") || !entry.has("class") || !entry.has("method")) {
+      throw new Mistake("Each request needs a class, a method and an id of its own: " + text);
+    }
+    Call call =
+        new Call(
+            entry.get("id").asText(),
+            entry.get("class").asText(),
+            entry.path("key").textValue(),
+            entry.get("method").asText(),
+            entry.has("args") ? entry.get("args").toString() : "[]",
+            false);
+    return new RequestLine(
+        call,
+        entry.path("phase").asInt(),
+        entry.path("load").asBoolean(),
+        entry.path("at").asDouble(-1));
+  }
+}
