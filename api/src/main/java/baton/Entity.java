@@ -5,6 +5,12 @@ import java.util.Optional;
 
 /** A durable object, named by its concrete class and its key. It may live on any machine. */
 public abstract class Entity {
+  /**
+   * The most characters in a key, as {@link String#length} counts them. Creating or looking up an
+   * entity with a longer one aborts the request with {@link LimitExceeded}.
+   */
+  public static final int MAX_KEY_LENGTH = 1_024;
+
   private final String key;
 
   /** Creates the entity, or throws {@link AlreadyExists}. */

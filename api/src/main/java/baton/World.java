@@ -23,6 +23,7 @@ public final class World {
   private String requestId = "request";
   private Instant time = Instant.EPOCH;
   private RandomGenerator random = new Random(0);
+  private Abort abort;
 
   public static World current() {
     return CURRENT.get();
@@ -44,13 +45,26 @@ public final class World {
   /** Sets what {@link Request#id} answers from now on. */
   public void beginRequest(String requestId) {
     this.requestId = requestId;
+    abort = null;
   }
 
   /** Sets what {@link Request} answers from now on. */
   public void beginRequest(String requestId, Instant time, RandomGenerator random) {
-    this.requestId = requestId;
+    beginRequest(requestId);
     this.time = time;
     this.random = random;
+  }
+
+  /** What has aborted this request, or null. Uncompiled code may have caught it and gone on. */
+  public Abort abort() {
+    return abort;
+  }
+
+  /** Why this key is refused, or null if it is not. Every way of running gives the same words. */
+  public static String problemWithKey(String key) {
+    return key == null || key.length() <= Entity.MAX_KEY_LENGTH
+        ? null
+        : "an entity key of " + key.length() + " characters, over " + Entity.MAX_KEY_LENGTH;
   }
 
   /** Every entity, oldest first. */
@@ -67,6 +81,7 @@ public final class World {
   }
 
   void add(Entity entity) {
+    checkKey(entity.key());
     if (entities.putIfAbsent(new Name(entity.getClass(), entity.key()), entity) != null) {
       throw new AlreadyExists(entity.toString());
     }
@@ -74,7 +89,17 @@ public final class World {
   }
 
   <T extends Entity> T find(Class<T> type, String key) {
+    checkKey(key);
     return type.cast(entities.get(new Name(type, key)));
+  }
+
+  private void checkKey(String key) {
+    String problem = problemWithKey(key);
+    if (problem != null) {
+      LimitExceeded thrown = new LimitExceeded(problem);
+      abort = abort == null ? thrown : abort;
+      throw thrown;
+    }
   }
 
   String requestId() {

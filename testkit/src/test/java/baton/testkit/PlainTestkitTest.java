@@ -104,6 +104,19 @@ class PlainTestkitTest {
   }
 
   @Test
+  void aCallWithTooLongAKeyIsRefusedAndOneThatMakesSuchAKeyAborts() {
+    String key = "k".repeat(1_025);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> testkit.run(Call.on("Shelf", key, "summary", "a")));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> testkit.run(Call.on("Shelf", "a", "summary", key)));
+    assertThat(testkit.run(Call.of("Shelf", "open", key)))
+        .isEqualTo(
+            Reply.aborted("baton.LimitExceeded", "an entity key of 1025 characters, over 1024"));
+    assertThat(stock(false, "tea").committed()).isTrue();
+  }
+
+  @Test
   void theIdAndTimeAreChosen() {
     assertThat(
             testkit

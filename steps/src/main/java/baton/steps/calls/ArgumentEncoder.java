@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.World;
 import baton.steps.bytes.ByteWriter;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -27,7 +28,7 @@ final class ArgumentEncoder {
     ArgumentEncoder encoder = new ArgumentEncoder(json);
     encoder.out.writeByte(key == null ? 0 : CallBytes.HAS_TARGET).writeString(endpoint.signature);
     if (key != null) {
-      encoder.out.writeString(key);
+      encoder.out.writeString(checkedKey(key));
     }
     if (json.currentToken() == JsonToken.START_ARRAY) {
       encoder.byPosition(endpoint);
@@ -170,7 +171,17 @@ final class ArgumentEncoder {
           default -> respell(text, shape);
         };
     tag(CallBytes.STRING, canonical != null, shape);
+    if (shape.form == Form.ENTITY || shape.form == Form.SOME_ENTITY) {
+      checkedKey(Scalars.entityKey(text, shape));
+    }
     out.writeString(canonical);
+  }
+
+  private static String checkedKey(String key) {
+    if (World.problemWithKey(key) instanceof String problem) {
+      throw BadCall.malformed(problem);
+    }
+    return key;
   }
 
   /** One spelling for each value. A few values, such as the year 10000, cannot read their own. */

@@ -1,6 +1,9 @@
 package baton.steps.codec;
 
+import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Numbers the strings and objects of one encoding in the order they are met. Strings and the names
@@ -14,11 +17,20 @@ final class Seen {
   /** Up to this many are compared one by one, since a new object's first hash is slow to make. */
   private static final int FEW = 12;
 
+  /** Secret, so that no client can aim strings at one bucket. The numbers do not depend on it. */
+  private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;
+
   private Object[] keys = new Object[INITIAL_CAPACITY];
   private int[] hashes = new int[INITIAL_CAPACITY];
 
   /** Each holds a key's number plus one. */
   private int[] buckets = new int[2 * INITIAL_CAPACITY];
+
+  /**
+   * Strings with the same hash as one in the buckets. A client can send any number of those, and
+   * the JDK's map keeps them in a tree. Null if there are none.
+   */
+  private Map<String, Integer> colliding;
 
   private int count;
 
@@ -44,22 +56,33 @@ final class Seen {
   }
 
   private static int hashOf(Object key, boolean byValue) {
-    return (byValue ? key.hashCode() : System.identityHashCode(key)) * 0x9E3779B9;
+    long product = (byValue ? key.hashCode() : System.identityHashCode(key)) * MULTIPLIER;
+    // A product alone would leave hashes that are evenly spaced in long runs of buckets.
+    return (int) ((product ^ product >>> Integer.SIZE) * MULTIPLIER >>> Integer.SIZE);
   }
 
   private int numberByHash(Object key, boolean byValue) {
     int hash = hashOf(key, byValue);
     int bucket = firstBucket(hash);
+    boolean collides = false;
     for (; buckets[bucket] != 0; bucket = nextBucket(bucket)) {
       int number = buckets[bucket] - 1;
       if (keys[number] == key || (byValue && hashes[number] == hash && key.equals(keys[number]))) {
         return number;
       }
+      collides |= hashes[number] == hash;
     }
-    keys[count] = key;
-    hashes[count] = hash;
-    buckets[bucket] = ++count;
-    if (count == keys.length) {
+    if (collides && key instanceof String text) {
+      colliding = colliding == null ? new HashMap<>() : colliding;
+      if (colliding.putIfAbsent(text, count) instanceof Integer earlier) {
+        return earlier;
+      }
+    } else {
+      keys[count] = key;
+      hashes[count] = hash;
+      buckets[bucket] = count + 1;
+    }
+    if (++count == keys.length) {
       grow();
     }
     return NEW;
@@ -80,6 +103,7 @@ final class Seen {
         }
       }
     }
+    colliding = null;
     count = 0;
   }
 
@@ -92,11 +116,13 @@ final class Seen {
 
   private void fillBuckets() {
     for (int number = 0; number < count; number++) {
-      int bucket = firstBucket(hashes[number]);
-      while (buckets[bucket] != 0) {
-        bucket = nextBucket(bucket);
+      if (keys[number] != null) {
+        int bucket = firstBucket(hashes[number]);
+        while (buckets[bucket] != 0) {
+          bucket = nextBucket(bucket);
+        }
+        buckets[bucket] = number + 1;
       }
-      buckets[bucket] = number + 1;
     }
   }
 

@@ -97,9 +97,9 @@ public final class Work {
     }
   }
 
-  /** A sorted map has gained or lost an entry, and moved those on the shorter side of it. */
-  public static void resorted(int index, int count) {
-    int ticks = Math.min(index, count - index) / MOVED_ENTRIES_PER_TICK;
+  /** A list, a queue or a sorted map may move this many elements to open or close a gap. */
+  public static void moved(int elements) {
+    int ticks = elements / MOVED_ENTRIES_PER_TICK;
     if (ticks > 0 && Context.current() != null) {
       Context.current().meter.spendTicks(ticks);
     }

@@ -3,6 +3,7 @@ package baton.steps.run;
 import baton.AlreadyExists;
 import baton.Entity;
 import baton.NotFound;
+import baton.World;
 import baton.steps.Cell;
 import baton.steps.EntityType;
 import java.util.Objects;
@@ -25,6 +26,7 @@ public final class Entities {
   }
 
   private static EntityType typeToGet(Execution execution, Class<?> type, String key) {
+    checkKey(execution, key);
     EntityType known = execution.program.typeOf(type);
     if (known == null || key == null) {
       throw new NotFound(type.getSimpleName() + "/" + key);
@@ -40,6 +42,7 @@ public final class Entities {
   /** May suspend. */
   public static Optional<Entity> find(Class<?> type, String key) {
     Execution execution = Execution.current();
+    checkKey(execution, key);
     EntityType known = execution.program.typeOf(Objects.requireNonNull(type));
     if (known == null || key == null) {
       return Optional.empty();
@@ -63,6 +66,7 @@ public final class Entities {
   /** Stands for {@code super(key)}. The constructor is already running in the key's cell. */
   public static void register(Entity created, String key) {
     Execution execution = Execution.current();
+    checkKey(execution, key);
     Cell cell = execution.cell;
     if (!cell.key.equals(key)) {
       throw execution.meter.unsupported("the constructor of " + cell + " changed its key");
@@ -70,6 +74,12 @@ public final class Entities {
       throw new AlreadyExists(cell.toString());
     }
     execution.journal.create(cell, created);
+  }
+
+  private static void checkKey(Execution execution, String key) {
+    if (World.problemWithKey(key) instanceof String problem) {
+      throw execution.meter.limitExceeded(problem);
+    }
   }
 
   /** Stands for {@code ==}, since an entity has many references. */

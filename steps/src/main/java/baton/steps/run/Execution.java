@@ -145,13 +145,19 @@ public final class Execution extends Context {
 
   /** Starts a call into another entity. If it returns false, the caller must {@link #call}. */
   public boolean enter(CompiledEntity target) {
-    return enterToCreate(target.batonTypeNumber, target.key());
+    return enter(target.batonTypeNumber, target.key());
   }
 
   public boolean enterToCreate(int typeNumber, String key) {
     if (key == null) {
       throw new NullPointerException("key");
     }
+    // A key that is too long aborts at super(key), after whatever the constructor does before that.
+    // It runs in a cell that stays empty, so that the host never holds such a key whole.
+    return enter(typeNumber, key.substring(0, Math.min(key.length(), Entity.MAX_KEY_LENGTH + 1)));
+  }
+
+  private boolean enter(int typeNumber, String key) {
     int limit = meter.limits().calls();
     if (++transaction.calls > limit) {
       throw meter.limitExceeded("over " + limit + " calls between entities");

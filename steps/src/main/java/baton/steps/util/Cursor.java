@@ -11,6 +11,7 @@ final class Cursor<E> implements ListIterator<E> {
   private int next;
   private int last = -1;
   private int expectedChanges;
+  private boolean hasEdited;
 
   Cursor(TrackedList<E> list, int next) {
     this.list = list;
@@ -66,9 +67,12 @@ final class Cursor<E> implements ListIterator<E> {
     requireLast();
     if (callsOverrides()) {
       list.remove(last);
+    } else if (hasEdited) {
+      list.deleteNearLastEdit(last);
     } else {
       list.delete(last);
     }
+    hasEdited = true;
     next = last;
     last = -1;
     expectedChanges = list.changes();
@@ -90,9 +94,12 @@ final class Cursor<E> implements ListIterator<E> {
     list.requireUnchanged(expectedChanges);
     if (callsOverrides()) {
       list.add(next, element);
+    } else if (hasEdited) {
+      list.insertNearLastEdit(next, element);
     } else {
       list.insert(next, element);
     }
+    hasEdited = true;
     // The JDK lets a reversed list's iterator remove or set what it has just added.
     last = list.isReversedView() ? next : -1;
     next++;

@@ -131,12 +131,15 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     if (staleBuild != null) {
       rehash();
     }
-    if (TableKeys.hasNoHashOfItsOwn(key)) {
+    if (TableKeys.isOrdered(key)) {
+      return table.findOrdered(key, hash);
+    } else if (TableKeys.hasNoHashOfItsOwn(key)) {
       return findSame(key, hash);
     }
     int expectedChanges = table.changes;
-    for (Link<K, V> link = table.bucket(hash); link != null; link = link.sameBucket) {
-      if (link.hash == hash && !TableKeys.hasNoHashOfItsOwn(link.key)) {
+    Link<K, V> first = table.first(hash);
+    for (Link<K, V> link = first; link != null; link = table.next(link, first)) {
+      if (!TableKeys.hasNoHashOfItsOwn(link.key)) {
         boolean matches = Hashes.isSameKey(key, link.key);
         requireUnchanged(expectedChanges);
         if (matches) {
@@ -149,7 +152,8 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   }
 
   private Link<K, V> findSame(Object key, int hash) {
-    for (Link<K, V> link = table.bucket(hash); link != null; link = link.sameBucket) {
+    Link<K, V> first = table.first(hash);
+    for (Link<K, V> link = first; link != null; link = table.next(link, first)) {
       if (Identity.same(key, link.key)) {
         return link;
       }

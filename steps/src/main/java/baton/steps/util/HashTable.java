@@ -8,13 +8,17 @@ import java.security.SecureRandom;
 import java.util.function.Predicate;
 
 /**
- * The journalled links of a hash map: buckets, and a ring in order of iteration. Each bucket is
- * kept in that order too, so keys with equal hashes are tried in the same order whatever the
- * table's size or history.
+ * The journalled links of a hash map: buckets, and a ring in order of iteration. Links with equal
+ * hashes form a ring of their own in that order too, so they are tried in the same order whatever
+ * the table's size or history. Only the first of them is in a bucket, so adding, removing and
+ * decoding take no longer when many keys collide.
  */
 final class HashTable<K, V> implements Restorable {
   /** No one can see which bucket a key is in, so it is secret: no client can aim keys at one. */
   private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;
+
+  /** Past this many keys with one hash, a search by order is quicker than trying each. */
+  private static final int FEW_COLLISIONS = 8;
 
   private static final int LINK = 0;
   private static final int UNLINK = 1;
@@ -23,15 +27,16 @@ final class HashTable<K, V> implements Restorable {
   static final class Link<K, V> extends Node<K, V> {
     int hash;
 
-    /** Rises along the ring. */
-    long rank;
-
-    Link<K, V> sameBucket;
+    private Link<K, V> sameBucket;
+    private Link<K, V> earlierWithHash;
+    private Link<K, V> laterWithHash;
     Link<K, V> before = this;
     Link<K, V> after = this;
   }
 
-  private record Place<K, V>(Link<K, V> link, Link<K, V> before, long rank, int hash) {}
+  /** {@code earlierWithHash} is null for the first link with its hash. */
+  private record Place<K, V>(
+      Link<K, V> link, Link<K, V> before, Link<K, V> earlierWithHash, int hash) {}
 
   /** Stands before the first link and after the last. */
   final Link<K, V> ends = new Link<>();
@@ -41,6 +46,10 @@ final class HashTable<K, V> implements Restorable {
 
   private final Tracked owner;
   private Link<K, V>[] buckets = newBuckets(1);
+
+  /** The links with ordered keys, once a search has met many collisions. It affects only speed. */
+  private java.util.TreeMap<Object, Link<K, V>> byOrder;
+
   private long savedEpoch;
   private int entriesSinceSaved;
 
@@ -48,8 +57,44 @@ final class HashTable<K, V> implements Restorable {
     this.owner = owner;
   }
 
-  Link<K, V> bucket(int hash) {
-    return buckets[indexOf(hash)];
+  /** The first link with this hash, or null. */
+  Link<K, V> first(int hash) {
+    Link<K, V> link = buckets[indexOf(hash)];
+    while (link != null && link.hash != hash) {
+      link = link.sameBucket;
+    }
+    return link;
+  }
+
+  /** The next link with the same hash, or null. */
+  Link<K, V> next(Link<K, V> link, Link<K, V> first) {
+    return link.laterWithHash == first ? null : link.laterWithHash;
+  }
+
+  /** Finds a key that {@link TableKeys#isOrdered}, in logarithmic time at worst. */
+  Link<K, V> findOrdered(Object key, int hash) {
+    Link<K, V> first = first(hash);
+    int tried = 0;
+    for (Link<K, V> link = first; link != null; link = next(link, first)) {
+      if (key.equals(link.key)) {
+        return link;
+      } else if (++tried == FEW_COLLISIONS) {
+        return byOrder().get(key);
+      }
+    }
+    return null;
+  }
+
+  private java.util.TreeMap<Object, Link<K, V>> byOrder() {
+    if (byOrder == null) {
+      byOrder = new java.util.TreeMap<>(TableKeys::compare);
+      for (Link<K, V> link = ends.after; link != ends; link = link.after) {
+        if (TableKeys.isOrdered(link.key)) {
+          byOrder.put(link.key, link);
+        }
+      }
+    }
+    return byOrder;
   }
 
   /** Puts a link that is in no table at one end. */
@@ -59,7 +104,7 @@ final class HashTable<K, V> implements Restorable {
       journal.record(this, LINK, changes, link);
     }
     if (first) {
-      link(link, ends, ends.after.rank - 1);
+      link(link, ends, null);
     } else {
       append(link);
     }
@@ -80,7 +125,8 @@ final class HashTable<K, V> implements Restorable {
 
   /** Journals nothing, so it is only for a table that is being made. */
   void append(Link<K, V> link) {
-    link(link, ends.before, ends.before.rank + 1);
+    Link<K, V> first = first(link.hash);
+    link(link, ends.before, first == null ? null : first.earlierWithHash);
   }
 
   /** Gives the links these hashes, in order. Even a frozen map may need that. */
@@ -128,7 +174,8 @@ final class HashTable<K, V> implements Restorable {
   }
 
   private Place<K, V> placeOf(Link<K, V> link) {
-    return new Place<>(link, link.before, link.rank, link.hash);
+    boolean isFirst = link.earlierWithHash == link || first(link.hash) == link;
+    return new Place<>(link, link.before, isFirst ? null : link.earlierWithHash, link.hash);
   }
 
   @Override
@@ -149,48 +196,85 @@ final class HashTable<K, V> implements Restorable {
 
   private void putBack(Place<K, V> place) {
     place.link.hash = place.hash;
-    link(place.link, place.before, place.rank);
+    link(place.link, place.before, place.earlierWithHash);
   }
 
   private void reset() {
     buckets = newBuckets(buckets.length);
+    byOrder = null;
     ends.before = ends;
     ends.after = ends;
     count = 0;
   }
 
-  private void link(Link<K, V> link, Link<K, V> before, long rank) {
+  private void link(Link<K, V> link, Link<K, V> before, Link<K, V> earlierWithHash) {
     if (count >= buckets.length) {
-      buckets = newBuckets(Math.max(8, 4 * buckets.length));
-      for (Link<K, V> each = ends.before; each != ends; each = each.before) {
-        addToBucket(each);
-      }
+      grow();
     }
-    link.rank = rank;
     link.before = before;
     link.after = before.after;
     link.after.before = link;
     before.after = link;
-    addToBucket(link);
+    if (earlierWithHash != null) {
+      joinAfter(earlierWithHash, link);
+    } else if (first(link.hash) instanceof Link<K, V> first) {
+      joinAfter(first.earlierWithHash, link);
+      removeFromBucket(first);
+      addToBucket(link);
+    } else {
+      link.earlierWithHash = link;
+      link.laterWithHash = link;
+      addToBucket(link);
+    }
+    if (byOrder != null && TableKeys.isOrdered(link.key)) {
+      byOrder.put(link.key, link);
+    }
     count++;
+  }
+
+  private void joinAfter(Link<K, V> earlier, Link<K, V> link) {
+    link.earlierWithHash = earlier;
+    link.laterWithHash = earlier.laterWithHash;
+    link.laterWithHash.earlierWithHash = link;
+    earlier.laterWithHash = link;
+  }
+
+  private void unlink(Link<K, V> link) {
+    if (first(link.hash) == link) {
+      removeFromBucket(link);
+      if (link.laterWithHash != link) {
+        addToBucket(link.laterWithHash);
+      }
+    }
+    link.earlierWithHash.laterWithHash = link.laterWithHash;
+    link.laterWithHash.earlierWithHash = link.earlierWithHash;
+    link.before.after = link.after;
+    link.after.before = link.before;
+    if (byOrder != null && TableKeys.isOrdered(link.key)) {
+      byOrder.remove(link.key);
+    }
+    count--;
+  }
+
+  private void grow() {
+    Link<K, V>[] old = buckets;
+    buckets = newBuckets(Math.max(8, 4 * old.length));
+    for (Link<K, V> link : old) {
+      while (link != null) {
+        Link<K, V> next = link.sameBucket;
+        addToBucket(link);
+        link = next;
+      }
+    }
   }
 
   private void addToBucket(Link<K, V> link) {
     int index = indexOf(link.hash);
-    Link<K, V> previous = null;
-    Link<K, V> next = buckets[index];
-    for (; next != null && next.rank < link.rank; next = next.sameBucket) {
-      previous = next;
-    }
-    link.sameBucket = next;
-    if (previous == null) {
-      buckets[index] = link;
-    } else {
-      previous.sameBucket = link;
-    }
+    link.sameBucket = buckets[index];
+    buckets[index] = link;
   }
 
-  private void unlink(Link<K, V> link) {
+  private void removeFromBucket(Link<K, V> link) {
     int index = indexOf(link.hash);
     if (buckets[index] == link) {
       buckets[index] = link.sameBucket;
@@ -201,9 +285,6 @@ final class HashTable<K, V> implements Restorable {
       }
       previous.sameBucket = link.sameBucket;
     }
-    link.before.after = link.after;
-    link.after.before = link.before;
-    count--;
   }
 
   private int indexOf(int hash) {

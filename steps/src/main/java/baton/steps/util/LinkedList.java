@@ -174,6 +174,16 @@ public class LinkedList<E> extends Sequence<E> implements DoubleEnded<E>, Clonea
     }
 
     @Override
+    void insertNearLastEdit(int index, E element) {
+      forwards.insertNearLastEdit(count() - index, element);
+    }
+
+    @Override
+    void deleteNearLastEdit(int index) {
+      forwards.deleteNearLastEdit(count() - 1 - index);
+    }
+
+    @Override
     void splice(int from, int to, Object[] elements) {
       forwards.splice(count() - to, count() - from, backwards(elements));
     }

@@ -6,13 +6,20 @@ import baton.steps.journal.Additions;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
+import baton.steps.meter.Work;
 import java.util.Arrays;
 import java.util.NoSuchElementException;
 import java.util.Spliterator;
 
 /**
- * A journalled array with room at both ends. Each change records its inverse, along with the count
- * of changes, so that an iterator parked by an earlier transaction survives a rewind.
+ * A journalled circular gap buffer: its spare room lies where it was last edited, and its two ends
+ * are neighbours. So an edit is quick at either end, or near the one before.
+ *
+ * <p>Where the gap is differs between workers, so an edit is charged by its distance from the
+ * nearer end. Any series of edits moves at most twice what it is charged for.
+ *
+ * <p>Each change records its inverse, along with the count of changes, so that an iterator parked
+ * by an earlier transaction survives a rewind.
  */
 public class Sequence<E> extends TrackedList<E> {
   private static final Object[] NO_SLOTS = {};
@@ -29,6 +36,10 @@ public class Sequence<E> extends TrackedList<E> {
 
   private Object[] slots = NO_SLOTS;
   private int head;
+
+  /** The index of the first element after the spare room. */
+  private int gap;
+
   private int count;
   private int changes;
   private long savedEpoch;
@@ -40,6 +51,7 @@ public class Sequence<E> extends TrackedList<E> {
     slots = Arrays.copyOf(elements, elements.length, Object[].class);
     head = 0;
     count = elements.length;
+    gap = count;
   }
 
   /** What {@code clone} gives: the same class and fields, and elements of its own. */
@@ -64,7 +76,7 @@ public class Sequence<E> extends TrackedList<E> {
   @SuppressWarnings("unchecked")
   E at(int index) {
     Barriers.beforeReading(mark);
-    return (E) slots[head + index];
+    return (E) slots[slotOf(index)];
   }
 
   @Override
@@ -76,8 +88,9 @@ public class Sequence<E> extends TrackedList<E> {
   @Override
   Object[] snapshot() {
     Barriers.beforeReading(mark);
-    Object[] elements = new Object[count]; // Arrays.copyOfRange may make its array by reflection.
-    System.arraycopy(slots, head, elements, 0, count);
+    Object[] elements = new Object[count];
+    copyOut(head, elements, 0, gap);
+    copyOut(head + gap + spare(), elements, gap, count - gap);
     return elements;
   }
 
@@ -88,24 +101,36 @@ public class Sequence<E> extends TrackedList<E> {
       record(journal, PUT, index, at(index));
     }
     removing(journal, index, index + 1);
-    slots[head + index] = element;
+    slots[slotOf(index)] = element;
     added(journal, element);
   }
 
   @Override
   void insert(int index, E element) {
+    Work.moved(Math.min(index, count - index));
+    insertNearLastEdit(index, element);
+  }
+
+  @Override
+  void insertNearLastEdit(int index, E element) {
     Journal journal = Journal.current();
     if (needsEntry(journal, 1)) {
       record(journal, INSERT, index, null);
     }
     open(index, 1);
-    slots[head + index] = element;
+    slots[slotOf(index)] = element;
     changes++;
     added(journal, element);
   }
 
   @Override
   void delete(int index) {
+    Work.moved(Math.min(index, count - index));
+    deleteNearLastEdit(index);
+  }
+
+  @Override
+  void deleteNearLastEdit(int index) {
     Journal journal = Journal.current();
     if (needsEntry(journal, 1)) {
       record(journal, DELETE, index, at(index));
@@ -121,8 +146,10 @@ public class Sequence<E> extends TrackedList<E> {
     if (from == to && elements.length == 0 && Marks.isFrozen(mark)) {
       return;
     }
+    Work.moved(Math.min(from, count - to));
     if (needsEntry(journal, 1 + to - from)) {
-      Object[] removed = Arrays.copyOfRange(slots, head + from, head + to);
+      Object[] removed = new Object[to - from];
+      Arrays.setAll(removed, i -> slots[slotOf(from + i)]);
       record(journal, SPLICE, from, new Splice(removed, elements.length));
     }
     removing(journal, from, to);
@@ -139,7 +166,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   private void removing(Journal journal, int from, int to) {
     for (int index = from; index < to && Marks.isKept(mark); index++) {
-      journal.removals().add(slots[head + index]);
+      journal.removals().add(slots[slotOf(index)]);
     }
   }
 
@@ -172,7 +199,7 @@ public class Sequence<E> extends TrackedList<E> {
     int index = (int) number;
     changes = (int) (number >> Integer.SIZE);
     switch (operation) {
-      case PUT -> slots[head + index] = reference;
+      case PUT -> slots[slotOf(index)] = reference;
       case INSERT -> close(index, 1);
       case DELETE -> replace(index, 0, new Object[] {reference});
       case SPLICE -> replace(index, ((Splice) reference).addedCount, ((Splice) reference).removed);
@@ -184,39 +211,91 @@ public class Sequence<E> extends TrackedList<E> {
   private void replace(int index, int removedCount, Object[] elements) {
     close(index, removedCount);
     open(index, elements.length);
-    System.arraycopy(elements, 0, slots, head + index, elements.length);
+    for (int i = 0; i < elements.length; i++) {
+      slots[slotOf(index + i)] = elements[i];
+    }
   }
 
-  /** Makes a gap by moving the shorter side. */
+  private int spare() {
+    return slots.length - count;
+  }
+
+  private int slotOf(int index) {
+    return wrap(head + index + (index < gap ? 0 : spare()));
+  }
+
+  private int wrap(int slot) {
+    return slot < slots.length ? slot : slot - slots.length;
+  }
+
+  /** Makes that many empty elements. */
   private void open(int index, int width) {
-    boolean atFront = index < count - index;
-    if (atFront ? head < width : head + count + width > slots.length) {
+    moveGap(index);
+    if (spare() < width) {
       Object[] larger = new Object[Math.max(count + width + count / 2 + 2, 8)];
-      int newHead = atFront ? (larger.length - count + width) / 2 : 0;
-      System.arraycopy(slots, head, larger, newHead, count);
+      copyOut(head, larger, 0, gap);
+      copyOut(head + gap + spare(), larger, larger.length - (count - gap), count - gap);
       slots = larger;
-      head = newHead;
+      head = 0;
     }
-    if (atFront) {
-      System.arraycopy(slots, head, slots, head - width, index);
-      head -= width;
-    } else if (index < count) {
-      System.arraycopy(slots, head + index, slots, head + index + width, count - index);
-    }
+    gap += width;
     count += width;
   }
 
   private void close(int index, int width) {
-    int after = count - index - width;
-    if (index < after) {
-      System.arraycopy(slots, head, slots, head + width, index);
-      Arrays.fill(slots, head, head + width, null);
-      head += width;
-    } else {
-      System.arraycopy(slots, head + index + width, slots, head + index, after);
-      Arrays.fill(slots, head + count - width, head + count, null);
+    moveGap(gap > index ? index + width : index);
+    for (int i = index; i < index + width; i++) {
+      slots[slotOf(i)] = null;
     }
+    gap = index;
     count -= width;
+  }
+
+  /** Goes past the ends if that way is shorter. */
+  private void moveGap(int to) {
+    if (2L * Math.abs(to - gap) > count) {
+      boolean goesUp = to < gap;
+      slideGap(goesUp ? count : 0);
+      head = wrap(head + (goesUp ? count : spare()));
+      gap = goesUp ? 0 : count;
+    }
+    slideGap(to);
+  }
+
+  private void slideGap(int to) {
+    int spare = spare();
+    int vacated = Math.min(spare, Math.abs(to - gap));
+    int firstVacated = head + to + (to < gap ? 0 : spare - vacated);
+    while (spare > 0 && gap > to) {
+      int sourceEnd = wrap(head + gap - 1) + 1;
+      int targetEnd = wrap(head + gap + spare - 1) + 1;
+      int length = Math.min(gap - to, Math.min(sourceEnd, targetEnd));
+      System.arraycopy(slots, sourceEnd - length, slots, targetEnd - length, length);
+      gap -= length;
+    }
+    while (spare > 0 && gap < to) {
+      int source = wrap(head + gap + spare);
+      int target = wrap(head + gap);
+      int length = Math.min(to - gap, slots.length - Math.max(source, target));
+      System.arraycopy(slots, source, slots, target, length);
+      gap += length;
+    }
+    gap = to;
+    if (vacated > 0) {
+      int start = wrap(firstVacated);
+      int unwrapped = Math.min(vacated, slots.length - start);
+      Arrays.fill(slots, start, start + unwrapped, null);
+      Arrays.fill(slots, 0, vacated - unwrapped, null);
+    }
+  }
+
+  private void copyOut(int slot, Object[] target, int at, int length) {
+    if (length > 0) {
+      int start = wrap(slot);
+      int unwrapped = Math.min(length, slots.length - start);
+      System.arraycopy(slots, start, target, at, unwrapped);
+      System.arraycopy(slots, 0, target, at + unwrapped, length - unwrapped);
+    }
   }
 
   @Override
@@ -255,7 +334,7 @@ public class Sequence<E> extends TrackedList<E> {
   public void writeContents(ValueWriter out) {
     out.uncounted().writeUnsigned(count());
     for (int i = 0; i < count; i++) {
-      out.writeValue(slots[head + i]);
+      out.writeValue(slots[slotOf(i)]);
     }
   }
 
@@ -264,6 +343,7 @@ public class Sequence<E> extends TrackedList<E> {
     slots = new Object[in.uncounted().readCount()];
     head = 0;
     count = slots.length;
+    gap = count;
     for (int i = 0; i < count; i++) {
       slots[i] = in.readValue();
     }

@@ -2,19 +2,11 @@ package baton.steps.util;
 
 import baton.steps.journal.Additions;
 import baton.steps.journal.Barriers;
-import baton.steps.meter.Work;
 
 /** The entries of a sorted map, in order. It holds the mark of the map that owns it. */
 final class SortedNodes<K, V> extends Sequence<Node<K, V>> implements Cloneable {
   void add(int index, K key, V value) {
-    Work.resorted(index, count());
     insert(index, new Node<>(this, key, value, Barriers.newMark()));
-  }
-
-  @Override
-  void delete(int index) {
-    Work.resorted(index, count());
-    super.delete(index);
   }
 
   void adopt(Node<K, V>[] nodes) {

@@ -41,6 +41,29 @@ final class TableKeys {
     return isFiledByName(key) ? Long.hashCode(Marks.of(key)) : System.identityHashCode(key);
   }
 
+  /**
+   * Whether {@link #compare} takes this key. These are the usual keys whose hashes a client can
+   * choose. They are equal only to their own kind, and comparing them runs no application code.
+   */
+  static boolean isOrdered(Object key) {
+    return key instanceof String
+        || key instanceof Long
+        || key instanceof Entity
+        || key instanceof UUID;
+  }
+
+  static int compare(Object first, Object second) {
+    if (first.getClass() != second.getClass()) {
+      return first.getClass().getName().compareTo(second.getClass().getName());
+    }
+    return switch (first) {
+      case String text -> text.compareTo((String) second);
+      case Long number -> number.compareTo((Long) second);
+      case Entity entity -> entity.key().compareTo(((Entity) second).key());
+      default -> ((UUID) first).compareTo((UUID) second);
+    };
+  }
+
   /** Whether the key can be hashed as soon as it is decoded, with no code of the application's. */
   static boolean isSimple(Object key) {
     return key == null

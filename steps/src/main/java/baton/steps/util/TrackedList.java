@@ -42,6 +42,15 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
 
   abstract void delete(int index);
 
+  /** For an iterator that made the last edit, and has paid for each step that it took since. */
+  void insertNearLastEdit(int index, E element) {
+    insert(index, element);
+  }
+
+  void deleteNearLastEdit(int index) {
+    delete(index);
+  }
+
   /** The number of structural changes so far, by which iterators fail fast. */
   abstract int changes();
 

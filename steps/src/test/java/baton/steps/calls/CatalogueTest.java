@@ -52,6 +52,23 @@ class CatalogueTest {
   }
 
   @Test
+  void aKeyThatIsTooLongIsRefusedWhereverItStands() {
+    String longest = "k".repeat(Entity.MAX_KEY_LENGTH);
+    String line = "[{\"apple\":\"Wallet/%s\",\"count\":1,\"zebra\":\"%s\"}]";
+    SHOP.encode("Wallet", longest, "keep", line.formatted(longest, longest));
+
+    for (String[] keys :
+        new String[][] {
+          {longest + "k", "", ""}, {"", longest + "k", ""}, {"", "", longest + "k"}
+        }) {
+      assertThatThrownBy(
+              () -> SHOP.encode("Wallet", keys[0], "keep", line.formatted(keys[1], keys[2])))
+          .isInstanceOf(BadCall.class)
+          .hasMessageEndingWith("an entity key of 1025 characters, over 1024");
+    }
+  }
+
+  @Test
   void aMissingFieldKeepsWhatTheConstructorGaveIt() throws Exception {
     assertThat(run(null, "note", "[{}]")).isEqualTo("{\"text\":\"unset\",\"next\":null}");
   }

@@ -2,6 +2,7 @@ package baton.testkit.json;
 
 import baton.Entity;
 import baton.NotFound;
+import baton.World;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -74,6 +75,9 @@ public final class Arguments {
 
   public static Entity entity(Class<? extends Entity> type, String key)
       throws InvocationTargetException {
+    if (World.problemWithKey(key) instanceof String problem) {
+      throw new IllegalArgumentException(problem);
+    }
     try {
       return Entity.get(type, key);
     } catch (NotFound missing) {

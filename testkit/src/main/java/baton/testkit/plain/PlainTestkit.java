@@ -15,7 +15,7 @@ import java.time.Instant;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Runs the uncompiled classes. It counts no limits, and refuses no sharing. */
+/** Runs the uncompiled classes. It has no limit but that on keys, and refuses no sharing. */
 final class PlainTestkit extends Testkit {
   private final PlainApplication application;
   private final Arguments arguments;
@@ -37,6 +37,9 @@ final class PlainTestkit extends Testkit {
     try (Rollback rollback = Rollback.begin()) {
       try {
         reply = invoke(workflow, call);
+        if (world.abort() != null) {
+          reply = Reply.aborted(world.abort().getClass().getName(), world.abort().getMessage());
+        }
         return reply;
       } finally {
         if (reply == null || !reply.committed()) {
