@@ -7,6 +7,7 @@ import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.mix.MixCommand;
 import baton.benchmarks.study.StudyCommand;
+import baton.benchmarks.survey.SurveyCommand;
 import baton.cli.Mistake;
 import baton.workloads.Profile;
 import baton.workloads.Share;
@@ -29,7 +30,8 @@ import picocli.CommandLine.ScopeType;
       MixCommand.class,
       MeasureCommand.class,
       HopsCommand.class,
-      StudyCommand.class
+      StudyCommand.class,
+      SurveyCommand.class
     })
 public final class Main {
   private Main() {}

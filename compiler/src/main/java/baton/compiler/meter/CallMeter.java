@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.objectweb.asm.Handle;
@@ -25,10 +26,19 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
-/** Charges for calls into the JDK as costs.txt says, and for what javac leaves to the JDK. */
+/**
+ * Charges for calls into the JDK as prices.txt and costs.txt say, and for what javac leaves to the
+ * JDK.
+ */
 final class CallMeter {
   private static final MemberTable<Cost> COSTS =
       new MemberTable<>(CallMeter.class, "costs.txt", Cost::parse);
+  private static final MemberTable<Price> PRICES =
+      new MemberTable<>(CallMeter.class, "prices.txt", Price::parse);
+  private static final Charge TURNS = Charge.named("Work.turns", 1);
+  private static final Charge SIZED = Charge.named("Work.sized", 1);
+  private static final Pattern HAS_SIZE =
+      Pattern.compile("java/(lang/CharSequence|util/(Collection|Map)|net/URI)");
   private static final Cost STREAM_SOURCE = Cost.parse("result=MeteredStreams.source(result)");
   private static final Cost FREE = Cost.parse("");
   private static final Cost WATCHED = Cost.parse("Copies.searched(this,0)");
@@ -78,6 +88,10 @@ final class CallMeter {
             .filter(term -> !isSuperCall || term.replaces() == null)
             .map(term -> site.isInHashCode() ? forTable(term) : term)
             .toList();
+    if (found.get().turns() > 0) {
+      site.before(new Code().push(found.get().turns()).instructions());
+      site.before(TURNS.call());
+    }
     ChargeWriter.write(site, receiver, call.desc, terms);
     if (found.get().instead() != null) {
       call.desc = "(" + receiver.getDescriptor() + call.desc.substring(1);
@@ -123,26 +137,52 @@ final class CallMeter {
     List<Term> terms = new ArrayList<>(listed.terms());
     terms.addAll(isLink(result) ? linksOf(call) : List.of());
     terms.addAll(watchesTables && searchesTable(call) ? WATCHED.terms() : List.of());
-    return terms.isEmpty() && listed.instead() == null
+    Price price =
+        PRICES.find(hierarchy.supertypes(target.owner().name), call.name, call.desc).orElseThrow();
+    terms.addAll(0, price.isSized() ? sizesOf(call) : List.of());
+    return terms.isEmpty() && listed.instead() == null && price.turns() == 0
         ? Optional.empty()
-        : Optional.of(new Cost(listed.instead(), terms));
+        : Optional.of(new Cost(listed.instead(), price.turns(), terms));
+  }
+
+  private List<Term> sizesOf(MethodInsnNode call) {
+    List<String> operands = operandsOf(call, this::hasSize);
+    if (hasSize(Type.getReturnType(call.desc))) {
+      operands.add(Cost.RESULT);
+    }
+    return operands.stream().map(operand -> new Term(null, SIZED, List.of(operand))).toList();
+  }
+
+  private boolean hasSize(Type type) {
+    return type.getSort() == Type.ARRAY || isSubtype(type, HAS_SIZE);
   }
 
   private List<Term> linksOf(MethodInsnNode call) {
+    return operandsOf(call, this::isLink).stream()
+        .map(part -> new Term(null, LINK, List.of(Cost.RESULT, part)))
+        .toList();
+  }
+
+  private static List<String> operandsOf(MethodInsnNode call, Predicate<Type> isWanted) {
     List<String> parts = new ArrayList<>();
-    if (call.getOpcode() != INVOKESTATIC && isLink(Type.getObjectType(call.owner))) {
+    if (call.getOpcode() != INVOKESTATIC && isWanted.test(Type.getObjectType(call.owner))) {
       parts.add(Cost.THIS);
     }
     Type[] arguments = Type.getArgumentTypes(call.desc);
     IntStream.range(0, arguments.length)
-        .filter(index -> isLink(arguments[index]))
+        .filter(index -> isWanted.test(arguments[index]))
         .forEach(index -> parts.add(String.valueOf(index)));
-    return parts.stream().map(part -> new Term(null, LINK, List.of(Cost.RESULT, part))).toList();
+    return parts;
   }
 
   private boolean isLink(Type type) {
+    return isSubtype(type, LINKS);
+  }
+
+  private boolean isSubtype(Type type, Pattern supertypes) {
     return type.getSort() == Type.OBJECT
-        && hierarchy.supertypes(type.getInternalName()).stream().anyMatch(LINKS.asMatchPredicate());
+        && hierarchy.supertypes(type.getInternalName()).stream()
+            .anyMatch(supertypes.asMatchPredicate());
   }
 
   private static void concatenation(Site site, InvokeDynamicInsnNode call) {
@@ -165,7 +205,7 @@ final class CallMeter {
     for (Object argument : call.bsmArgs) {
       if (argument instanceof Handle field
           && Types.isReference(Type.getType(field.getDesc()))
-          && !field.getDesc().equals(Code.STRING.getDescriptor())) {
+          && (call.name.equals("equals") || !field.getDesc().equals(Code.STRING.getDescriptor()))) {
         site.before(operands.getFirst().load());
         site.before(
             new FieldInsnNode(GETFIELD, field.getOwner(), field.getName(), field.getDesc()));

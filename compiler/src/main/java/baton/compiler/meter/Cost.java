@@ -5,8 +5,11 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A line of costs.txt. {@code instead} is the class that takes over the call, or null. */
-record Cost(String instead, List<Term> terms) {
+/**
+ * What a call costs. {@code instead} is the class that takes over the call, or null. {@code turns}
+ * is its fixed price, which a line of costs.txt leaves at zero.
+ */
+record Cost(String instead, int turns, List<Term> terms) {
   static final String THIS = "this";
   static final String RESULT = "result";
   static final String SIZE = "size";
@@ -36,6 +39,6 @@ record Cost(String instead, List<Term> terms) {
         throw new IllegalStateException("not a charge: " + word);
       }
     }
-    return new Cost(instead, List.copyOf(terms));
+    return new Cost(instead, 0, List.copyOf(terms));
   }
 }

@@ -14,13 +14,14 @@ import java.util.stream.Stream;
  */
 public final class MeteredStreams {
   private static final int BUFFERED_BYTES = 8;
+  private static final int COMPARISONS_PER_ELEMENT = 4;
 
   private MeteredStreams() {}
 
   /** Peeking keeps the size known, so count() skips as much as it did. */
   public static Object source(Object stream) {
     return switch (stream) {
-      case Stream<?> objects -> objects.peek(_ -> turn());
+      case Stream<?> objects -> objects.peek(MeteredStreams::turn);
       case IntStream ints -> ints.peek(_ -> turn());
       case LongStream longs -> longs.peek(_ -> turn());
       case DoubleStream doubles -> doubles.peek(_ -> turn());
@@ -37,7 +38,7 @@ public final class MeteredStreams {
 
   private static Object paying(Object stream) {
     return switch (stream) {
-      case Stream<?> objects -> objects.filter(_ -> keep());
+      case Stream<?> objects -> objects.filter(MeteredStreams::keep);
       case IntStream ints -> ints.filter(_ -> keep());
       case LongStream longs -> longs.filter(_ -> keep());
       case DoubleStream doubles -> doubles.filter(_ -> keep());
@@ -60,8 +61,18 @@ public final class MeteredStreams {
         (Collector<CharSequence, ?, String>) collector);
   }
 
+  private static void turn(Object element) {
+    Context.current().meter.spendTicks(Meter.TICKS_PER_TURN + Work.extraTicks(element));
+  }
+
   private static void turn() {
     Context.current().meter.spendTicks(Meter.TICKS_PER_TURN);
+  }
+
+  /** The stream may go on to compare it, as in sorting. */
+  private static boolean keep(Object element) {
+    Context.current().meter.spendTicks(Work.extraTicks(element) * COMPARISONS_PER_ELEMENT);
+    return keep();
   }
 
   private static boolean keep() {

@@ -6,6 +6,7 @@ import baton.steps.jdk.MethodTest;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ public final class Nesting {
     PRINT
   }
 
-  private static final int TICKS_PER_ELEMENT = 2;
+  private static final int TICKS_PER_ELEMENT = 8;
   private static final int TICKS_PER_OBJECT = Meter.TICKS_PER_TURN;
 
   private static final MethodTest HASHES_IDENTITY = new MethodTest("hashCode", Nesting::isDefault);
@@ -33,6 +34,7 @@ public final class Nesting {
   private final Purpose purpose;
   private final boolean entersArrays;
   private long characters;
+  private long ticks;
 
   private Nesting(Meter meter, Purpose purpose, boolean entersArrays) {
     this.meter = meter;
@@ -44,7 +46,19 @@ public final class Nesting {
   public static void deep(Object value, Meter meter) {
     if (!isFlat(value)) {
       new Nesting(meter, Purpose.COMPARE, false).walk(value, null, 0);
+    } else if (value instanceof String) {
+      Work.compare(value, meter);
     }
+  }
+
+  /** As {@link #deep}, and returns how much more that cost than it does for one small object. */
+  static long extraTicks(Object value, Meter meter) {
+    if (isFlat(value)) {
+      return Work.extraTicks(value);
+    }
+    Nesting nesting = new Nesting(meter, Purpose.COMPARE, false);
+    nesting.walk(value, null, 0);
+    return nesting.ticks - TICKS_PER_ELEMENT - TICKS_PER_OBJECT;
   }
 
   /** Before the application sees a value's hash. */
@@ -91,8 +105,9 @@ public final class Nesting {
   }
 
   private void walk(Object value, Object parent, int depth) {
-    meter.spendTicks(TICKS_PER_ELEMENT);
+    spend(TICKS_PER_ELEMENT + Work.extraTicks(value));
     if (purpose == Purpose.PRINT) {
+      Numbers.converted(value instanceof Number ? value : null, meter);
       characters += value instanceof CharSequence ? LibrarySizes.count(value) + 1 : 2;
       meter.requireRoom(characters);
     }
@@ -100,7 +115,7 @@ public final class Nesting {
     if (isFlat(value) || (value == parent && purpose != Purpose.HASH)) {
       return;
     }
-    meter.spendTicks(TICKS_PER_OBJECT);
+    spend(TICKS_PER_OBJECT + (value instanceof BitSet ? LibrarySizes.count(value) : 0));
     meter.noteChain(depth);
     if (entersArrays && value.getClass().isArray()) {
       elements(value, depth);
@@ -109,6 +124,11 @@ public final class Nesting {
       refuseStandIn(value);
       parts(value).forEach(part -> walk(part, value, depth + 1));
     }
+  }
+
+  private void spend(long more) {
+    meter.spendTicks(more);
+    ticks += more;
   }
 
   private void elements(Object array, int depth) {

@@ -37,7 +37,41 @@ public final class Numbers {
 
   /** One pass that makes nothing. */
   public static void read(Object number, Meter meter) {
-    meter.spendTicks(significantDigits(number) / DIGITS_PER_WORD);
+    meter.spendTicks(words(number));
+  }
+
+  static long words(Object number) {
+    return significantDigits(number) / DIGITS_PER_WORD;
+  }
+
+  /** Reading digits takes a pass over the number so far for each word. */
+  public static void parsed(Object text, Meter meter) {
+    if (text instanceof String || text instanceof char[]) {
+      parsedDigits(LibrarySizes.count(text), meter);
+    }
+  }
+
+  public static void parsedDigits(long digits, Meter meter) {
+    meter.spendTicks(times(digits / DIGITS_PER_WORD, digits / DIGITS_PER_WORD));
+  }
+
+  /** A small number is tested in more rounds than a large one. */
+  public static void primeTested(Object number, Meter meter) {
+    long bits = number instanceof BigInteger integer ? integer.bitLength() : 0;
+    meter.spendTicks(times(bits < 512 ? 32 : 8, ticksPerPrimeTest(bits)));
+  }
+
+  /** The candidates that pass the JDK's sieve grow in number with their length. */
+  public static void primeOfBits(long bits, Meter meter) {
+    meter.spendTicks(times(bits / 4 + 32, ticksPerPrimeTest(bits)));
+  }
+
+  public static void primeAbove(Object number, Meter meter) {
+    primeOfBits(number instanceof BigInteger integer ? integer.bitLength() : 0, meter);
+  }
+
+  private static long ticksPerPrimeTest(long bits) {
+    return times(bits / 4, times(bits / Integer.SIZE, bits / Integer.SIZE) + 64);
   }
 
   public static void product(Object first, Object second, Meter meter) {

@@ -4,6 +4,7 @@ import static baton.steps.meter.LibrarySizes.count;
 import static baton.steps.meter.LibrarySizes.times;
 
 import java.util.BitSet;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /** Charges for building text, at one byte for each character. */
@@ -14,7 +15,20 @@ public final class Text {
   private static final int NUMBER_CHARACTERS = 4;
   private static final int TICKS_PER_FORMAT = 64;
 
+  /** The JDK looks through the class path for a charset that it does not know. */
+  private static final int TURNS_PER_RARE_CHARSET = 2_048;
+
+  private static final Set<String> COMMON_CHARSETS =
+      Set.of("UTF-8", "utf-8", "UTF8", "utf8", "US-ASCII", "ISO-8859-1", "UTF-16");
+
   private Text() {}
+
+  public static void charset(Object name, Meter meter) {
+    if (name != null && !COMMON_CHARSETS.contains(name)) {
+      Work.turns(TURNS_PER_RARE_CHARSET, meter);
+      Work.sized(name, meter);
+    }
+  }
 
   public static void characters(Object text, Meter meter) {
     meter.allocate(count(text));
@@ -39,6 +53,25 @@ public final class Text {
 
   public static void repeated(Object text, long copies, Meter meter) {
     meter.allocate(times(count(text), copies));
+  }
+
+  /** Trimming reads as far as the blanks at each end go. */
+  public static void blanks(Object text, Meter meter) {
+    if (text instanceof String whole) {
+      int start = 0;
+      int end = whole.length();
+      while (start < end && isBlank(whole.charAt(start))) {
+        start++;
+      }
+      while (start < end && isBlank(whole.charAt(end - 1))) {
+        end--;
+      }
+      meter.spendTicks(2L * (whole.length() - (end - start)));
+    }
+  }
+
+  private static boolean isBlank(char character) {
+    return character <= ' ' || Character.isWhitespace(character);
   }
 
   public static void indented(Object text, long spaces, Meter meter) {

@@ -4,6 +4,11 @@ import static baton.steps.meter.LibrarySizes.count;
 import static baton.steps.meter.LibrarySizes.times;
 
 import baton.steps.Context;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -16,10 +21,75 @@ public final class Work {
 
   private static final int MOVED_ENTRIES_PER_TICK = 32;
 
+  private static final int COMPARED_CHARACTERS_PER_TICK = 64;
+
+  /**
+   * A search for a text slows by its own speed again for each this many characters of that text.
+   */
+  private static final int SOUGHT_CHARACTERS_PER_PASS = 4;
+
+  private static final int LONG_PART_CHARACTERS = 256;
+
   private Work() {}
+
+  /** The fixed price of a call. */
+  public static void turns(int turns, Meter meter) {
+    meter.spendTicks((long) turns * Meter.TICKS_PER_TURN);
+  }
+
+  /** A turn for each character or element, where nothing better is known. */
+  public static void sized(Object operand, Meter meter) {
+    long size = operand instanceof URI uri ? uri.toString().length() : count(operand);
+    meter.spendTicks(size * Meter.TICKS_PER_TURN);
+  }
+
+  /** What comparing this value takes beyond comparing a small one. It does not look inside. */
+  static long extraTicks(Object value) {
+    if (value instanceof String text) {
+      return text.length() / COMPARED_CHARACTERS_PER_TICK;
+    }
+    return value instanceof BigInteger || value instanceof BigDecimal ? Numbers.words(value) : 0;
+  }
+
+  private static long extraTicksOfAll(Object container) {
+    long ticks = 0;
+    for (Object element :
+        container instanceof Object[] array
+            ? Arrays.asList(array)
+            : container == null ? List.of() : Nesting.parts(container)) {
+      ticks += extraTicks(element);
+    }
+    return ticks;
+  }
+
+  /** One comparison of this value with another, if it is a long text or number. */
+  public static void compare(Object value, Meter meter) {
+    meter.spendTicks(extraTicks(value));
+  }
+
+  /** A sorted map, a priority queue or one of the JDK's comparators is comparing this value. */
+  public static void comparing(Object value) {
+    Context context = Context.current();
+    if (context != null) {
+      context.meter.spendTicks(TICKS_PER_COMPARISON + extraTicks(value));
+    }
+  }
+
+  /** One comparison of each element. */
+  public static void compareEach(Object container, Meter meter) {
+    meter.spendTicks(count(container) * TICKS_PER_COMPARISON + extraTicksOfAll(container));
+  }
+
+  public static void binarySearch(Object container, Object key, Meter meter) {
+    meter.spendTicks(levels(count(container)) * (TICKS_PER_COMPARISON + extraTicks(key)));
+  }
 
   public static void each(Object container, Meter meter) {
     meter.spendTicks(count(container));
+  }
+
+  public static void range(long from, long to, Meter meter) {
+    meter.spendTicks(Math.max(to - from, 0));
   }
 
   public static void block(Object container, Meter meter) {
@@ -41,6 +111,15 @@ public final class Work {
     }
   }
 
+  /** The same, for a comparison that takes one character at a time. */
+  public static void shorterByCharacter(Object first, Object second, Meter meter) {
+    characters(Math.min(count(first), count(second)), meter);
+  }
+
+  public static void characters(long length, Meter meter) {
+    meter.spendTicks(Math.abs(length));
+  }
+
   /** A forward search that has ended at {@code found}, or found nothing. */
   public static void searched(Object text, long from, long found, Meter meter) {
     span(Math.max(from, 0), found < 0 ? count(text) : found, meter);
@@ -50,19 +129,61 @@ public final class Work {
     searched(text, 0, found, meter);
   }
 
+  /** A forward search for a text, much of which may match at every place that it passes. */
+  public static void found(Object text, Object part, long from, long found, Meter meter) {
+    passed((found < 0 ? count(text) : found) - Math.max(from, 0), part, meter);
+  }
+
+  public static void found(Object text, Object part, long found, Meter meter) {
+    found(text, part, 0, found, meter);
+  }
+
+  /** The same, where nothing tells how far it went. */
+  public static void found(Object text, Object part, Meter meter) {
+    passed(count(text), part, meter);
+  }
+
+  public static void foundBackwards(Object text, Object part, long from, long found, Meter meter) {
+    passed(2 * (Math.min(from, count(text)) - found), part, meter);
+  }
+
+  public static void foundBackwards(Object text, Object part, long found, Meter meter) {
+    foundBackwards(text, part, count(text), found, meter);
+  }
+
+  public static void searchedBackwards(Object text, long from, long found, Meter meter) {
+    foundBackwards(text, null, from, found, meter);
+  }
+
+  public static void searchedBackwards(Object text, long found, Meter meter) {
+    foundBackwards(text, null, found, meter);
+  }
+
+  private static void passed(long places, Object part, Meter meter) {
+    long passes = Math.min(count(part), LONG_PART_CHARACTERS) / SOUGHT_CHARACTERS_PER_PASS + 1;
+    span(times(places, passes) + count(part), meter);
+  }
+
   /** The worst case of looking for a long text in another. Short ones are paid for by distance. */
   public static void overlaps(Object text, Object part, Meter meter) {
-    long rounds = count(part) / (BLOCK_ELEMENTS_PER_TICK * BLOCK_ELEMENTS_PER_TICK);
+    long rounds = count(part) / LONG_PART_CHARACTERS * TICKS_PER_COMPARISON;
     meter.spendTicks(times(count(text) - count(part), rounds));
   }
 
   /** Looking for one element, which a set or a map does at once. */
   public static void search(Object container, Object element, Meter meter) {
-    if (!(container instanceof Set || container instanceof Map)) {
-      meter.spendTicks(count(container) * TICKS_PER_COMPARISON);
+    if (container instanceof Set || container instanceof Map) {
+      Nesting.deep(element, meter);
+    } else {
+      scan(container, element, meter);
     }
-    Nesting.deep(element, meter);
     Copies.searched(container, element);
+  }
+
+  /** Comparing one value with every element. */
+  public static void scan(Object container, Object value, Meter meter) {
+    long each = TICKS_PER_COMPARISON + Nesting.extraTicks(value, meter);
+    meter.spendTicks(times(count(container), each));
   }
 
   /** Looking for each element of one collection in another. */
@@ -73,8 +194,12 @@ public final class Work {
 
   /** The comparisons of {@link #probes}, for a search that knows a copy when it sees one. */
   public static void pairs(Object elements, Object searched, Meter meter) {
-    long comparisons = searched instanceof Set ? 1 : Math.max(count(searched), 1);
+    long comparisons =
+        searched instanceof Set
+            ? Meter.TICKS_PER_TURN / TICKS_PER_COMPARISON
+            : Math.max(count(searched), 1);
     meter.spendTicks(times(count(elements), comparisons * TICKS_PER_COMPARISON));
+    meter.spendTicks(times(extraTicksOfAll(elements), comparisons));
   }
 
   /** A set that is the larger of the two is searched instead of walked. */
@@ -105,17 +230,21 @@ public final class Work {
     }
   }
 
-  /** Opening or closing a gap at an index, which moves memory in bulk. */
-  public static void shift(Object list, long index, Meter meter) {
-    span((count(list) - Math.max(index, 0)) / BLOCK_ELEMENTS_PER_TICK, meter);
+  /** Opening or closing a gap in a text, which moves memory in bulk. */
+  public static void shift(Object text, long index, Meter meter) {
+    meter.spendTicks(Math.max(count(text) - Math.max(index, 0), 0) / COMPARED_CHARACTERS_PER_TICK);
   }
 
   public static void sort(Object container, Meter meter) {
     sort(0, count(container), meter);
+    meter.spendTicks(times(extraTicksOfAll(container), levels(count(container))));
   }
 
   public static void sort(long from, long to, Meter meter) {
-    int levels = Long.SIZE - Long.numberOfLeadingZeros(to - from);
-    meter.spendTicks(times(to - from, levels * TICKS_PER_COMPARISON));
+    meter.spendTicks(times(to - from, levels(to - from) * TICKS_PER_COMPARISON));
+  }
+
+  private static long levels(long count) {
+    return Long.SIZE - Long.numberOfLeadingZeros(count);
   }
 }

@@ -7,6 +7,7 @@ import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Tracked;
 import baton.steps.meter.Chains;
+import baton.steps.meter.Work;
 import baton.steps.run.Execution;
 import baton.steps.values.Identity;
 import java.util.Comparator;
@@ -118,6 +119,7 @@ public abstract class Composed implements Tracked, Coded {
 
   /** Null stands for the natural order. */
   static int compareBy(Object order, Object left, Object right) {
+    Work.comparing(left);
     return order == null
         ? ((Comparable<Object>) left).compareTo(right)
         : ((Comparator<Object>) order).compare(left, right);

@@ -2,6 +2,7 @@ package baton.steps.util;
 
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
+import baton.steps.meter.Work;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -163,6 +164,7 @@ public class PriorityQueue<E> extends SequenceQueue<E> {
 
   @SuppressWarnings("unchecked")
   private int compare(E first, E second) {
+    Work.comparing(first);
     return order == null ? ((Comparable<E>) first).compareTo(second) : order.compare(first, second);
   }
 

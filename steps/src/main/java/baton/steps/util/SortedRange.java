@@ -2,6 +2,7 @@ package baton.steps.util;
 
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
+import baton.steps.meter.Work;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -40,6 +41,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
 
   @SuppressWarnings("unchecked")
   final int compare(Object first, Object second) {
+    Work.comparing(first);
     Comparator<? super K> comparator = root.order;
     return comparator == null
         ? ((Comparable<Object>) first).compareTo(second)
