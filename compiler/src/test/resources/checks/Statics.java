@@ -11,6 +11,7 @@ public class Statics {
   static final int[] TOTALS = new int[3];
   static final int[][] GRID = new int[2][2];
   static final Random DICE = new Random(7);
+  static final java.nio.ByteBuffer BYTES = java.nio.ByteBuffer.wrap(new byte[4]);
   static final Box BOX = new Box();
   static final StringBuilder LOG = new StringBuilder();
   static final IntSupplier NEXT = () -> counter++; // B001
@@ -50,6 +51,7 @@ public class Statics {
     Arrays.sort(TOTALS); // B001
     fill(TOTALS);
     BOX.bump();
+    BYTES.get(); // B001
     LOG.append("x"); // B001
     level.uses++; // B001
     level.users.add("me"); // B001

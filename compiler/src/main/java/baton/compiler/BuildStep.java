@@ -13,16 +13,19 @@ import java.util.List;
 public final class BuildStep {
   private BuildStep() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) {
     Path output = Path.of(arguments[2]).toAbsolutePath();
-    Files.deleteIfExists(output);
     try {
+      Files.deleteIfExists(output);
       byte[] jar =
           Compiler.compile(ApplicationReader.read(paths(arguments[0]), paths(arguments[1])));
       Files.createDirectories(output.getParent());
       Files.write(output, jar);
     } catch (CompileFailed report) {
       System.err.println(report.getMessage());
+      System.exit(1);
+    } catch (IOException problem) {
+      System.err.println(output + " cannot be written (" + problem + ").");
       System.exit(1);
     }
   }

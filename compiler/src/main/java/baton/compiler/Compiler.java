@@ -24,6 +24,8 @@ import baton.compiler.fuse.FuseLookups;
 import baton.compiler.jdk.Builders;
 import baton.compiler.jdk.HideStandIns;
 import baton.compiler.jdk.InheritedSearches;
+import baton.compiler.jdk.ModificationCounts;
+import baton.compiler.jdk.NoteCaptures;
 import baton.compiler.jdk.RecordMethods;
 import baton.compiler.jdk.RedirectCalls;
 import baton.compiler.jdk.RenameLibrary;
@@ -53,6 +55,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -86,7 +89,7 @@ public final class Compiler {
   }
 
   public static Result compileAndExplain(Application application) {
-    return new Compiler(application).runStages();
+    return CompileFailed.guarding(() -> new Compiler(application).runStages());
   }
 
   private Result runStages() {
@@ -112,7 +115,7 @@ public final class Compiler {
     QuietExceptions.note(application);
     GivenCauses.note(application);
     replaceTheJdk(holdsBuilders);
-    trackState(new StateClasses(application, freeRecords));
+    trackState(freeRecords);
 
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());
     resources.put(Orders.RESOURCE, orders.toBytes());
@@ -152,13 +155,17 @@ public final class Compiler {
   private void replaceTheJdk(boolean holdsBuilders) {
     RecordMethods.expand(application);
     RenameLibrary.run(application, holdsBuilders);
+    NoteCaptures.run(application);
     RedirectCalls.run(application);
     InheritedSearches.run(application);
   }
 
-  private static void trackState(StateClasses classes) {
+  private void trackState(Set<String> freeRecords) {
+    Set<ClassNode> countingLists = ModificationCounts.declare(application);
+    StateClasses classes = new StateClasses(application, freeRecords);
     FieldBarriers.insert(classes);
     Codecs.define(classes);
+    ModificationCounts.copyWritesToTheJdk(countingLists);
   }
 
   private byte[] emit(SplitProgram program, Map<String, byte[]> resources) {

@@ -93,7 +93,14 @@ class CompilerTest {
         "new java.util.Random(1)::nextInt",
         "new java.text.DecimalFormat()::getGroupingSize",
         "java.util.regex.Pattern.compile(\"a\").matcher(\"aa\")::start",
-        "new StringBuilder()::length"
+        "new StringBuilder()::length",
+        "java.nio.ByteBuffer.wrap(new byte[9])::get",
+        "new java.text.DecimalFormatSymbols()::getDigit",
+        "java.util.List.of(new java.time.format.DateTimeFormatterBuilder())::size",
+        "new java.util.Random(1) {}::nextInt",
+        "new java.util.ArrayList<Integer>().iterator()::next",
+        "java.util.List.of(new java.util.zip.CRC32())::size",
+        "java.util.Optional.of(((java.util.function.IntUnaryOperator) new java.util.Random(1)::nextInt).andThen(n -> n)).stream().toList()::size"
       })
   void aConstantMayNotHideWhatChangesAsItIsUsed(String supplier) {
     String source =
@@ -104,8 +111,9 @@ class CompilerTest {
         }
         """
             .formatted(supplier);
-    byte[] jar = Compiler.compile(ApplicationReader.fromSources(Map.of("Dice.java", source)));
-    assertThatThrownBy(() -> Programs.load(jar)).hasMessageContaining("Dice.NEXT");
+    assertThatThrownBy(
+            () -> Compiler.compile(ApplicationReader.fromSources(Map.of("Dice.java", source))))
+        .hasMessageContaining("Dice.java:3: error[B001]: the constant Dice.NEXT");
   }
 
   @Test

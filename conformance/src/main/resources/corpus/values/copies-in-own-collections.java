@@ -87,6 +87,28 @@ public class Main extends Boxes {
     }
   }
 
+  /** It has remove(key, value) from the interface, with no skeleton class between. */
+  static class Single implements Map<Object, Object> {
+    final Map<Object, Object> parts = new HashMap<>();
+
+    Single(Object value) {
+      parts.put(1, value);
+    }
+
+    public int size() { return parts.size(); }
+    public boolean isEmpty() { return parts.isEmpty(); }
+    public boolean containsKey(Object key) { return parts.containsKey(key); }
+    public boolean containsValue(Object value) { return parts.containsValue(value); }
+    public Object get(Object key) { return parts.get(key); }
+    public Object put(Object key, Object value) { return parts.put(key, value); }
+    public Object remove(Object key) { return parts.remove(key); }
+    public void putAll(Map<?, ?> all) { parts.putAll(all); }
+    public void clear() { parts.clear(); }
+    public Set<Object> keySet() { return parts.keySet(); }
+    public Collection<Object> values() { return parts.values(); }
+    public Set<Map.Entry<Object, Object>> entrySet() { return parts.entrySet(); }
+  }
+
   /** Asks about each kind of bare object with its copy, and with another like it. */
   static String ask(BiFunction<Object, Object, Object> question) {
     List<Supplier<Object>> makers = List.of(() -> new int[] {1}, Object::new, IllegalStateException::new);
@@ -133,6 +155,8 @@ public class Main extends Boxes {
         new Table(1, x).containsValue(y),
         new Table(x, 1).remove(y) != null,
         new Table(1, x).remove(1, y),
+                new Single(x).remove(1, y),
+                new Single(x).replace(1, y, "z"),
         new Table(1, x).replace(1, y, "z")));
   }
 

@@ -42,12 +42,19 @@ public record CompiledApplication(Path jar) {
       Programs.load(jar); // A static initialiser that throws should stop us here, not a worker.
     } catch (IllegalArgumentException problem) {
       throw new Mistake(problem.getMessage());
+    } catch (RuntimeException | LinkageError problem) {
+      throw new Mistake(application + " cannot be loaded: " + problem);
     }
     return jar;
   }
 
   static boolean isCompiled(Path application) throws IOException {
-    return Files.isRegularFile(application) && Programs.isCompiled(Files.readAllBytes(application));
+    try {
+      return Files.isRegularFile(application)
+          && Programs.isCompiled(Files.readAllBytes(application));
+    } catch (IllegalArgumentException | OutOfMemoryError damaged) {
+      throw new Mistake(application + " is not a readable jar.");
+    }
   }
 
   /** Changes when the application's files do, or Baton itself. */

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
@@ -25,8 +24,7 @@ public final class Application {
   public Application(Collection<byte[]> classFiles, Map<String, String> sources) {
     this.sources = Map.copyOf(sources);
     for (byte[] classFile : classFiles) {
-      ClassNode node = new ClassNode();
-      new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
+      ClassNode node = ClassFiles.parse(classFile);
       if (!node.name.endsWith("module-info") && !node.name.endsWith("package-info")) {
         originalBytes.put(node.name, classFile);
         classes.put(node.name, node);

@@ -36,6 +36,10 @@ public final class ApplicationReader {
 
   /** Reads a folder of sources, a Maven project, one source file, a folder of classes, or a jar. */
   public static Application read(Path app) {
+    return CompileFailed.guarding(() -> readAnyForm(app));
+  }
+
+  private static Application readAnyForm(Path app) {
     if (!Files.exists(app)) {
       throw new CompileFailed(app + " does not exist.");
     }
@@ -48,6 +52,10 @@ public final class ApplicationReader {
 
   /** Reads jars and folders of classes. The sources only lend their lines to errors. */
   public static Application read(List<Path> classPath, List<Path> sourceRoots) {
+    return CompileFailed.guarding(() -> readClasses(classPath, sourceRoots));
+  }
+
+  private static Application readClasses(List<Path> classPath, List<Path> sourceRoots) {
     Map<String, byte[]> classFiles = new TreeMap<>();
     classPath.forEach(entry -> classesIn(entry).forEach(classFiles::putIfAbsent));
     if (classFiles.isEmpty()) {
@@ -99,7 +107,7 @@ public final class ApplicationReader {
           classFiles.put(nameOf(file, bytes), bytes);
         }
       }
-    } catch (IOException | ProviderNotFoundException _) {
+    } catch (IOException | UncheckedIOException | ProviderNotFoundException _) {
       throw new CompileFailed(entry + " is not a readable folder or jar.");
     }
     classFiles.keySet().removeIf(ApplicationReader::isBatonsOwn);

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
+import baton.compiler.diagnostics.CompileFailed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -103,10 +104,23 @@ public final class Hierarchy {
   public List<ClassNode> superclasses(String name) {
     List<ClassNode> chain = new ArrayList<>();
     for (ClassNode type = find(name); type != null; ) {
+      if (chain.contains(type)) {
+        throw new CompileFailed(
+            type.name + " is its own superclass, so its class files do not match.");
+      }
       chain.add(type);
       type = type.superName == null ? null : find(type.superName);
     }
     return chain;
+  }
+
+  /** The nearest superclass that is not the application's, or Object if one is missing. */
+  public String jdkBase(String name) {
+    return superclasses(name).stream()
+        .map(type -> type.name)
+        .filter(each -> !application.contains(each))
+        .findFirst()
+        .orElse(OBJECT);
   }
 
   /** The application's classes and interfaces that are subtypes of this one, in name order. */

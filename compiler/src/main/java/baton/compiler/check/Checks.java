@@ -21,6 +21,7 @@ public final class Checks {
     new WorkflowCheck(application, findings).run();
     new EntityCheck(application, findings).run();
     new LibraryCheck(application, findings).run();
+    new SubclassCheck(application, reach, findings).run();
     Initialisers initialisers = new Initialisers(application.hierarchy());
     InitialiserWrites writes = new InitialiserWrites(application, initialisers, reach, findings);
     new StaticsCheck(application, reach, writes, findings).run();

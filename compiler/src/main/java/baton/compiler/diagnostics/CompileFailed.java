@@ -1,6 +1,8 @@
 package baton.compiler.diagnostics;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The application was refused. The message is the whole report, ready for standard error. */
@@ -11,6 +13,34 @@ public final class CompileFailed extends RuntimeException {
   public CompileFailed(String report) {
     super(report);
     this.errors = List.of();
+  }
+
+  /** The last resort, for input that no check foresaw. The cause is kept for Baton's own tests. */
+  private CompileFailed(Throwable cause) {
+    super(
+        """
+        Baton cannot compile this application: %s
+        If its class files are undamaged and run as plain Java, this is a fault in Baton. Please report it.\
+        """
+            .formatted(summary(cause)),
+        cause);
+    this.errors = List.of();
+  }
+
+  /** Runs a part of the compiler, so that it can fail in no other way than with a report. */
+  public static <T> T guarding(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (CompileFailed report) {
+      throw report;
+    } catch (RuntimeException | LinkageError | AssertionError | VirtualMachineError unforeseen) {
+      throw new CompileFailed(unforeseen);
+    }
+  }
+
+  private static String summary(Throwable cause) {
+    String message = Objects.toString(cause.getMessage(), "").lines().findFirst().orElse("");
+    return (message + " (" + cause.getClass().getSimpleName() + ").").strip();
   }
 
   CompileFailed(List<Diagnostic> errors) {

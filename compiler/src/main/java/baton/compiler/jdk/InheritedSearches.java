@@ -26,6 +26,7 @@ import org.objectweb.asm.tree.MethodNode;
 public final class InheritedSearches {
   private static final String SKELETON =
       "java/util/Abstract(Collection|List|SequentialList|Set|Queue|Map)";
+  private static final String MAP = "java/util/Map";
   private static final String ONE = "(Ljava/lang/Object;)";
 
   /** These do nothing with their argument but call its {@code equals}. */
@@ -64,6 +65,16 @@ public final class InheritedSearches {
   public static void run(Application application) {
     Hierarchy hierarchy = application.hierarchy();
     for (ClassNode type : application.classes()) {
+      boolean isFirstMap =
+          hierarchy.isSubtype(type.name, MAP)
+              && !hierarchy.isSubtype(type.superName, MAP)
+              && !hierarchy.isInterface(type.name);
+      if (isFirstMap) {
+        hierarchy
+            .find(MAP)
+            .methods
+            .forEach(inherited -> overrideDefault(type, inherited, hierarchy));
+      }
       if (type.superName.matches(SKELETON)) {
         hierarchy.supertypes(type.superName).stream()
             .flatMap(name -> hierarchy.find(name).methods.stream())
@@ -90,16 +101,23 @@ public final class InheritedSearches {
     if (target == null || !(isSearch(target) || replacementOf(target) != null)) {
       return;
     }
-    boolean hidesADefault =
-        hierarchy.subtypes(type.name).stream()
-            .map(heir -> hierarchy.resolveMethod(heir.name, inherited.name, inherited.desc))
-            .map(method -> method.owner().name)
-            .anyMatch(owner -> application.contains(owner) && hierarchy.isInterface(owner));
-    if (!hidesADefault) {
+    new Code()
+        .self()
+        .loadAll(Type.getArgumentTypes(inherited.desc), 1)
+        .invokeSuper(type, inherited.name, inherited.desc)
+        .returnValue(Type.getReturnType(inherited.desc))
+        .define(type, ACC_PUBLIC, inherited.name, inherited.desc);
+  }
+
+  /** For a class that implements Map without the help of a superclass. */
+  private static void overrideDefault(ClassNode type, MethodNode inherited, Hierarchy hierarchy) {
+    Method target = hierarchy.resolveMethod(type.name, inherited.name, inherited.desc);
+    if (target != null
+        && replacementOf(target) instanceof Replacement(Class<?> owner, String name)) {
       new Code()
           .self()
           .loadAll(Type.getArgumentTypes(inherited.desc), 1)
-          .invokeSuper(type, inherited.name, inherited.desc)
+          .call(owner, name)
           .returnValue(Type.getReturnType(inherited.desc))
           .define(type, ACC_PUBLIC, inherited.name, inherited.desc);
     }

@@ -53,6 +53,11 @@ public final class RenameLibrary {
     backwards = new SimpleRemapper(ASM9, oldNames);
   }
 
+  public static boolean hasStandIn(String collection) {
+    return collection.startsWith("java/util/")
+        && COLLECTIONS.contains(collection.substring("java/util/".length()));
+  }
+
   public static void run(Application application, boolean holdsBuilders) {
     application.classes().forEach(new RenameLibrary(holdsBuilders)::rename);
     application.hierarchy().forgetAnswers();

@@ -67,13 +67,6 @@ final class CallMeter {
     this.watchesTables = JdkTables.mayBeSearched(application);
   }
 
-  private boolean searchesTable(MethodInsnNode call) {
-    return call.getOpcode() != INVOKESTATIC
-        && call.name.matches("get|getOrDefault|contains(Key|Value)?|remove")
-        && (hierarchy.isSubtype(call.owner, "java/util/Set")
-            || hierarchy.isSubtype(call.owner, "java/util/Map"));
-  }
-
   void meter(Site site, MethodInsnNode call) {
     Optional<Cost> found =
         known.computeIfAbsent(call.owner + "." + call.name + call.desc, _ -> costOf(call));
@@ -136,7 +129,8 @@ final class CallMeter {
             .orElse(isStreamSource ? STREAM_SOURCE : FREE);
     List<Term> terms = new ArrayList<>(listed.terms());
     terms.addAll(isLink(result) ? linksOf(call) : List.of());
-    terms.addAll(watchesTables && searchesTable(call) ? WATCHED.terms() : List.of());
+    terms.addAll(
+        watchesTables && JdkTables.isLookup(call, hierarchy) ? WATCHED.terms() : List.of());
     Price price =
         PRICES.find(hierarchy.supertypes(target.owner().name), call.name, call.desc).orElseThrow();
     terms.addAll(0, price.isSized() ? sizesOf(call) : List.of());

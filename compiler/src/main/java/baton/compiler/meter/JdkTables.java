@@ -1,16 +1,17 @@
 package baton.compiler.meter;
 
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Flow;
 import baton.compiler.code.Instructions;
-import baton.steps.Lambda;
-import java.util.Objects;
+import baton.compiler.code.Slot;
+import baton.compiler.code.Types;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * Whether the JDK's own code, and not a stand-in's, may search a set or a map for an array or other
@@ -20,46 +21,49 @@ final class JdkTables {
   private static final Pattern MAKES_ONE =
       Pattern.compile("java/util/Collections\\.singleton(Map)?");
 
-  /** In a signature: an array among the type arguments, a wildcard or a type variable. */
-  private static final Pattern OPEN_PART = Pattern.compile("<.*\\[|[*-]|(^|[<;+\\[])T");
-
-  private static final Pattern WITHOUT_ARGUMENTS = Pattern.compile("L([^<;]+);");
-  private static final Pattern MAY_BE_BARE =
-      Pattern.compile("java/(lang/(Object|Cloneable)|io/Serializable|util/regex/Pattern)");
-
   private JdkTables() {}
 
   static boolean mayBeSearched(Application application) {
     Hierarchy hierarchy = application.hierarchy();
-    return application.methods().stream()
-            .flatMap(method -> Instructions.calls(method.node()).stream())
-            .anyMatch(call -> MAKES_ONE.matcher(call.owner + "." + call.name).matches())
-        || application.classes().stream().anyMatch(type -> mayHoldOne(type, hierarchy));
+    return !hierarchy.subtypes("java/util/Collection").isEmpty()
+        || !hierarchy.subtypes("java/util/Map").isEmpty()
+        || application.methods().stream().anyMatch(method -> needsWatching(method, application));
   }
 
-  /** An earlier version of the application may have stored a singleton there. */
-  private static boolean mayHoldOne(ClassNode type, Hierarchy hierarchy) {
-    return hierarchy.isSubtype(type.name, "java/util/Collection")
-        || hierarchy.isSubtype(type.name, "java/util/Map")
-        || (!hierarchy.isSubtype(type.name, Type.getInternalName(Lambda.class))
-            && type.fields.stream()
-                .anyMatch(field -> (field.access & ACC_STATIC) == 0 && isOpen(field, hierarchy)));
+  static boolean isLookup(MethodInsnNode call, Hierarchy hierarchy) {
+    return call.getOpcode() != INVOKESTATIC
+        && call.name.matches("get|getOrDefault|contains(Key|Value)?|remove")
+        && (hierarchy.isSubtype(call.owner, "java/util/Set")
+            || hierarchy.isSubtype(call.owner, "java/util/Map"));
   }
 
-  private static boolean isOpen(FieldNode field, Hierarchy hierarchy) {
-    String declared = Objects.requireNonNullElse(field.signature, field.desc);
-    return OPEN_PART.matcher(declared).find()
-        || WITHOUT_ARGUMENTS
-            .matcher(declared)
-            .results()
-            .anyMatch(named -> isBareOrRaw(named.group(1), hierarchy));
+  /**
+   * An earlier version of the application may have stored a singleton in any field, since a cast
+   * can defeat its type arguments. So this goes by what is looked up, whose type the JVM checks.
+   */
+  private static boolean needsWatching(Method method, Application application) {
+    Flow flow = null;
+    for (MethodInsnNode call : Instructions.calls(method.node())) {
+      int keyDepth = Type.getArgumentCount(call.desc) - 1;
+      if (MAKES_ONE.matcher(call.owner + "." + call.name).matches()) {
+        return true;
+      } else if (keyDepth >= 0 && isLookup(call, application.hierarchy())) {
+        flow = flow == null ? new Flow(method, application.hierarchy()) : flow;
+        if (flow.before(call) != null && mayBeBare(flow.operand(call, keyDepth), application)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
-  private static boolean isBareOrRaw(String name, Hierarchy hierarchy) {
-    return MAY_BE_BARE.matcher(name).matches()
-        || hierarchy.isSubtype(name, "java/lang/Throwable")
-        || (hierarchy.find(name) instanceof ClassNode type
-            && type.signature != null
-            && type.signature.startsWith("<"));
+  /** The application's own objects compare their parts in a way that knows copies. */
+  private static boolean mayBeBare(Slot key, Application application) {
+    String name = key.type().getInternalName();
+    boolean isOwnClass = application.contains(name) && !application.hierarchy().isInterface(name);
+    return !key.isNull()
+        && !isOwnClass
+        && !Types.isPlainValue(key.type())
+        && !Types.isAlwaysValue(key.type(), application.hierarchy());
   }
 }

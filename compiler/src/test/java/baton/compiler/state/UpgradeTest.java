@@ -93,8 +93,9 @@ class UpgradeTest {
     assertThat(after.run("show", "[]")).startsWith("\"7annfalse30{BIG=l, SMALL=s}[y!!, ");
   }
 
-  @Test
-  void aSingletonThatOnlyAnEarlierVersionMadeIsStillWatched() {
+  @ParameterizedTest
+  @ValueSource(strings = {"Set<Object>", "Set<String>"})
+  void aSingletonThatOnlyAnEarlierVersionMadeIsStillWatched(String declared) {
     String source =
         """
         public class Main {
@@ -105,13 +106,14 @@ class UpgradeTest {
           }
         }
         class Cart extends Entity {
-          Set<Object> tokens;
+          DECLARED tokens;
           Cart(String key) { super(key); }
-          void fill() { tokens = Collections.singleton(new Object()); }
+          void fill() { tokens = (Set) Collections.singleton(new Object()); }
           Object any() { return tokens.iterator().next(); }
           boolean has(Object token) { return tokens.contains(token); }
         }
-        """;
+        """
+            .replace("DECLARED", declared);
     OneWorker before = new OneWorker(OneWorker.compile(source), Map.of());
     before.run("open", "[]");
 

@@ -70,6 +70,10 @@ final class Comparison {
       progress.accept("compiling");
       program = Testkit.compile(subject.application());
     } catch (CompileFailed refused) {
+      if (refused.getCause() != null) {
+        return new Report(
+            subject.name(), List.of("compiling: " + describe(refused.getCause())), Counts.NONE);
+      }
       return subject.draft().mayBeRefused() && !refused.errors().isEmpty()
           ? new Report(subject.name(), List.of(), new Counts(0, 0, 0, 0, 1, 0))
           : new Report(subject.name(), List.of("refused:\n" + refused.getMessage()), Counts.NONE);

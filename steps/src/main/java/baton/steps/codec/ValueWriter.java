@@ -27,6 +27,7 @@ public final class ValueWriter {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean stored;
   private boolean notesKinds;
+  private boolean entersConstants;
   private Walk walk;
   private Consumer<Entity> referenceListener;
   private String lastString;
@@ -45,6 +46,7 @@ public final class ValueWriter {
     bytes = out;
     stored = false;
     notesKinds = false;
+    entersConstants = false;
     lastString = null;
     depth = 0;
     sizeBytes = 0;
@@ -52,6 +54,12 @@ public final class ValueWriter {
     if (!waiting.isEmpty()) {
       waiting.clear();
     }
+    return this;
+  }
+
+  /** Until the next {@link #begin}, constants are walked like other values, and not just named. */
+  ValueWriter enteringConstants() {
+    entersConstants = true;
     return this;
   }
 
@@ -219,7 +227,7 @@ public final class ValueWriter {
   }
 
   private void writeUnknown(Object value) {
-    Kind constant = kinds.constantFor(value);
+    Kind constant = entersConstants ? null : kinds.constantFor(value);
     if (constant != null) {
       writeTag(constant);
     } else if (!walk.tolerate(value)) {
@@ -230,7 +238,7 @@ public final class ValueWriter {
   private void writeOnce(Kind kind, Object value) {
     long mark = Marks.of(value);
     boolean frozen = Marks.isFrozen(mark);
-    Kind constant = frozen ? kinds.constantFor(value) : null;
+    Kind constant = frozen && !entersConstants ? kinds.constantFor(value) : null;
     if (constant != null) {
       writeTag(constant);
       return;

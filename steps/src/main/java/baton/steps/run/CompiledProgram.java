@@ -1,6 +1,5 @@
 package baton.steps.run;
 
-import baton.Abort;
 import baton.steps.Constant;
 import baton.steps.Context;
 import baton.steps.EntityType;
@@ -96,7 +95,7 @@ final class CompiledProgram implements Program {
   private Class<?> load(String className, boolean initialises) {
     try {
       return Class.forName(className, initialises, loader);
-    } catch (ClassNotFoundException | LinkageError | Abort e) {
+    } catch (ClassNotFoundException | Error e) {
       Throwable reason = e instanceof ExceptionInInitializerError ? e.getCause() : e;
       throw new IllegalArgumentException(className + " cannot be initialised: " + reason, e);
     }

@@ -1,13 +1,21 @@
 package baton.steps.run;
 
+import baton.steps.Program;
+import baton.steps.codec.Captures;
+import baton.steps.codec.KindTable;
+import baton.steps.codec.StaticContents;
 import baton.steps.codec.StaticsDigest;
+import baton.steps.codec.StoredClasses;
+import baton.steps.jdk.Defaults;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,6 +28,11 @@ public final class InitialiserWatch {
   /** One class's initialiser changed a static of another, or what it holds. Names are binary. */
   public record Change(String writer, String owner, String field) {}
 
+  /** A static, or an enum constant's field, holds something of that class, which is not tracked. */
+  public record Mutable(String owner, String field, String className) {}
+
+  public record Report(Set<Change> changes, List<Mutable> mutables) {}
+
   private static final ScopedValue<InitialiserWatch> CURRENT = ScopedValue.newInstance();
 
   private final StaticsDigest digest = new StaticsDigest();
@@ -29,15 +42,35 @@ public final class InitialiserWatch {
 
   private InitialiserWatch() {}
 
-  /** Loads the jar. If it cannot be loaded, that is left for whoever deploys it to report. */
-  public static Set<Change> changesIn(byte[] jar) {
+  /**
+   * Loads the jar.
+   *
+   * @throws IllegalArgumentException if it cannot be loaded
+   */
+  public static Report watch(byte[] jar) {
     InitialiserWatch watch = new InitialiserWatch();
-    try {
-      var _ = ScopedValue.where(CURRENT, watch).call(() -> Programs.load(jar));
-    } catch (IllegalArgumentException cannotBeLoaded) {
-      return Set.of();
+    return Captures.recording(
+        () -> {
+          Program program = ScopedValue.where(CURRENT, watch).call(() -> Programs.load(jar));
+          return new Report(watch.changes, watch.mutables(((CompiledProgram) program).kinds()));
+        });
+  }
+
+  private List<Mutable> mutables(KindTable kinds) {
+    List<Mutable> mutables = new ArrayList<>();
+    for (Field field : digests.keySet()) {
+      Object value = StoredClasses.read(field, null);
+      boolean isEnum = field.isEnumConstant();
+      for (Field holder :
+          isEnum ? StoredClasses.fieldsOf(value.getClass()).values() : List.of(field)) {
+        Object held = isEnum ? StoredClasses.read(holder, value) : value;
+        if (StaticContents.mutableIn(held, kinds) instanceof Class<?> type) {
+          String owner = holder.getDeclaringClass().getName();
+          mutables.add(new Mutable(owner, holder.getName(), Defaults.nameForPeople(type)));
+        }
+      }
     }
-    return watch.changes;
+    return mutables;
   }
 
   public static void begin(Class<?> type) {

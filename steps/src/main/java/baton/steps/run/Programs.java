@@ -1,6 +1,7 @@
 package baton.steps.run;
 
 import baton.steps.Program;
+import baton.steps.codec.Captures;
 import baton.steps.jar.JarLoader;
 import baton.steps.jar.ProgramIndex;
 
@@ -14,7 +15,7 @@ public final class Programs {
    * @throws IllegalArgumentException if it is not a compiled application, or cannot be initialised
    */
   public static Program load(byte[] jar) {
-    return new CompiledProgram(new JarLoader(jar), false);
+    return Captures.recording(() -> new CompiledProgram(new JarLoader(jar), false));
   }
 
   /**
@@ -22,7 +23,7 @@ public final class Programs {
    * the lines can depend on placement, so a cluster should not use it.
    */
   public static Program loadTracing(byte[] jar) {
-    return new CompiledProgram(new JarLoader(jar), true);
+    return Captures.recording(() -> new CompiledProgram(new JarLoader(jar), true));
   }
 
   /**

@@ -64,6 +64,7 @@ final class RandomCalls {
               .filter(method -> !LEFT_OUT.contains(method.getName()))
               .filter(
                   method -> !method.getName().equals("toArray") || method.getParameterCount() == 0)
+              .filter(method -> !method.getName().equals("capacity"))
               .filter(method -> api != java.util.BitSet.class || !method.getName().equals("size"))
               .sorted(Comparator.comparing(Method::toString))
               .toList();
@@ -79,7 +80,7 @@ final class RandomCalls {
         .forEach(each -> transcript.append(' ').append(each));
     Object result;
     try {
-      result = method.invoke(target, arguments);
+      result = on(target, method).invoke(target, arguments);
     } catch (InvocationTargetException e) {
       // An entry set refuses every addition, but the JDK's first finds that a number is no entry.
       boolean isMistyped =
@@ -87,7 +88,7 @@ final class RandomCalls {
       Throwable thrown = isMistyped ? new UnsupportedOperationException() : e.getCause();
       transcript.append(" throws ").append(familyOf(thrown)).append('\n');
       return;
-    } catch (IllegalAccessException e) {
+    } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
     transcript.append(" = ").append(result instanceof Iterator ? "" : show(result)).append('\n');
@@ -99,6 +100,13 @@ final class RandomCalls {
         call(result, type, depth + 1);
       }
     }
+  }
+
+  /** A stand-in has the methods of the JDK's class, but is no instance of it. */
+  private static Method on(Object target, Method method) throws NoSuchMethodException {
+    return method.getDeclaringClass().isInstance(target)
+        ? method
+        : target.getClass().getMethod(method.getName(), method.getParameterTypes());
   }
 
   /** Methods that empty a collection are made rare, so that it grows. */
@@ -129,8 +137,10 @@ final class RandomCalls {
       return number * (random.nextInt(8) == 0 ? 20 : 1);
     } else if (type == boolean.class) {
       return number % 2 == 0;
-    } else if (type == Object.class) {
+    } else if (type == Object.class || type == Enum.class) {
       return element;
+    } else if (type == Object[].class) {
+      return new Object[number + 1];
     } else if (type == Collection.class) {
       return List.of(element, element(), element(), element());
     } else if (type == Map.class) {

@@ -2,6 +2,7 @@ package baton.compiler.check.statics;
 
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.RETURN;
 
@@ -11,15 +12,17 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Reach;
+import baton.compiler.check.reach.Site;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.compiler.code.Types;
+import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Rule;
 import baton.steps.run.InitialiserWatch;
 import baton.steps.run.InitialiserWatch.Change;
 import java.util.List;
-import java.util.Set;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -44,12 +47,21 @@ public final class InitialiserTrial {
     }
   }
 
-  /** Throws {@code CompileFailed} if the jar's initialisers depend on their order. */
+  /**
+   * Throws {@code CompileFailed} if an initialiser fails, if the initialisers depend on their
+   * order, or if they leave something in a static that requests could change.
+   */
   public static void run(Application compiled, byte[] jar) {
-    boolean mayInterfere =
-        compiled.classes().stream().filter(type -> Initialisers.of(type) != null).count() > 1;
-    Set<Change> changes = mayInterfere ? InitialiserWatch.changesIn(jar) : Set.of();
-    if (changes.isEmpty()) {
+    if (compiled.classes().stream().allMatch(type -> Initialisers.of(type) == null)) {
+      return;
+    }
+    InitialiserWatch.Report report;
+    try {
+      report = InitialiserWatch.watch(jar);
+    } catch (IllegalArgumentException cannotBeLoaded) {
+      throw new CompileFailed(cannotBeLoaded.getMessage());
+    }
+    if (report.changes().isEmpty() && report.mutables().isEmpty()) {
       return;
     }
     Application application = compiled.original();
@@ -59,7 +71,8 @@ public final class InitialiserTrial {
     Findings findings = new Findings(application, reach, diagnostics);
     InitialiserWrites writes =
         new InitialiserWrites(application, new Initialisers(hierarchy), reach, findings);
-    for (Change change : changes) {
+    report.mutables().forEach(mutable -> refuseReads(mutable, application, reach, findings));
+    for (Change change : report.changes()) {
       ClassNode owner = application.find(change.owner().replace('.', '/'));
       ClassNode writer = application.find(change.writer().replace('.', '/'));
       owner.fields.stream()
@@ -67,6 +80,30 @@ public final class InitialiserTrial {
           .forEach(field -> writes.checkSeen(new Field(owner, field), writer));
     }
     diagnostics.throwIfAny();
+  }
+
+  /** Its own class's initialiser may use it. So may others, where {@link #reportUses} sees that. */
+  private static void refuseReads(
+      InitialiserWatch.Mutable mutable, Application application, Reach reach, Findings findings) {
+    Hierarchy hierarchy = application.hierarchy();
+    for (Method method : application.methods()) {
+      for (FieldInsnNode access : Instructions.of(method.node(), FieldInsnNode.class)) {
+        if (access.name.equals(mutable.field())
+            && (access.getOpcode() == GETSTATIC || access.getOpcode() == GETFIELD)
+            && hierarchy.resolve(access) instanceof Field field
+            && Names.binary(field.owner().name).equals(mutable.owner())
+            && (reach.duringRequests(method)
+                || (method.owner() != field.owner()
+                    && !StaticsCheck.changesAsItIsUsed(access.desc, hierarchy)))) {
+          String what = "the constant %s (%s) holds a %s, which is not known to be immutable";
+          findings.code(
+              Rule.MUTABLE_STATIC,
+              List.of(new Site(method, access)),
+              what.formatted(field, findings.locations().of(field), mutable.className()),
+              "Make one where it is needed.");
+        }
+      }
+    }
   }
 
   private static boolean hasStatics(ClassNode type) {
@@ -92,7 +129,7 @@ public final class InitialiserTrial {
     List<FieldInsnNode> accesses = Instructions.of(method.node(), FieldInsnNode.class);
     for (FieldInsnNode access : accesses) {
       if (access.getOpcode() == GETSTATIC
-          && StaticsCheck.changesAsItIsUsed(access.desc)
+          && StaticsCheck.changesAsItIsUsed(access.desc, application.hierarchy())
           && application.hierarchy().resolve(access) instanceof Field field
           && application.contains(field.owner().name)) {
         Code use = new Code().constant(Names.binary(field.owner().name)).constant(access.name);

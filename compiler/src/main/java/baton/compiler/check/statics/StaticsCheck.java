@@ -8,14 +8,17 @@ import static org.objectweb.asm.Opcodes.PUTSTATIC;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.MemberTable;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.Call;
 import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Reach;
 import baton.compiler.check.reach.Site;
+import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Rule;
+import baton.steps.codec.Immutables;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -25,13 +28,8 @@ import org.objectweb.asm.tree.FieldInsnNode;
  * need no request. Changes to what a static holds are the sharing check's to find.
  */
 public final class StaticsCheck {
-  /** Other constants are frozen once they are initialised, but these cannot be. */
-  private static final Pattern ALWAYS_MUTABLE =
-      Pattern.compile(
-          "Ljava/(util/(Random|SplittableRandom|random/.*|concurrent/atomic/.*|StringJoiner"
-              + "|.*Iterator.*|Spliterator.*|Enumeration|StringTokenizer|.*SummaryStatistics"
-              + "|regex/Matcher|stream/.*Stream.*|zip/.*)"
-              + "|lang/StringBuffer|text/.*Format|security/MessageDigest);");
+  private static final MemberTable<Boolean> CONSTANT_TYPES =
+      new MemberTable<>(StaticsCheck.class, "constants.txt", "yes"::equals);
 
   private final Application application;
   private final Hierarchy hierarchy;
@@ -78,13 +76,21 @@ public final class StaticsCheck {
       writes.check(field, List.of(site));
     } else if (opcode == PUTFIELD && ofEnum && inRequest) {
       refuse(site, field, "%s (%s) belongs to an enum constant, and is assigned during a request");
-    } else if (opcode == GETSTATIC && inRequest && changesAsItIsUsed(field.node().desc)) {
+    } else if (opcode == GETSTATIC
+        && inRequest
+        && changesAsItIsUsed(field.node().desc, hierarchy)) {
       refuse(site, field, "the static field %s (%s) holds an object that changes as it is used");
     }
   }
 
-  static boolean changesAsItIsUsed(String descriptor) {
-    return ALWAYS_MUTABLE.matcher(descriptor).matches();
+  /** Whether a field's type alone shows that what it holds can be neither frozen nor trusted. */
+  static boolean changesAsItIsUsed(String descriptor, Hierarchy hierarchy) {
+    String name = Type.getType(descriptor).getInternalName();
+    return descriptor.startsWith("Ljava")
+        && !hierarchy.isSubtype(name, "java/lang/Enum")
+        && !hierarchy.isSubtype(name, "java/lang/Throwable")
+        && !Immutables.includes(Names.binary(name))
+        && !CONSTANT_TYPES.find(List.of(name), "", "").orElse(false);
   }
 
   private void checkInitialiser(Site site, Call call) {

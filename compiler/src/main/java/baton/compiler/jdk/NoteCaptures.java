@@ -1,0 +1,72 @@
+package baton.compiler.jdk;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Types;
+import baton.steps.codec.Captures;
+import baton.steps.meter.Meter;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** Tells {@link Captures} what each function or collector of the JDK's is made from. */
+public final class NoteCaptures {
+  private static final Pattern HIDES_PARTS =
+      Pattern.compile(
+          "java/util/(function/.*|Comparator|stream/(Collector|Gatherer).*)"
+              + "|java/time/(Clock|InstantSource|temporal/TemporalAdjuster)");
+
+  private NoteCaptures() {}
+
+  public static void run(Application application) {
+    for (Method method : application.methods()) {
+      int firstSlot = Instructions.freeSlot(method.node());
+      for (MethodInsnNode call : Instructions.calls(method.node())) {
+        if (hidesParts(call, application.hierarchy())) {
+          note(method.node(), call, firstSlot);
+        }
+      }
+    }
+  }
+
+  private static boolean hidesParts(MethodInsnNode call, Hierarchy hierarchy) {
+    if (call.owner.startsWith("baton/steps/meter/")) {
+      // A meter may wrap such an object, and gives the wrapper as an Object.
+      return call.getNext() instanceof TypeInsnNode cast
+          && cast.getOpcode() == CHECKCAST
+          && HIDES_PARTS.matcher(cast.desc).matches();
+    }
+    return HIDES_PARTS.matcher(Type.getReturnType(call.desc).getInternalName()).matches()
+        && hierarchy.resolve(call) instanceof Method target
+        && target.owner().name.startsWith("java/")
+        && !target.is(ACC_ABSTRACT);
+  }
+
+  private static void note(MethodNode method, MethodInsnNode call, int firstSlot) {
+    Type[] operands = Type.getArgumentTypes(call.desc);
+    if (call.getOpcode() != INVOKESTATIC) {
+      operands = Types.prepend(Code.OBJECT, operands);
+    }
+    Code before = new Code().storeAll(operands, firstSlot).loadAll(operands, firstSlot);
+    Code after = new Code().op(DUP, ACONST_NULL).call(Captures.class, "note");
+    for (int i = 0; i < operands.length; i++) {
+      if (Types.isReference(operands[i]) && !operands[i].equals(Type.getType(Meter.class))) {
+        after.op(DUP).load(Code.OBJECT, firstSlot + Code.slotOf(operands, i));
+        after.call(Captures.class, "note");
+      }
+    }
+    method.instructions.insertBefore(call, before.instructions());
+    method.instructions.insert(call, after.instructions());
+  }
+}
