@@ -1,16 +1,52 @@
 # UNTESTED: never applied to a cluster. See ../README.md.
-# Anyone may reach the HTTP port, where tokens are checked. Only Baton's own pods reach the others.
+# Anyone may reach a worker's HTTP port, where tokens are checked. Workers reach each other and Kafka's broker port.
+# Only log nodes reach the log's other ports. Whoever can give a pod these labels can write to the log, so keep Baton in
+# a namespace of its own.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
-  name: baton
+  name: baton-worker
 spec:
   podSelector:
-    matchLabels: {app: baton}
+    matchLabels: {app: baton, role: worker}
   policyTypes: [Ingress]
   ingress:
     - from:
         - podSelector:
-            matchLabels: {app: baton}
+            matchLabels: {app: baton, role: worker}
     - ports:
         - port: 8080
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: baton-log
+spec:
+  podSelector:
+    matchLabels: {app: baton, role: log}
+  policyTypes: [Ingress]
+  ingress:
+    - from:
+        - podSelector:
+            matchLabels: {app: baton, role: log}
+    - from:
+        - podSelector:
+            matchLabels: {app: baton, role: worker}
+      ports:
+        - port: 9092
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: baton-egress # Only to each other, and to DNS.
+spec:
+  podSelector:
+    matchLabels: {app: baton}
+  policyTypes: [Egress]
+  egress:
+    - to:
+        - podSelector:
+            matchLabels: {app: baton}
+    - ports:
+        - {port: 53, protocol: UDP}
+        - {port: 53, protocol: TCP}

@@ -34,12 +34,17 @@ spec:
     metadata:
       labels: {app: baton, role: worker}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      automountServiceAccountToken: false
       terminationGracePeriodSeconds: 30
       containers:
         - name: worker
           image: baton
           imagePullPolicy: IfNotPresent
+          securityContext:
+            readOnlyRootFilesystem: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -54,6 +59,7 @@ spec:
             - --app=/app/app.jar # For the first start. Use `baton deploy` after that.
             - --call-token-file=/tokens/call
             - --admin-token-file=/tokens/admin
+            - --monitor-token-file=/tokens/monitor
             - --peer-cert=/peers/tls.crt
             - --peer-key=/peers/tls.key
             - --peer-ca=/peers/ca.crt
@@ -73,11 +79,13 @@ spec:
             limits: {memory: 8Gi}
           volumeMounts:
             - {name: cache, mountPath: /data}
+            - {name: tmp, mountPath: /tmp} # Native libraries are unpacked here.
             - {name: app, mountPath: /app, readOnly: true}
             - {name: tokens, mountPath: /tokens, readOnly: true}
             - {name: peers, mountPath: /peers, readOnly: true}
       volumes:
         - {name: cache, emptyDir: {}}
+        - {name: tmp, emptyDir: {}}
         - {name: app, configMap: {name: baton-app}}
         - {name: tokens, secret: {secretName: baton-tokens}}
         - {name: peers, secret: {secretName: baton-peers}}

@@ -9,6 +9,7 @@ import java.util.List;
 public final class TokenFiles {
   public static final String CALL_VARIABLE = "BATON_CALL_TOKEN";
   public static final String ADMIN_VARIABLE = "BATON_ADMIN_TOKEN";
+  public static final String MONITOR_VARIABLE = "BATON_MONITOR_TOKEN";
 
   private TokenFiles() {}
 

@@ -2,6 +2,7 @@ package baton.cli.cluster;
 
 import baton.cli.Mistake;
 import baton.server.files.DurableFiles;
+import baton.server.files.PrivateFolders;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.Closeable;
@@ -19,7 +20,7 @@ record ClusterFolder(Path path) {
   record Listing(List<Node> nodes) {}
 
   static ClusterFolder create(Path path) throws IOException {
-    Files.createDirectories(path.resolve("output"));
+    Files.createDirectories(PrivateFolders.create(path).resolve("output"));
     return new ClusterFolder(path.toRealPath());
   }
 

@@ -29,7 +29,10 @@ final class HttpOptions {
               + " otherwise loopback.")
   String listen;
 
-  @Option(names = "--open", description = "Serve other hosts without asking for a token.")
+  @Option(
+      names = "--open",
+      description =
+          "Take calls from other hosts without a token. To inspect or deploy from there still needs an admin token.")
   boolean isOpen;
 
   @Option(
@@ -43,6 +46,12 @@ final class HttpOptions {
       paramLabel = "FILE",
       description = "Tokens that may inspect and deploy, one a line. Or set BATON_ADMIN_TOKEN.")
   Path adminTokenFile;
+
+  @Option(
+      names = "--monitor-token-file",
+      paramLabel = "FILE",
+      description = "Tokens that may only read /metrics, one a line. Or set BATON_MONITOR_TOKEN.")
+  Path monitorTokenFile;
 
   @Option(
       names = "--tls-cert",
@@ -60,7 +69,8 @@ final class HttpOptions {
     Tokens tokens =
         new Tokens(
             TokenFiles.read(callTokenFile, TokenFiles.CALL_VARIABLE),
-            TokenFiles.read(adminTokenFile, TokenFiles.ADMIN_VARIABLE));
+            TokenFiles.read(adminTokenFile, TokenFiles.ADMIN_VARIABLE),
+            TokenFiles.read(monitorTokenFile, TokenFiles.MONITOR_VARIABLE));
     return new HttpSettings(
         address(isOpen || tokens.guardsCalls()),
         tokens,
@@ -80,7 +90,7 @@ final class HttpOptions {
     }
     if (!mayServeOthers && !address.getAddress().isLoopbackAddress()) {
       throw new Mistake(
-          "To listen on " + host + ", give --call-token-file, or --open to let anyone in.");
+          "To listen on " + host + ", give --call-token-file, or --open to let anyone call.");
     }
     return address;
   }

@@ -3,7 +3,6 @@ package baton.server.files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -12,7 +11,7 @@ public final class FolderLock {
   private FolderLock() {}
 
   public static Closeable take(Path folder) throws IOException {
-    Path file = Files.createDirectories(folder).resolve("lock");
+    Path file = PrivateFolders.create(folder).resolve("lock");
     FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (channel.tryLock() == null) {

@@ -1,9 +1,12 @@
 package baton.server.http;
 
+import baton.server.http.exchange.Audience;
 import baton.server.http.exchange.Exchange;
 import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Route;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -21,6 +24,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,9 +32,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's connection. Pipelined requests run side by side, and are answered in order. It stops
- * reading from a client that is far ahead, and hangs up on one that is too slow.
+ * reading from a client that is far ahead, and hangs up on one that is too slow. It tells the
+ * {@link ConnectionTable} how much memory it holds for its client.
  */
-final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+final class Connection extends SimpleChannelInboundHandler<HttpObject>
+    implements ConnectionTable.Member {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_PIPELINED = 128;
   private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -38,8 +44,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Beyond the patience, a client must keep up 250 KB a second. */
   private static final long NANOS_PER_BYTE = 4_000;
 
-  private final Router router;
-  private final MemoryBudget budget;
+  /** Bounds what a client with no token can leave unread in the kernel's buffers. */
+  private static final int MAX_ANONYMOUS_REQUESTS = 16;
+
+  /** About what a TLS handshake that is never finished can hold. */
+  private static final int HANDSHAKE_BYTES = 32 << 10;
+
+  /** About what the objects around a response take until it has left. */
+  private static final int RESPONSE_OVERHEAD_BYTES = 512;
+
+  /** What all connections of a server share. */
+  record Shared(
+      Router router,
+      MemoryBudget budget,
+      ConnectionTable table,
+      Executor parsers,
+      HttpSettings settings) {}
+
+  private final Shared shared;
+  private final Channel channel;
+  private final RequestDecoder decoder = new RequestDecoder(this::demand);
   private final HttpLimits limits;
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
   private ChannelHandlerContext context;
@@ -53,33 +77,63 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean takesRequests = true;
   private boolean isClientDone;
   private boolean isFinished;
+  private boolean isAuthorized;
+  private boolean isWriting;
+  private int anonymousRequests;
   private int unsentResponses;
+
+  /** The responses that have been made and have not left, in whatever place of the pipeline. */
+  private long responseBytes;
+
+  private long reportedBytes;
+  private boolean hasProgressed;
+  private volatile long progressNanos = System.nanoTime();
+  private volatile boolean awaitsWorker;
 
   /** When to give up on the client, if we are waiting for it to send or to read. */
   private long readDeadlineNanos;
 
   private long writeDeadlineNanos;
 
-  Connection(Router router, MemoryBudget budget, HttpLimits limits) {
-    this.router = router;
-    this.budget = budget;
-    this.limits = limits;
+  Connection(Shared shared, Channel channel) {
+    this.shared = shared;
+    this.channel = channel;
+    limits = shared.settings().limits();
+  }
+
+  /** It goes before this handler in the channel's pipeline. */
+  RequestDecoder decoder() {
+    return decoder;
+  }
+
+  private RequestDecoder.Demand demand() {
+    if (arriving != null) {
+      return RequestDecoder.Demand.MORE;
+    } else if (!takesRequests) {
+      return RequestDecoder.Demand.DISCARD; // It reads on only to see its client close.
+    }
+    return unanswered.size() < MAX_PIPELINED && channel.isWritable()
+        ? RequestDecoder.Demand.MORE
+        : RequestDecoder.Demand.WAIT;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext added) {
     context = added;
     readDeadlineNanos = System.nanoTime() + IDLE_NANOS;
-    long period = limits.patience().toNanos() / 10;
+    long period = watchPeriodNanos();
     watch =
         added.executor().scheduleWithFixedDelay(this::watch, period, period, TimeUnit.NANOSECONDS);
+    report();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext ignored, HttpObject part) {
     hasJustDecoded = true;
     if (part instanceof HttpRequest head && takesRequests) {
-      arriving = new Exchange(head, context.executor(), budget, _ -> writeResponses());
+      arriving =
+          new Exchange(
+              head, context.executor(), shared.parsers(), shared.budget(), this::responded);
       unanswered.add(arriving);
       awaitRestOfRequest();
     }
@@ -101,8 +155,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void begin() {
     takesRequests = HttpUtil.isKeepAlive(arriving.head);
-    arriving.begin(router::admit);
-    if (!HttpUtil.is100ContinueExpected(arriving.head)) {
+    takesRequests &= isAuthorized || ++anonymousRequests < MAX_ANONYMOUS_REQUESTS;
+    boolean expectsContinue = HttpUtil.is100ContinueExpected(arriving.head);
+    arriving.begin(this::admit);
+    if (!expectsContinue) {
       return;
     }
     if (arriving.response() != null) {
@@ -111,6 +167,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       var goOn = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
       context.writeAndFlush(goOn);
     }
+  }
+
+  private Route admit(Exchange exchange) {
+    Route route = shared.router().admit(exchange, channel.remoteAddress());
+    if (!isAuthorized && route.audience() != Audience.ANYONE) {
+      isAuthorized = true;
+      shared.table().authorize(this);
+      reportedBytes = 0;
+    }
+    return route;
   }
 
   private void receive(HttpContent content) {
@@ -123,6 +189,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       arriving = null;
       isBetweenRequests = true;
       readDeadlineNanos = System.nanoTime() + IDLE_NANOS;
+      progressed();
       exchange.run();
       writeResponses();
     }
@@ -145,6 +212,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       awaitRestOfRequest(); // Bytes came, but not yet all of a request's headers.
     }
     hasJustDecoded = false;
+    report();
   }
 
   private void awaitRestOfRequest() {
@@ -152,7 +220,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     readDeadlineNanos = System.nanoTime() + limits.patience().toNanos();
   }
 
+  private void responded(Exchange exchange) {
+    responseBytes += memoryOf(exchange);
+    writeResponses();
+  }
+
+  private static long memoryOf(Exchange answered) {
+    return RESPONSE_OVERHEAD_BYTES
+        + answered.head.uri().length()
+        + (long) answered.response().length();
+  }
+
   private void writeResponses() {
+    isWriting = true;
     boolean wrote = false;
     while (!unanswered.isEmpty() && unanswered.peek().response() != null) {
       write(unanswered.remove());
@@ -164,7 +244,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!takesRequests && arriving == null && unanswered.isEmpty() && !isFinished) {
       finish();
     }
-    throttle();
+    isWriting = false;
+    decoder.resumeIfWanted();
+    report();
   }
 
   private void write(Exchange exchange) {
@@ -177,13 +259,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       writeDeadlineNanos = System.nanoTime() + limits.patience().toNanos();
     }
     writeDeadlineNanos += NANOS_PER_BYTE * length;
-    budget.take(length);
+    long memoryBytes = memoryOf(exchange);
     context
         .write(response)
         .addListener(
             _ -> {
               unsentResponses--;
-              budget.giveBack(length);
+              responseBytes -= memoryBytes;
+              progressed();
+              if (!isWriting) {
+                report();
+              }
             });
   }
 
@@ -203,14 +289,62 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             });
   }
 
-  private void throttle() {
-    // A finished connection is never writable, but must read on to see its client close.
-    boolean wantsMore =
-        isFinished || (unanswered.size() < MAX_PIPELINED && context.channel().isWritable());
-    if (wantsMore && !context.channel().config().isAutoRead() && !isBetweenRequests) {
-      awaitRestOfRequest(); // The wait was of our own making.
+  private void progressed() {
+    hasProgressed = true;
+    progressNanos = System.nanoTime();
+  }
+
+  private long heldBytes() {
+    return decoder.heldBytes()
+        + (arriving == null ? 0 : arriving.body().length)
+        + responseBytes
+        + (!isAuthorized && shared.settings().tls().isPresent() ? HANDSHAKE_BYTES : 0);
+  }
+
+  /** A small call that arrives in one read, and is answered in one write, never takes the lock. */
+  private void report() {
+    awaitsWorker = !unanswered.isEmpty() && unanswered.peek() != arriving;
+    long bytes = heldBytes();
+    boolean isNews = bytes != reportedBytes || (bytes > 0 && hasProgressed);
+    boolean movesToTheBack = hasProgressed;
+    reportedBytes = bytes;
+    hasProgressed = false;
+    if (isNews) {
+      shared.table().hold(this, bytes, movesToTheBack);
     }
-    context.channel().config().setAutoRead(wantsMore);
+  }
+
+  @Override
+  public long progressNanos() {
+    return progressNanos;
+  }
+
+  @Override
+  public boolean awaitsWorker() {
+    return awaitsWorker;
+  }
+
+  @Override
+  public void shed() {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(this::shed);
+    } else if (arriving != null && arriving.body().length > 0 && responseBytes == 0) {
+      reportedBytes = 0;
+      arriving.refuse(Refusal.unavailable("this worker is overloaded"));
+    } else if (heldBytes() > 0) {
+      close();
+    }
+  }
+
+  /** Passes over TLS, which would wait for the client to read its last message. */
+  @Override
+  public void close() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var _ = first == null ? channel.close() : first.close();
+  }
+
+  private long watchPeriodNanos() {
+    return limits.patience().toNanos() / 10;
   }
 
   private void watch() {
@@ -220,9 +354,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         exchange.onTimeout.run();
       }
     }
-    boolean isReadLate = now - readDeadlineNanos > 0 && context.channel().config().isAutoRead();
+    if (decoder.isPaused()) {
+      readDeadlineNanos += watchPeriodNanos(); // The wait is of our own making.
+    }
+    boolean isReadLate = now - readDeadlineNanos > 0 && !decoder.isPaused();
     if (unsentResponses > 0 && now - writeDeadlineNanos > 0) {
-      context.close();
+      close();
     } else if (isReadLate && arriving != null) {
       abandonArriving(new Refusal(Refusal.Kind.TOO_SLOW, "the request came too slowly"));
     } else if (isReadLate && unanswered.isEmpty() && unsentResponses == 0) {
@@ -232,7 +369,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext ignored) {
-    throttle();
+    decoder.resumeIfWanted();
   }
 
   @Override

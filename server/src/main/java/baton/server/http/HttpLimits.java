@@ -1,12 +1,14 @@
 package baton.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
  * The bounds that are ours to choose. Those on a single request are the contract's.
  *
- * @param memoryBytes for all requests that are arriving or running, and all replies that are
- *     leaving
+ * @param memoryBytes for all requests that are arriving or running. Replies that are leaving have
+ *     less than this again
  * @param patience how long a client may take to send a request or to read a reply; a large one gets
  *     more, at a modest rate for each byte
  * @param answerTimeout how long a request may go unanswered before its client is told to retry
@@ -18,9 +20,17 @@ public record HttpLimits(
     Runtime machine = Runtime.getRuntime();
     return new HttpLimits(
         Math.clamp(machine.availableProcessors() / 2, 1, 4),
-        16_384,
+        (int) Math.min(16_384, maxOpenFiles() / 4 * 3),
         Math.clamp(machine.maxMemory() / 8, 64 << 20, 2L << 30),
         Duration.ofSeconds(10),
         Duration.ofSeconds(30));
+  }
+
+  /** Clients must leave the worker enough file descriptors for its disk, its peers and the log. */
+  private static long maxOpenFiles() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            && unix.getMaxFileDescriptorCount() > 0
+        ? unix.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
   }
 }

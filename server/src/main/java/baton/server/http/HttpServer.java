@@ -3,6 +3,8 @@ package baton.server.http;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.HttpMetrics;
 import baton.server.http.exchange.MemoryBudget;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -13,29 +15,28 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Listens for clients, and gives each a {@link Connection}. */
 public final class HttpServer implements AutoCloseable {
-  private static final HttpDecoderConfig DECODING =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(32 << 10)
-          .setMaxHeaderSize(16 << 10)
-          .setMaxChunkSize(1 << 20);
-
+  private final EventLoopGroup acceptor;
   private final EventLoopGroup threads;
+  private final ExecutorService parsers;
   private final Channel listener;
 
-  private HttpServer(EventLoopGroup threads, Channel listener) {
+  private HttpServer(
+      EventLoopGroup acceptor, EventLoopGroup threads, ExecutorService parsers, Channel listener) {
+    this.acceptor = acceptor;
+    this.parsers = parsers;
     this.threads = threads;
     this.listener = listener;
   }
@@ -43,15 +44,17 @@ public final class HttpServer implements AutoCloseable {
   /** Fails with a message that is fit to show to the user. */
   public static HttpServer start(
       HttpSettings settings, Backend backend, PrometheusMeterRegistry registry) throws IOException {
-    Pipeline pipeline = new Pipeline(settings, backend, registry);
-    EventLoopGroup threads =
-        new MultiThreadIoEventLoopGroup(
-            settings.limits().threads(),
-            new DefaultThreadFactory("http", true),
-            NioIoHandler.newFactory());
+    // Its queue is bounded by the memory budget, to which each waiting body is charged.
+    ExecutorService parsers =
+        Executors.newFixedThreadPool(
+            settings.limits().threads(), new DefaultThreadFactory("http-parser", true));
+    Pipeline pipeline = new Pipeline(settings, backend, registry, parsers);
+    // On a busy thread, a new client would wait a whole turn for every 16 that connected before it.
+    EventLoopGroup acceptor = eventLoops(1, "accept-http");
+    EventLoopGroup threads = eventLoops(settings.limits().threads(), "http");
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(threads)
+            .group(acceptor, threads)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -60,13 +63,19 @@ public final class HttpServer implements AutoCloseable {
             .bind(settings.address())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       InetSocketAddress address = settings.address();
       throw new IOException(
           "Cannot listen on %s:%d: %s."
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()));
     }
-    return new HttpServer(threads, bound.channel());
+    return new HttpServer(acceptor, threads, parsers, bound.channel());
+  }
+
+  private static EventLoopGroup eventLoops(int count, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
   }
 
   public int port() {
@@ -77,38 +86,47 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     threads.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly());
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    parsers.shutdown();
   }
 
   /** Sets up each new channel. */
   static final class Pipeline extends ChannelInitializer<Channel> {
-    private final AtomicInteger connections = new AtomicInteger();
-    private final HttpLimits limits;
-    private final MemoryBudget budget;
-    private final Router router;
+    private final Connection.Shared shared;
     private final SslContext tls;
 
-    Pipeline(HttpSettings settings, Backend backend, PrometheusMeterRegistry registry)
+    Pipeline(
+        HttpSettings settings, Backend backend, PrometheusMeterRegistry registry, Executor parsers)
         throws IOException {
-      limits = settings.limits();
-      budget = new MemoryBudget(limits.memoryBytes());
-      router = new Router(settings, backend, new HttpMetrics(registry, budget, connections::get));
+      MemoryBudget budget = new MemoryBudget(settings.limits().memoryBytes());
+      ConnectionTable table = new ConnectionTable(settings.limits());
+      Router router = new Router(settings, backend, budget, new HttpMetrics(registry, budget));
+      shared = new Connection.Shared(router, budget, table, parsers, settings);
       tls = settings.tls().isPresent() ? load(settings.tls().get()) : null;
+      Gauge.builder("baton.http.connections", table::size).register(registry);
+      Gauge.builder("baton.http.buffered", table::heldBytes)
+          .baseUnit("bytes")
+          .description("Memory that waits for clients to send the rest of a request, or to read")
+          .register(registry);
+      FunctionCounter.builder("baton.http.evictions", table, ConnectionTable::evictionCount)
+          .description("Connections closed, or uploads refused, to make room for others")
+          .register(registry);
     }
 
     @Override
     protected void initChannel(Channel channel) {
-      channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-      if (connections.incrementAndGet() > limits.connections()) {
+      Connection connection = new Connection(shared, channel);
+      if (!shared.table().add(connection)) {
         channel.close();
         return;
       }
+      channel.closeFuture().addListener(_ -> shared.table().remove(connection));
       if (tls != null) {
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
       }
-      channel.pipeline().addLast(new HttpRequestDecoder(DECODING), new HttpResponseEncoder());
-      channel.pipeline().addLast(new Connection(router, budget, limits));
+      channel.pipeline().addLast(connection.decoder(), new HttpResponseEncoder(), connection);
     }
 
     private static SslContext load(HttpSettings.Tls files) throws IOException {

@@ -8,30 +8,33 @@ import baton.server.http.calls.HttpMetrics;
 import baton.server.http.calls.RequestIds;
 import baton.server.http.exchange.Audience;
 import baton.server.http.exchange.Exchange;
+import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.Response;
 import baton.server.http.exchange.Route;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 
-/** Every route of the API, and who may use it. It decides from a request's headers alone. */
+/** Every route of the API, and who may use it. It decides before a request's body is read. */
 final class Router {
   private static final String ID_HEADER = "Idempotency-Key";
-  private static final Pattern LOOPBACK_HOST =
-      Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
-  private final HttpSettings settings;
+  private final Tokens tokens;
+  private final TokenlessAccess tokenless;
+  private final MemoryBudget budget;
   private final Backend backend;
   private final HttpMetrics metrics;
   private final CallRoutes calls;
   private final AdminRoutes admin;
 
-  Router(HttpSettings settings, Backend backend, HttpMetrics metrics) {
-    this.settings = settings;
+  Router(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
+    tokens = settings.tokens();
+    tokenless = new TokenlessAccess(settings.address());
+    this.budget = budget;
     this.backend = backend;
     this.metrics = metrics;
     calls = new CallRoutes(backend, metrics);
@@ -39,7 +42,7 @@ final class Router {
   }
 
   /** The request's route, or a {@link Refusal}. */
-  Route admit(Exchange exchange) {
+  Route admit(Exchange exchange, SocketAddress client) {
     HttpHeaders headers = exchange.head.headers();
     List<String> ids = headers.getAll(ID_HEADER);
     boolean hasGoodId = ids.size() == 1 && RequestIds.isValid(ids.getFirst());
@@ -52,9 +55,8 @@ final class Router {
       String hint = post(path) != null ? "; use POST" : get(path) != null ? "; use GET" : "";
       throw new Refusal(Refusal.Kind.UNKNOWN, "there is no such route" + hint);
     }
-    settings.tokens().admit(route.audience(), headers.get(HttpHeaderNames.AUTHORIZATION));
-    if (settings.tokens().isEmpty() && route.audience() != Audience.ANYONE) {
-      refuseOtherSites(headers, route.audience());
+    if (!tokens.authenticate(route.audience(), headers.get(HttpHeaderNames.AUTHORIZATION))) {
+      tokenless.check(route.audience(), headers, client);
     }
     if (!ids.isEmpty() && !hasGoodId) {
       throw RequestIds.INVALID;
@@ -93,7 +95,7 @@ final class Router {
     } else if (matches(path, "readyz")) {
       return page(Audience.ANYONE, this::readiness);
     } else if (matches(path, "metrics")) {
-      return page(Audience.OPERATORS, () -> metrics.scrape(backend.admin()));
+      return page(Audience.MONITORS_AND_OPERATORS, () -> metrics.scrape(backend.admin()));
     } else if (matches(path, "v1", "admin", "status")) {
       return page(Audience.OPERATORS, admin::status);
     } else if (matches(path, "v1", "admin", "application")) {
@@ -114,6 +116,8 @@ final class Router {
   private Response readiness() {
     if (!backend.isReady()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is not serving transactions");
+    } else if (!budget.hasRoomForSmallRequest()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has no memory for another call");
     }
     return Response.text(200, "text/plain", "ready\n");
   }
@@ -132,22 +136,5 @@ final class Router {
       }
     }
     return true;
-  }
-
-  /**
-   * With no tokens, only the network guards us, and a browser is inside it. Any web page can post
-   * to loopback, or point its own host name there.
-   */
-  private void refuseOtherSites(HttpHeaders headers, Audience audience) {
-    String host = headers.get(HttpHeaderNames.HOST, "localhost");
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
-    boolean isRebound =
-        (origin != null || audience == Audience.OPERATORS)
-            && settings.address().getAddress().isLoopbackAddress()
-            && !LOOPBACK_HOST.matcher(host).matches();
-    if (isRebound || (origin != null && !origin.endsWith("://" + host))) {
-      throw new Refusal(
-          Refusal.Kind.FORBIDDEN, "a worker without tokens refuses requests from other sites");
-    }
   }
 }

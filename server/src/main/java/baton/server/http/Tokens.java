@@ -7,49 +7,73 @@ import java.security.MessageDigest;
 import java.util.List;
 
 /**
- * The bearer tokens that a worker accepts. Those for calling give no right to inspect or deploy,
- * nor the other way round. Each kind may have several, so that one can be replaced without a gap.
+ * The bearer tokens that a worker accepts. A call token cannot inspect or deploy, an admin token
+ * cannot call, and a monitor token can only read the metrics. Each kind may have several, so that
+ * one can be replaced without a gap.
  */
 public final class Tokens {
-  public static final Tokens NONE = new Tokens(List.of(), List.of());
+  public static final Tokens NONE = new Tokens(List.of(), List.of(), List.of());
 
   private static final String SCHEME = "Bearer ";
 
   private final List<byte[]> callTokens;
   private final List<byte[]> adminTokens;
+  private final List<byte[]> monitorTokens;
 
-  public Tokens(List<String> callTokens, List<String> adminTokens) {
+  public Tokens(List<String> callTokens, List<String> adminTokens, List<String> monitorTokens) {
     this.callTokens = callTokens.stream().map(Tokens::bytes).toList();
     this.adminTokens = adminTokens.stream().map(Tokens::bytes).toList();
+    this.monitorTokens = monitorTokens.stream().map(Tokens::bytes).toList();
   }
 
   public boolean guardsCalls() {
     return !callTokens.isEmpty();
   }
 
-  boolean isEmpty() {
-    return callTokens.isEmpty() && adminTokens.isEmpty();
-  }
-
-  /** Throws a 401 or a 403 unless the Authorization header, which may be null, is good enough. */
-  void admit(Audience audience, String header) {
-    if (audience == Audience.ANYONE || isEmpty()) {
-      return;
-    }
+  /**
+   * Throws a 401 or a 403 unless the Authorization header, which may be null, is good enough.
+   *
+   * @return false if the request is allowed only because this worker asks for no token there
+   */
+  boolean authenticate(Audience audience, String header) {
     boolean isBearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
     byte[] given = bytes(isBearer ? header.substring(SCHEME.length()).strip() : "");
     boolean isCaller = isAmong(given, callTokens);
     boolean isOperator = isAmong(given, adminTokens);
-    if ((audience != Audience.OPERATORS && (isCaller || !guardsCalls()))
-        || (audience != Audience.CALLERS && isOperator)) {
-      return;
+    boolean isMonitor = isAmong(given, monitorTokens);
+    boolean hasRight =
+        switch (audience) {
+          case ANYONE -> true;
+          case CALLERS -> isCaller;
+          case OPERATORS -> isOperator;
+          case CALLERS_AND_OPERATORS -> isCaller || isOperator;
+          case MONITORS_AND_OPERATORS -> isMonitor || isOperator;
+        };
+    if (hasRight || !guards(audience)) {
+      return hasRight;
     }
-    if (isCaller || isOperator) {
-      String needed = isCaller ? "an admin token" : "a call token";
-      throw new Refusal(Refusal.Kind.FORBIDDEN, "this needs " + needed);
+    if (isCaller || isOperator || isMonitor) {
+      throw new Refusal(Refusal.Kind.FORBIDDEN, "this needs " + neededBy(audience));
     }
     String problem = isBearer ? "the token is wrong" : "send 'Authorization: Bearer TOKEN'";
     throw new Refusal(Refusal.Kind.UNAUTHORIZED, problem);
+  }
+
+  private boolean guards(Audience audience) {
+    return switch (audience) {
+      case ANYONE -> false;
+      case CALLERS, CALLERS_AND_OPERATORS -> guardsCalls();
+      case OPERATORS, MONITORS_AND_OPERATORS ->
+          guardsCalls() || !adminTokens.isEmpty() || !monitorTokens.isEmpty();
+    };
+  }
+
+  private static String neededBy(Audience audience) {
+    return switch (audience) {
+      case OPERATORS -> "an admin token";
+      case MONITORS_AND_OPERATORS -> "a monitor token or an admin token";
+      case ANYONE, CALLERS, CALLERS_AND_OPERATORS -> "a call token";
+    };
   }
 
   /** The time taken says nothing about how much of a token was right. */

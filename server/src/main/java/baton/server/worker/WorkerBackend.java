@@ -7,7 +7,9 @@ import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -17,6 +19,7 @@ final class WorkerBackend implements Backend {
   private final Releases releases;
   private final Admin admin;
   private final AtomicInteger inInbox = new AtomicInteger();
+  private final StallDetector stalls = new StallDetector();
 
   WorkerBackend(Engine engine, Releases releases, Admin admin) {
     this.admin = admin;
@@ -42,7 +45,7 @@ final class WorkerBackend implements Backend {
   @Override
   public boolean isReady() {
     Status status = engine.status();
-    return status != null && status.ready();
+    return status != null && status.ready() && !stalls.isStalled(System.nanoTime());
   }
 
   /** One parcel may overshoot the room. */
@@ -59,6 +62,7 @@ final class WorkerBackend implements Backend {
     }
     int count = parcel.submissions().size();
     inInbox.addAndGet(count);
+    stalls.submitted(System.nanoTime());
     engine.post(
         worker -> {
           inInbox.addAndGet(-count);
@@ -72,7 +76,8 @@ final class WorkerBackend implements Backend {
     return admin;
   }
 
-  private static void answer(Parcel parcel, Reply[] replies) {
+  private void answer(Parcel parcel, Reply[] replies) {
+    stalls.answered(Arrays.stream(replies).anyMatch(Objects::nonNull), System.nanoTime());
     for (int i = 0; i < replies.length; i++) {
       if (replies[i] == null) {
         parcel.retry(i);

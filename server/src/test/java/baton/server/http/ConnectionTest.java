@@ -107,10 +107,19 @@ class ConnectionTest extends ServerFixture {
   }
 
   @Test
-  void connectionsAreBounded() throws IOException {
+  void connectionsAreBounded() throws Exception {
     start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 1, 1 << 20, LONG, LONG));
-    assertThat(connect().ask(get("/healthz")).status()).isEqualTo(200);
+    backend.keepsParcels = true;
+    RawClient idle = connect();
+    assertThat(idle.ask(get("/healthz")).status()).isEqualTo(200);
+    RawClient waiting = connect();
+    assertThat(idle.isHungUp()).isTrue();
+    waiting.send(post(SAY, "[\"a\"]"));
+    Parcel call = backend.kept.take();
+
     assertThat(connect().isHungUp()).isTrue();
+    EchoBackend.answer(call);
+    assertThat(waiting.read().status()).isEqualTo(200);
   }
 
   @Test

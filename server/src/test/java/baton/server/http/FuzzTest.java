@@ -81,14 +81,16 @@ class FuzzTest {
   @Test
   void noInputBreaksTheServer() throws IOException {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var pipeline = new HttpServer.Pipeline(HttpSettings.loopback(0), backend, registry);
+    var pipeline =
+        new HttpServer.Pipeline(HttpSettings.loopback(0), backend, registry, Runnable::run);
     for (int i = 0; i < Integer.getInteger("fuzz.inputs", 30_000); i++) {
       World.reset();
       String input = nextInput();
       long before = backend.called.get();
-      int answered = countAnswered(exchange(new EmbeddedChannel(pipeline), input), input);
+      int answered = countAnswered(exchange(new InMemoryChannel(pipeline), input), input);
       assertThat(backend.called.get() - before).as(input).isEqualTo(answered);
       assertThat(registry.get("baton.http.held").gauge().value()).as(input).isZero();
+      assertThat(registry.get("baton.http.buffered").gauge().value()).as(input).isZero();
     }
     System.out.println("Responses by status: " + statusCounts);
     assertThat(statusCounts).containsKeys(200, 400, 404, 422);

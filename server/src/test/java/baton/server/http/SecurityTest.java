@@ -38,7 +38,7 @@ class SecurityTest extends ServerFixture {
           """)
   void eachTokenOpensOnlyItsOwnRoutes(
       String method, String path, int stranger, int caller, int operator) throws IOException {
-    Tokens tokens = new Tokens(List.of("old", "call"), List.of("admin"));
+    Tokens tokens = new Tokens(List.of("old", "call"), List.of("admin"), List.of("watch"));
     start(tokens, Optional.empty(), HttpLimits.forThisMachine());
 
     for (String header : List.of("X: y", "Authorization: Bearer cal", "Authorization: call")) {
@@ -47,11 +47,16 @@ class SecurityTest extends ServerFixture {
     assertThat(backend.submitted).hasValue(0);
     assertThat(status(method, path, "Authorization: Bearer call")).isEqualTo(caller);
     assertThat(status(method, path, "Authorization: bearer admin")).isEqualTo(operator);
+    int monitor = path.equals("/metrics") ? 200 : stranger == 401 ? 403 : stranger;
+    assertThat(status(method, path, "Authorization: Bearer watch")).isEqualTo(monitor);
   }
 
   @Test
   void aCallTokenAloneLocksOperatorsOut() throws IOException {
-    start(new Tokens(List.of("call"), List.of()), Optional.empty(), HttpLimits.forThisMachine());
+    start(
+        new Tokens(List.of("call"), List.of(), List.of()),
+        Optional.empty(),
+        HttpLimits.forThisMachine());
     assertThat(status("POST", "/v1/admin/deploy", "Authorization: Bearer ")).isEqualTo(401);
   }
 
@@ -61,6 +66,22 @@ class SecurityTest extends ServerFixture {
     assertThat(status("POST", "/v1/batch", local, "Origin: http://evil.test")).isEqualTo(403);
     assertThat(status("GET", "/v1/admin/status", "Host: evil.test")).isEqualTo(403);
     assertThat(status("GET", "/metrics", local, "Origin: http://localhost:80")).isEqualTo(200);
+  }
+
+  @Test
+  void anAdminTokenAloneLeavesCallsGuardedAgainstWebPages() throws IOException {
+    Tokens tokens = new Tokens(List.of(), List.of("admin"), List.of());
+    start(tokens, Optional.empty(), HttpLimits.forThisMachine());
+    String rebound = "Host: evil.test";
+
+    assertThat(status("POST", SAY, "Host: localhost", "Origin: http://evil.test")).isEqualTo(403);
+    assertThat(status("POST", SAY, rebound, "Origin: http://evil.test")).isEqualTo(403);
+    assertThat(status("GET", "/v1/requests/r", rebound)).isEqualTo(403);
+    assertThat(status("GET", "/v1/openapi.json", rebound)).isEqualTo(403);
+    assertThat(backend.submitted).hasValue(0);
+    assertThat(status("GET", "/v1/openapi.json", rebound, "Authorization: Bearer admin"))
+        .isEqualTo(200);
+    assertThat(status("POST", "/v1/call/Echo/fail", "Host: localhost")).isEqualTo(422);
   }
 
   @Test

@@ -143,7 +143,7 @@ final class ArgumentEncoder {
   private static Object parseNumber(String text, Shape shape) {
     try {
       boolean isShort = text.length() <= Scalars.MAX_DIGITS;
-      return isShort ? Scalars.decimal(new BigDecimal(text), shape) : null;
+      return isShort ? Scalars.decimal(Scalars.parseDecimal(text), shape) : null;
     } catch (NumberFormatException e) {
       return null;
     }

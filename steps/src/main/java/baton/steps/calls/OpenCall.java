@@ -6,7 +6,6 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -76,7 +75,7 @@ public final class OpenCall {
         switch (tag) {
           case CallBytes.FALSE, CallBytes.TRUE -> tag == CallBytes.TRUE;
           case CallBytes.INTEGER -> Scalars.integer(in.readSigned(), shape);
-          case CallBytes.DECIMAL -> Scalars.decimal(new BigDecimal(in.readString()), shape);
+          case CallBytes.DECIMAL -> Scalars.decimal(Scalars.parseDecimal(in.readString()), shape);
           case CallBytes.DOUBLE -> fraction(Double.longBitsToDouble(in.readLong()), shape);
           case CallBytes.STRING -> text(in.readString(), shape, resolver);
           case CallBytes.LIST, CallBytes.SET -> elements(in, shape, resolver);

@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -25,6 +26,8 @@ final class Scalars {
   /** Keeps a short text such as 1e999999999 from costing gigabytes. */
   static final int MAX_DIGITS = 10_000;
 
+  private static final int LONG_NUMBER_DIGITS = 500;
+
   /** An integer is logged with all its digits, which must not be many more than were sent. */
   private static final int MAX_IMPLIED_ZEROS = 40;
 
@@ -47,6 +50,13 @@ final class Scalars {
           Map.entry(ZoneOffset.class, ZoneOffset::of));
 
   private Scalars() {}
+
+  /** The JDK's parser is quicker for short numbers, but its time grows with the square. */
+  static BigDecimal parseDecimal(String text) {
+    return text.length() < LONG_NUMBER_DIGITS
+        ? new BigDecimal(text)
+        : NumberInput.parseBigDecimal(text, true);
+  }
 
   static Object integer(long value, Shape shape) {
     return switch (shape.form) {

@@ -14,13 +14,25 @@ import java.util.zip.ZipInputStream;
 public final class JarLoader extends ClassLoader {
   public static final String NAME = "baton-program";
 
+  /** A few megabytes of jar can unpack to gigabytes. */
+  private static final int MAX_UNPACKED_BYTES = 32 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
   private final Map<String, byte[]> entries = new HashMap<>();
 
   public JarLoader(byte[] jar) {
     super(NAME, JarLoader.class.getClassLoader());
     try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      int bytesLeft = MAX_UNPACKED_BYTES;
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        entries.put(entry.getName(), zip.readAllBytes());
+        byte[] content = zip.readNBytes(bytesLeft);
+        bytesLeft -= ENTRY_OVERHEAD_BYTES + entry.getName().length() + content.length;
+        if (bytesLeft < 0) {
+          throw new IllegalArgumentException(
+              "The jar unpacks to over " + (MAX_UNPACKED_BYTES >> 20) + " MB.");
+        }
+        entries.put(entry.getName(), content);
       }
     } catch (IOException e) {
       throw new IllegalArgumentException("The jar is damaged: " + e.getMessage(), e);

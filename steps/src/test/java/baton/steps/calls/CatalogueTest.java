@@ -45,6 +45,17 @@ class CatalogueTest {
   }
 
   @Test
+  void longNumbersKeepTheirValueAndTheirScale() throws Exception {
+    String numbers =
+        "{\"b\":%s,\"s\":1,\"i\":1,\"l\":1,\"f\":1.0,\"d\":1.0,\"big\":%s,\"exact\":%s}";
+    String big = "-" + "37".repeat(4_000);
+    String exact = "0." + "73".repeat(4_000) + "00";
+    String sent = numbers.formatted("1." + "0".repeat(9_990), big, exact);
+
+    assertThat(run(null, "numbers", "[" + sent + "]")).isEqualTo(numbers.formatted(1, big, exact));
+  }
+
+  @Test
   void containersKeepTheClientsOrderUnlessTheySort() throws Exception {
     String sent = "[[\"LARGE\",\"SMALL\",\"LARGE\"],[\"b\",\"a\"],[2,1],{\"9\":1,\"1\":2}]";
     assertThat(run(null, "containers", sent))

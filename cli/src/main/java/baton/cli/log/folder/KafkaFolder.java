@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import baton.cli.log.peers.Progress;
 import baton.cli.log.peers.Testimony.Election;
 import baton.server.files.DurableFiles;
+import baton.server.files.PrivateFolders;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class KafkaFolder {
   private final Path suspicion;
 
   public KafkaFolder(Path folder) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this.folder = PrivateFolders.create(folder);
     joining = folder.resolve("baton-joining");
     brokerEpoch = folder.resolve("baton-broker-epoch");
     suspicion = folder.resolve("baton-suspect");

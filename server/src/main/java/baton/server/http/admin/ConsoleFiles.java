@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The console's pages and scripts, from this jar. They hold no data, so anyone may have them. */
 public final class ConsoleFiles {
@@ -14,9 +15,16 @@ public final class ConsoleFiles {
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+  /** Only files that exist get in, so it stays small. */
+  private static final Map<String, Response> LOADED = new ConcurrentHashMap<>();
+
   private ConsoleFiles() {}
 
   public static Response get(String name) {
+    return LOADED.computeIfAbsent(name, ConsoleFiles::load);
+  }
+
+  private static Response load(String name) {
     String type = TYPES.get(name.replaceFirst("^[a-z]+\\.", ""));
     try (InputStream file =
         type == null ? null : ConsoleFiles.class.getResourceAsStream("console/" + name)) {

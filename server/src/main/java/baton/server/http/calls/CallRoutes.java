@@ -83,7 +83,17 @@ public final class CallRoutes {
       Function<Catalogue, List<Entry>> reader,
       BiFunction<Entry[], Reply[], Response> responder) {
     Program program = program();
-    Entry[] entries = reader.apply(program.catalogue()).toArray(Entry[]::new);
+    exchange.parse(
+        () -> reader.apply(program.catalogue()).toArray(Entry[]::new),
+        entries -> runParsed(exchange, program, entries, reader, responder));
+  }
+
+  private void runParsed(
+      Exchange exchange,
+      Program program,
+      Entry[] entries,
+      Function<Catalogue, List<Entry>> reader,
+      BiFunction<Entry[], Reply[], Response> responder) {
     if (backend.hasRunOtherCode() || Arrays.stream(entries).anyMatch(Entry::isMisfit)) {
       exchange.keepBody();
     }

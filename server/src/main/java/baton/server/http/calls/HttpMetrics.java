@@ -13,7 +13,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** What this worker's own clients see: how their calls end, and how long they wait. */
@@ -30,8 +29,7 @@ public final class HttpMetrics {
   private final Counter rejected;
   private final Timer waits;
 
-  public HttpMetrics(
-      PrometheusMeterRegistry registry, MemoryBudget budget, Supplier<Number> connections) {
+  public HttpMetrics(PrometheusMeterRegistry registry, MemoryBudget budget) {
     this.registry = registry;
     committed = calls("committed");
     aborted = calls("aborted");
@@ -47,9 +45,8 @@ public final class HttpMetrics {
             .register(registry);
     Gauge.builder("baton.http.held", budget::usedBytes)
         .baseUnit("bytes")
-        .description("Memory held by requests and replies")
+        .description("Memory held by requests that are arriving or running")
         .register(registry);
-    Gauge.builder("baton.http.connections", connections).register(registry);
   }
 
   private Counter calls(String status) {

@@ -103,7 +103,9 @@ final class OldCalls {
                 (catalogues, failure) ->
                     exchange.continueLater(
                         failure == null
-                            ? () -> resubmit(reread(taken, catalogues, reader))
+                            ? () ->
+                                exchange.parse(
+                                    () -> reread(taken, catalogues, reader), this::resubmit)
                             : () -> giveUp(taken)));
   }
 

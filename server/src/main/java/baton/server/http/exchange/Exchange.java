@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -15,7 +16,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One request, from its first line to its response. It belongs to its connection's thread. */
+/**
+ * One request, from its first line to its response. It belongs to its connection's thread, except
+ * for the work given to {@link #parse}.
+ */
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final byte[] NO_BODY = {};
@@ -26,6 +30,10 @@ public final class Exchange {
   /** About what the objects around a submission and its reply take while it is in flight. */
   private static final int SUBMISSION_OVERHEAD_BYTES = 256;
 
+  /** The costliest values take about 0.1 µs a byte, so a body of this size takes milliseconds. */
+  private static final int MAX_INLINE_PARSE_BYTES = 64 << 10;
+
+  /** Its headers are dropped once it has been routed. */
   public final HttpRequest head;
 
   /** The request ID for a refusal to name, if there is one. */
@@ -35,20 +43,29 @@ public final class Exchange {
   public Runnable onTimeout = () -> {};
 
   private final Executor thread;
+  private final Executor parsers;
   private final MemoryBudget budget;
   private final Consumer<Exchange> onResponse;
   private Route route;
-  private byte[] body = NO_BODY;
+  private long announcedBytes;
+  private volatile byte[] body = NO_BODY;
   private int bodyLength;
   private boolean hasKeptBody;
+  private boolean isParsing;
   private long heldBytes;
+  private boolean isReleased;
   private long arrivedNanos;
   private Response response;
 
   public Exchange(
-      HttpRequest head, Executor thread, MemoryBudget budget, Consumer<Exchange> onResponse) {
+      HttpRequest head,
+      Executor thread,
+      Executor parsers,
+      MemoryBudget budget,
+      Consumer<Exchange> onResponse) {
     this.head = head;
     this.thread = thread;
+    this.parsers = parsers;
     this.budget = budget;
     this.onResponse = onResponse;
   }
@@ -57,10 +74,15 @@ public final class Exchange {
   public void begin(Function<Exchange, Route> router) {
     try {
       route = router.apply(this);
-      checkLength(HttpUtil.getContentLength(head, 0L));
+      announcedBytes = HttpUtil.getContentLength(head, (long) route.maxBodyBytes());
+      checkLength(announcedBytes);
+      if (route.audience() != Audience.ANYONE) {
+        hold(2L * head.uri().length()); // The path, and the key in it.
+      }
     } catch (RuntimeException e) {
       refuse(e);
     }
+    head.headers().clear();
   }
 
   /** Once there is a response, the rest of the body is read only to be dropped. */
@@ -72,9 +94,8 @@ public final class Exchange {
       int length = bodyLength + chunk.readableBytes();
       checkLength(length);
       if (length > body.length) {
-        long announced = HttpUtil.getContentLength(head, (long) route.maxBodyBytes());
         long roomy = Math.max(MAX_FIRST_BUFFER_BYTES, 2L * length);
-        int capacity = (int) Math.max(length, Math.min(announced, roomy));
+        int capacity = (int) Math.max(length, Math.min(announcedBytes, roomy));
         hold(capacity - body.length);
         body = Arrays.copyOf(body, capacity);
       }
@@ -95,7 +116,39 @@ public final class Exchange {
     } catch (RuntimeException e) {
       refuse(e);
     }
-    if (!hasKeptBody) {
+    dropBodyUnlessNeeded();
+  }
+
+  /**
+   * Runs work that reads the body, and gives its result to {@code next} on the connection's thread.
+   * A large body is read on another thread, so that it does not hold up other connections. The work
+   * may call only {@link #body}, {@link #bodyLength} and {@link #hold}.
+   */
+  public <T> void parse(Supplier<T> work, Consumer<T> next) {
+    if (bodyLength <= MAX_INLINE_PARSE_BYTES) {
+      next.accept(work.get());
+      return;
+    }
+    isParsing = true;
+    onTimeout = () -> refuse(Refusal.unavailable("this worker is overloaded"));
+    var _ =
+        CompletableFuture.supplyAsync(work, parsers)
+            .whenComplete((result, failure) -> continueLater(() -> parsed(result, failure, next)));
+  }
+
+  private <T> void parsed(T result, Throwable failure, Consumer<T> next) {
+    isParsing = false;
+    if (failure != null) {
+      throw failure.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(failure);
+    }
+    next.accept(result);
+    dropBodyUnlessNeeded();
+  }
+
+  private void dropBodyUnlessNeeded() {
+    if (!hasKeptBody && !isParsing) {
       body = NO_BODY;
     }
   }
@@ -109,7 +162,7 @@ public final class Exchange {
     return hasKeptBody;
   }
 
-  /** Good up to {@link #bodyLength}, and unless it is kept, only until the handler returns. */
+  /** Good up to {@link #bodyLength}, and unless it is kept, only until it has been parsed. */
   public byte[] body() {
     return body;
   }
@@ -123,9 +176,12 @@ public final class Exchange {
   }
 
   /** Charges memory to this request until it is answered, or throws a {@link Refusal}. */
-  public void hold(long bytes) {
+  public synchronized void hold(long bytes) {
+    if (isReleased) {
+      throw Refusal.unavailable("the request has ended"); // This stops a parser's work on it.
+    }
     heldBytes += bytes;
-    if (!budget.take(bytes)) {
+    if (!budget.take(bytes, heldBytes)) {
       throw budget.couldEverHold(heldBytes)
           ? Refusal.unavailable("this worker is overloaded")
           : new Refusal(Refusal.Kind.TOO_LARGE, "this worker's heap needs smaller requests");
@@ -149,9 +205,15 @@ public final class Exchange {
     if (response == null) {
       response = first;
       body = NO_BODY;
-      budget.giveBack(heldBytes);
+      onTimeout = () -> {}; // It would keep the parcel, with all its replies.
+      release();
       onResponse.accept(this);
     }
+  }
+
+  private synchronized void release() {
+    isReleased = true;
+    budget.giveBack(heldBytes);
   }
 
   /** Any thread may call this. The response is made on the connection's. */

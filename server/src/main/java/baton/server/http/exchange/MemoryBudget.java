@@ -3,9 +3,12 @@ package baton.server.http.exchange;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts the bytes that all connections hold, so that overload ends in a 503 and not in a crash.
+ * Counts the bytes that all requests hold, so that overload ends in a 503 and not in a crash. The
+ * last eighth is kept for small requests, so that a few large ones cannot refuse all others.
  */
 public final class MemoryBudget {
+  private static final int SMALL_REQUEST_BYTES = 64 << 10;
+
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -13,16 +16,28 @@ public final class MemoryBudget {
     this.limitBytes = limitBytes;
   }
 
-  /** Always takes the bytes, and says whether the total is still within the limit. */
-  public boolean take(long bytes) {
-    return usedBytes.addAndGet(bytes) <= limitBytes;
+  /**
+   * Always takes the bytes, and says whether the total is still within the limit.
+   *
+   * @param requestBytes all that the request holds, these included
+   */
+  boolean take(long bytes, long requestBytes) {
+    return usedBytes.addAndGet(bytes) <= limitFor(requestBytes);
   }
 
-  boolean couldEverHold(long bytes) {
-    return bytes <= limitBytes;
+  boolean couldEverHold(long requestBytes) {
+    return requestBytes <= limitFor(requestBytes);
   }
 
-  public void giveBack(long bytes) {
+  public boolean hasRoomForSmallRequest() {
+    return usedBytes.get() + SMALL_REQUEST_BYTES <= limitBytes;
+  }
+
+  private long limitFor(long requestBytes) {
+    return requestBytes <= SMALL_REQUEST_BYTES ? limitBytes : limitBytes / 8 * 7;
+  }
+
+  void giveBack(long bytes) {
     usedBytes.addAndGet(-bytes);
   }
 

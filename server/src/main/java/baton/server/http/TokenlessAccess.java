@@ -1,0 +1,64 @@
+package baton.server.http;
+
+import baton.server.http.exchange.Audience;
+import baton.server.http.exchange.Refusal;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+
+/**
+ * The rules for a request that needed no token. Only the network guards such a route, and a browser
+ * is inside the network: any web page can post to it (cross-site request forgery), or point its own
+ * host name at it and read the answers too (DNS rebinding).
+ */
+final class TokenlessAccess {
+  private final InetSocketAddress listener;
+
+  TokenlessAccess(InetSocketAddress listener) {
+    this.listener = listener;
+  }
+
+  /** Throws a 403 unless the request is allowed. */
+  void check(Audience audience, HttpHeaders headers, SocketAddress client) {
+    if (audience == Audience.OPERATORS && !isLocal(client, headers)) {
+      throw forbidden("from another host this needs an admin token, and the worker has none");
+    }
+    String host = headers.get(HttpHeaderNames.HOST, "localhost");
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    if (origin != null && !origin.endsWith("://" + host)) {
+      throw forbidden("without a token, requests from other sites are refused");
+    }
+    // A worker that serves other hosts cannot know all of its names, so programs may use any.
+    boolean mayUseAnyName =
+        !listener.getAddress().isLoopbackAddress()
+            && audience != Audience.OPERATORS
+            && origin == null
+            && !headers.get(HttpHeaderNames.USER_AGENT, "").startsWith("Mozilla/");
+    if (!mayUseAnyName && mayBeRebound(host)) {
+      throw forbidden("without a token, name this worker as localhost or by its IP address");
+    }
+  }
+
+  /** A proxy on this host connects from loopback for clients that are elsewhere. */
+  private static boolean isLocal(SocketAddress client, HttpHeaders headers) {
+    return client instanceof InetSocketAddress address
+        && address.getAddress().isLoopbackAddress()
+        && !headers.contains("Forwarded")
+        && !headers.contains("X-Forwarded-For");
+  }
+
+  private boolean mayBeRebound(String host) {
+    int colon = host.lastIndexOf(':');
+    String name = colon > host.lastIndexOf(']') ? host.substring(0, colon) : host;
+    return !NetUtil.isValidIpV4Address(name)
+        && !name.equalsIgnoreCase("localhost")
+        && !name.equalsIgnoreCase(listener.getHostString())
+        && !NetUtil.isValidIpV6Address(name);
+  }
+
+  private static Refusal forbidden(String why) {
+    return new Refusal(Refusal.Kind.FORBIDDEN, why);
+  }
+}

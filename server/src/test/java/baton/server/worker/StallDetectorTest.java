@@ -1,0 +1,25 @@
+package baton.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StallDetectorTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final StallDetector detector = new StallDetector();
+
+  @Test
+  void onlyAReplyOrAnEmptyQueueEndsAStall() {
+    for (int second = 100; second < 103; second++) {
+      detector.submitted(second * SECOND);
+    }
+    assertThat(detector.isStalled(104 * SECOND)).isFalse();
+    detector.answered(false, 105 * SECOND);
+    assertThat(detector.isStalled(106 * SECOND)).isTrue();
+    detector.answered(true, 107 * SECOND);
+    assertThat(detector.isStalled(108 * SECOND)).isFalse();
+    detector.answered(false, 120 * SECOND);
+    assertThat(detector.isStalled(200 * SECOND)).isFalse();
+  }
+}
