@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The HTTP API over uncompiled classes, with workers that a test can make misbehave. */
 public final class PlainCluster implements AutoCloseable {
@@ -30,6 +31,8 @@ public final class PlainCluster implements AutoCloseable {
     HEALTHY,
     /** Runs each request, but answers that it should be sent again. */
     UNSURE,
+    /** Runs the first half of a batch, and answers that the rest should be sent again. */
+    BUSY,
     /** Runs each request, and hangs up. */
     DYING,
     /** Accepts connections and never answers. */
@@ -89,7 +92,7 @@ public final class PlainCluster implements AutoCloseable {
       String reply = stored(path[3]);
       respond(exchange, reply == null ? 404 : 200, reply == null ? "{}" : reply);
     } else if (worker != Worker.FROZEN) {
-      String body = answer(exchange, path);
+      String body = answer(worker, exchange, path);
       switch (worker) {
         case UNSURE -> respond(exchange, 503, "{\"status\":\"retry\"}");
         case DYING -> exchange.close();
@@ -98,7 +101,7 @@ public final class PlainCluster implements AutoCloseable {
     }
   }
 
-  private String answer(HttpExchange exchange, String[] path) throws IOException {
+  private String answer(Worker worker, HttpExchange exchange, String[] path) throws IOException {
     JsonNode body = Wire.JSON.readTree(exchange.getRequestBody());
     if (path[2].equals("call")) {
       Call call =
@@ -106,7 +109,10 @@ public final class PlainCluster implements AutoCloseable {
               path[3], path.length > 5 ? path[4] : null, path[path.length - 1], body.toString());
       return run(exchange.getRequestHeaders().getFirst("Idempotency-Key"), call);
     }
-    return body.valueStream().map(this::run).collect(Collectors.joining(",", "[", "]"));
+    int accepted = worker == Worker.BUSY ? body.size() / 2 : body.size();
+    return IntStream.range(0, body.size())
+        .mapToObj(i -> i < accepted ? run(body.get(i)) : "{\"status\":\"retry\"}")
+        .collect(Collectors.joining(",", "[", "]"));
   }
 
   private String run(JsonNode entry) {

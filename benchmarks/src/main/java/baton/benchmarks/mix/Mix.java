@@ -11,7 +11,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /**
- * A folder with {@code gen.py}, and either {@code app/} or an example's name in {@code app.txt}.
+ * A folder with {@code gen.py}, and either {@code app/} or {@code app.txt}, which has an example's
+ * name or a path.
  *
  * @param count how many requests of load to generate
  */
@@ -35,10 +36,12 @@ record Mix(Path folder, int count) {
   }
 
   Path app() throws IOException {
-    Path example = folder.resolve("app.txt");
-    return Files.exists(example)
-        ? Baton.example(Files.readString(example).strip())
-        : folder.resolve("app");
+    Path reference = folder.resolve("app.txt");
+    if (!Files.exists(reference)) {
+      return folder.resolve("app");
+    }
+    String app = Files.readString(reference).strip();
+    return app.contains("/") ? folder.resolve(app).normalize() : Baton.example(app);
   }
 
   /** Reads the requests from {@code cache}, which may be null, or else generates them. */

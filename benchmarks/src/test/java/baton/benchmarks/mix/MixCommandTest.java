@@ -1,5 +1,6 @@
 package baton.benchmarks.mix;
 
+import static baton.benchmarks.PlainCluster.Worker.BUSY;
 import static baton.benchmarks.PlainCluster.Worker.DYING;
 import static baton.benchmarks.PlainCluster.Worker.FROZEN;
 import static baton.benchmarks.PlainCluster.Worker.HEALTHY;
@@ -49,7 +50,7 @@ class MixCommandTest {
   @ParameterizedTest
   @EnumSource
   void failsIfAReplyIsWrong(Flaw flaw) throws IOException {
-    try (var cluster = new PlainCluster("transfers", flaw, HEALTHY, HEALTHY, UNSURE, DYING)) {
+    try (var cluster = new PlainCluster("transfers", flaw, HEALTHY, BUSY, UNSURE, DYING)) {
       Invocation run = mix(cluster, "--warmup 0.2");
 
       assertThat(run.lastLine()).contains(flaw == Flaw.NONE ? "| ok" : "FAILED: wrong reply");

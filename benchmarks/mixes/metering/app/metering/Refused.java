@@ -1,0 +1,7 @@
+package metering;
+
+public final class Refused extends RuntimeException {
+  Refused(String reason) {
+    super(reason);
+  }
+}

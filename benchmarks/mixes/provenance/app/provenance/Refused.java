@@ -1,0 +1,7 @@
+package provenance;
+
+public final class Refused extends RuntimeException {
+  Refused(String reason) {
+    super(reason);
+  }
+}

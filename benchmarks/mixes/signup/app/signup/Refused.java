@@ -1,0 +1,7 @@
+package signup;
+
+public final class Refused extends RuntimeException {
+  Refused(String reason) {
+    super(reason);
+  }
+}

@@ -1,0 +1,7 @@
+package tariff;
+
+public final class Refused extends RuntimeException {
+  Refused(String reason) {
+    super(reason);
+  }
+}
