@@ -25,6 +25,7 @@ pages were written along the way and are not kept up to date, and many of their 
 
 - [Scheduling a batch with a hot object](scheduling.md)
 - [A cheaper batch](a-cheaper-batch.md)
+- [Measuring mixed traffic](measuring-mixes.md)
 - [A second thread, and a thread that stays awake](a-second-thread.md)
 - [When a huddle is not the end](aftermath-of-a-huddle.md)
 - [How large a batch should be under overload](batch-size-under-overload.md)
