@@ -49,4 +49,24 @@ public class Main extends Boxes {
     }
     return a().pass(set.size());
   }
+
+  record Job(int priority, String name) implements Comparable<Job> {
+    @Override
+    public int compareTo(Job other) {
+      return priority - other.priority;
+    }
+  }
+
+  /** The JDK compares only neighbours in a sorted stream, and nothing in one of a sorted set. */
+  @Workflow
+  public static List<Long> distinctWithoutATable() {
+    List<Job> jobs = List.of(new Job(a().pass(1), "a"), new Job(1, "b"), new Job(1, "a"));
+    Set<String> twice = new TreeSet<>((one, other) -> 1);
+    twice.addAll(List.of("a", "b", "a"));
+    return List.of(
+        jobs.stream().distinct().count(),
+        jobs.stream().sorted().filter(job -> true).distinct().count(),
+        jobs.stream().sorted().map(job -> job).distinct().count(),
+        twice.stream().distinct().count());
+  }
 }

@@ -1,6 +1,7 @@
 package baton.compiler.meter;
 
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
@@ -82,13 +83,14 @@ final class CallMeter {
             .map(term -> site.isInHashCode() ? forTable(term) : term)
             .toList();
     if (found.get().turns() > 0) {
-      site.before(new Code().push(found.get().turns()).instructions());
+      site.before(new Code().push(found.get().turns()).op(I2L).instructions());
       site.before(TURNS.call());
     }
     ChargeWriter.write(site, receiver, call.desc, terms);
     if (found.get().instead() != null) {
       call.desc = "(" + receiver.getDescriptor() + call.desc.substring(1);
       call.owner = found.get().instead();
+      call.itf = false;
       call.setOpcode(INVOKESTATIC);
     }
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each call is made in a loop of 1,000 turns, under a limit of 4,000. */
 class JdkChargesTest {
@@ -71,6 +72,18 @@ class JdkChargesTest {
         public class Calls {
           record Pair(String text) {}
 
+          static String colliding(int i) {
+            return Integer.toBinaryString(i %% 64 + 64).replace("0", "Aa").replace("1", "BB");
+          }
+
+          @Workflow public static long distinctRecords() {
+            return IntStream.range(0, 640).mapToObj(i -> new Pair(colliding(i))).distinct().count();
+          }
+
+          @Workflow public static long distinctLists() {
+            return IntStream.range(0, 640).mapToObj(i -> List.of(colliding(i))).distinct().count();
+          }
+
           @Workflow public static void loop(int which, int turns) throws Exception {
             String text = "x".repeat(10_000), copy = "x".repeat(10_000), blanks = " ".repeat(1_000);
             char[] digits = "1".repeat(1_000).toCharArray();
@@ -97,6 +110,24 @@ class JdkChargesTest {
   void aSlowCallCostsSeveralTurns(String call) {
     assertThat(loop(call, 1).committed()).isTrue();
     assertThat(loop(call, 1_000).errorMessage()).isEqualTo("over 4000 loop turns");
+  }
+
+  /** The 64 keys are each tried in vain 31.5 times on average, in each of ten rounds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"distinctRecords", "distinctLists"})
+  void aDistinctStreamPaysTheSameForItsCollisionsEveryTime(String workflow) {
+    int turns = leastTurns(workflow);
+    assertThat(turns).isGreaterThan(20_160);
+    assertThat(leastTurns(workflow)).isEqualTo(turns);
+  }
+
+  private static int leastTurns(String workflow) {
+    int enough = 1 << 20;
+    for (int step = enough / 2; step > 0; step /= 2) {
+      Facts facts = new Facts(1, 0, 1, 2, new Limits(100, 100, enough - step, 64 << 20, 16 << 20));
+      enough -= TESTKIT.run("r", facts, Call.of("Calls", workflow)).committed() ? step : 0;
+    }
+    return enough;
   }
 
   @ParameterizedTest

@@ -22,6 +22,7 @@ public final class Meter {
   private static final int LINKS_PER_LEVEL = 100;
 
   final Chains chains = new Chains();
+  final Distinct distinct = new Distinct();
 
   private Limits limits;
   private long ticksLeft;

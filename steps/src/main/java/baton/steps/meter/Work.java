@@ -32,9 +32,8 @@ public final class Work {
 
   private Work() {}
 
-  /** The fixed price of a call. */
-  public static void turns(int turns, Meter meter) {
-    meter.spendTicks((long) turns * Meter.TICKS_PER_TURN);
+  public static void turns(long turns, Meter meter) {
+    meter.spendTicks(turns * Meter.TICKS_PER_TURN);
   }
 
   /** A turn for each character or element, where nothing better is known. */
