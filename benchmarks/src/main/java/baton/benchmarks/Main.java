@@ -2,6 +2,7 @@ package baton.benchmarks;
 
 import baton.benchmarks.bench.BenchCommand;
 import baton.benchmarks.bench.DemoCommand;
+import baton.benchmarks.compiler.CodecsCommand;
 import baton.benchmarks.compiler.HopsCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       FaultsCommand.class,
       MixCommand.class,
       MeasureCommand.class,
+      CodecsCommand.class,
       HopsCommand.class,
       StudyCommand.class,
       SurveyCommand.class

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** The least that a host can be: every entity is here, in a hash table like the plain run's. */
@@ -23,6 +24,7 @@ final class LocalHost implements Host {
   private final List<Map<String, Cell>> cellsByType;
   private final Runner runner;
   private final Runner.Parking parking;
+  private Consumer<Cell> listener;
   private long position;
 
   LocalHost(Program program, List<Call> setup) {
@@ -60,6 +62,19 @@ final class LocalHost implements Host {
     throw new IllegalStateException("expected a commit, not " + outcome);
   }
 
+  /** Runs a call to its end, whether it commits or aborts. */
+  void run(String requestId, byte[] call) {
+    Facts facts = new Facts(++position, 0, 1, position, Limits.DEFAULT);
+    if (runner.start(parking, facts, requestId, call) instanceof Outcome.Aborted) {
+      undo().revert(0, undo().mark());
+    }
+    undo().clear();
+  }
+
+  void onEntering(Consumer<Cell> listener) {
+    this.listener = listener;
+  }
+
   Runner runner() {
     return runner;
   }
@@ -89,6 +104,9 @@ final class LocalHost implements Host {
     if (cell == null) {
       cell = new Cell(type, key);
       cells.put(key, cell);
+    }
+    if (listener != null) {
+      listener.accept(cell);
     }
     return cell;
   }
