@@ -86,6 +86,7 @@ public final class CodecsCommand implements Callable<Integer> {
   private final List<Request> load = new ArrayList<>();
   private final Map<String, Samples> samplesByClass = new TreeMap<>();
   private Program program;
+  private int committedCount;
 
   @Override
   public Integer call() throws IOException {
@@ -143,7 +144,7 @@ public final class CodecsCommand implements Callable<Integer> {
     Set<Cell> touched = new LinkedHashSet<>();
     sampled.onEntering(touched::add);
     for (Request request : load) {
-      sampled.run(request.id(), request.call());
+      committedCount += sampled.run(request.id(), request.call()) ? 1 : 0;
       touched.stream()
           .filter(cell -> cell.entity != null)
           .forEach(cell -> sample(sampled.runner(), cell));
@@ -175,18 +176,23 @@ public final class CodecsCommand implements Callable<Integer> {
   private static void time(Runner runner, Samples samples) {
     EntityType type = samples.cells.getFirst().type;
     Entity[] decoded = new Entity[CHUNK];
+    String[] keys = new String[CHUNK];
+    byte[][] states = new byte[CHUNK][];
     long decodeNanos = 0;
     long encodeNanos = 0;
     for (int first = 0; first < samples.cells.size(); first += CHUNK) {
       int count = Math.min(CHUNK, samples.cells.size() - first);
+      for (int i = 0; i < count; i++) {
+        keys[i] = samples.cells.get(first + i).key;
+        states[i] = samples.states.get(first + i).clone(); // A worker has just read or received it.
+      }
       long start = CLOCK.getCurrentThreadCpuTime();
       for (int i = 0; i < count; i++) {
-        decoded[i] =
-            runner.decode(type, samples.cells.get(first + i).key, samples.states.get(first + i));
+        decoded[i] = runner.decode(type, keys[i], states[i]);
       }
       long middle = CLOCK.getCurrentThreadCpuTime();
       for (int i = 0; i < count; i++) {
-        if (runner.encode(decoded[i]).length != samples.states.get(first + i).length) {
+        if (runner.encode(decoded[i]).length != states[i].length) {
           throw new AssertionError(decoded[i] + " has changed by being stored");
         }
       }
@@ -211,6 +217,7 @@ public final class CodecsCommand implements Callable<Integer> {
               samples.leastDecodeNanos / count,
               samples.leastEncodeNanos / count);
         });
+    System.out.printf("%d of %d requests committed%n", committedCount, load.size());
     System.out.printf(
         "Running a request on live objects, with its arguments and reply: %d ns%n",
         runNanos / load.size());

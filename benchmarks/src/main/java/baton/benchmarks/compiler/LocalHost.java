@@ -62,13 +62,15 @@ final class LocalHost implements Host {
     throw new IllegalStateException("expected a commit, not " + outcome);
   }
 
-  /** Runs a call to its end, whether it commits or aborts. */
-  void run(String requestId, byte[] call) {
+  /** Runs a call to its end, and returns whether it committed. */
+  boolean run(String requestId, byte[] call) {
     Facts facts = new Facts(++position, 0, 1, position, Limits.DEFAULT);
-    if (runner.start(parking, facts, requestId, call) instanceof Outcome.Aborted) {
+    boolean isAborted = runner.start(parking, facts, requestId, call) instanceof Outcome.Aborted;
+    if (isAborted) {
       undo().revert(0, undo().mark());
     }
     undo().clear();
+    return !isAborted;
   }
 
   void onEntering(Consumer<Cell> listener) {

@@ -200,7 +200,10 @@ public final class Code {
       throw new IllegalArgumentException(owner + " has " + named.size() + " methods " + name);
     }
     var method = named.getFirst();
-    int opcode = Modifier.isStatic(method.getModifiers()) ? INVOKESTATIC : INVOKEVIRTUAL;
+    int opcode =
+        Modifier.isStatic(method.getModifiers())
+            ? INVOKESTATIC
+            : owner.isInterface() ? INVOKEINTERFACE : INVOKEVIRTUAL;
     String descriptor = Type.getMethodDescriptor(method);
     return new MethodInsnNode(opcode, Type.getInternalName(owner), name, descriptor);
   }

@@ -1,23 +1,27 @@
 package baton.compiler.emit;
 
+import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.ACONST_NULL;
-import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.I2L;
+import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Application;
 import baton.compiler.code.Code;
 import baton.steps.calls.Components;
+import baton.steps.calls.Member;
 import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.LabelNode;
 
 /** Makes every record implement {@link Components}, for writing results. */
 public final class RecordComponents {
+  private static final Type SINK = Type.getType(Components.Sink.class);
+  private static final Type MEMBERS = Type.getType(Member[].class);
+
   private RecordComponents() {}
 
   public static void run(Application application) {
@@ -30,16 +34,19 @@ public final class RecordComponents {
         record.fields.stream()
             .filter(field -> (field.access & (ACC_STATIC | ACC_SYNTHETIC)) == 0)
             .toList();
-    List<LabelNode> cases = fields.stream().map(_ -> new LabelNode()).toList();
-    LabelNode none = new LabelNode();
-    Code code = new Code().load(Type.INT_TYPE, 1).tableSwitch(0, cases, none);
+    Code code = new Code();
     for (int i = 0; i < fields.size(); i++) {
       Type type = Type.getType(fields.get(i).desc);
-      code.add(cases.get(i)).self().field(GETFIELD, record.name, fields.get(i).name, type);
-      code.box(type).op(ARETURN);
+      code.load(SINK, 1).load(MEMBERS, 2).push(i).op(AALOAD);
+      code.self().field(GETFIELD, record.name, fields.get(i).name, type);
+      switch (type.getSort()) {
+        case Type.BYTE, Type.SHORT, Type.INT -> code.op(I2L).call(Components.Sink.class, "putLong");
+        case Type.LONG -> code.call(Components.Sink.class, "putLong");
+        default -> code.box(type).call(Components.Sink.class, "putObject");
+      }
     }
-    code.add(none).op(ACONST_NULL, ARETURN);
-    code.define(record, ACC_PUBLIC | ACC_SYNTHETIC, "batonComponent", "(I)Ljava/lang/Object;");
+    String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, SINK, MEMBERS);
+    code.op(RETURN).define(record, ACC_PUBLIC | ACC_SYNTHETIC, "batonComponents", descriptor);
     record.interfaces.add(Type.getInternalName(Components.class));
   }
 }

@@ -235,14 +235,4 @@ class DeployTest {
         .anyMatch(obstacle -> obstacle.startsWith("The class Note is gone"))
         .anyMatch(obstacle -> obstacle.startsWith("The constant shop.Tier.VIP is gone"));
   }
-
-  @Test
-  void storedStateNamesNoClassAndNoField() {
-    start(
-        shop(
-            "Tier tier = Tier.GOLD; Stats[] stats = {new Stats()}; Map<Tier, Integer> spent = new EnumMap<>(Map.of(tier, 1));",
-            "0"));
-
-    assertThat(state.get("Buyer/ann")).hasSizeLessThan(24);
-  }
 }

@@ -68,20 +68,37 @@ public final class ByteReader {
     return matches;
   }
 
+  /** Moves past the next bytes if they are these. */
+  public boolean skipIf(byte[] expected) {
+    boolean matches =
+        expected.length <= remaining()
+            && Arrays.equals(
+                bytes, position, position + expected.length, expected, 0, expected.length);
+    position += matches ? expected.length : 0;
+    return matches;
+  }
+
+  /** Goes back, or forward, to a position that it has been at. */
+  public void moveTo(int earlierPosition) {
+    position = earlierPosition;
+  }
+
   public long readUnsigned() {
     return position < end && bytes[position] >= 0 ? bytes[position++] : readLongUnsigned();
   }
 
   private long readLongUnsigned() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
+    int at = position;
+    for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+      int next = bytes[at++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }
-    throw new MalformedBytes("a number is over ten bytes long");
+    throw new MalformedBytes("a number is cut short, or over ten bytes long");
   }
 
   /** An unsigned number that must be below the bound. */
@@ -103,24 +120,6 @@ public final class ByteReader {
     return (folded >>> 1) ^ -(folded & 1);
   }
 
-  public int[] readSignedInts(int count) {
-    int[] values = new int[count];
-    int at = position;
-    for (int i = 0; i < count; i++) {
-      int folded = 0;
-      for (int shift = 0, next = -1; next < 0; shift += 7) {
-        if (at == end) {
-          throw new MalformedBytes("an array of numbers is cut short");
-        }
-        next = bytes[at++];
-        folded |= (next & 0x7F) << shift;
-      }
-      values[i] = (folded >>> 1) ^ -(folded & 1);
-    }
-    position = at;
-    return values;
-  }
-
   public byte[] readBytes() {
     int start = skip(readUnsigned());
     return Arrays.copyOfRange(bytes, start, position);
@@ -134,6 +133,11 @@ public final class ByteReader {
       return new String(bytes, 0, start, position - start);
     }
     return readWideString(header);
+  }
+
+  public void skipString() {
+    long header = readUnsigned();
+    skip((header & 1) == 0 ? header >>> 1 : header - 1);
   }
 
   private String readWideString(long header) {

@@ -97,22 +97,6 @@ public final class ByteWriter {
     return writeUnsigned((value << 1) ^ (value >> 63));
   }
 
-  /** Each as {@link #writeSigned(long)} would, with no length before them. */
-  public ByteWriter writeSigned(int[] values) {
-    reserve(Math.multiplyExact(values.length, 5));
-    byte[] target = bytes;
-    int at = size;
-    for (int value : values) {
-      int rest = (value << 1) ^ (value >> 31);
-      for (; (rest & ~0x7F) != 0; rest >>>= 7) {
-        target[at++] = (byte) (rest | 0x80);
-      }
-      target[at++] = (byte) rest;
-    }
-    size = at;
-    return this;
-  }
-
   /** Writes the bytes with no length before them. */
   public ByteWriter writeRaw(byte[] source, int offset, int length) {
     reserve(length);

@@ -97,7 +97,7 @@ public final class CallBytes {
         case END -> depth--;
         case INTEGER -> in.readSigned();
         case DOUBLE -> in.readLong();
-        case DECIMAL, STRING -> in.readString();
+        case DECIMAL, STRING -> in.skipString();
         case LIST, SET, MAP, OBJECT -> depth++;
         default -> {}
       }

@@ -1,7 +1,14 @@
 package baton.steps.calls;
 
-/** A compiled record, whose components can be read without reflection. */
+/** A compiled record, whose components can be written without reflection or boxing. */
 public interface Components {
-  /** Boxed. They are numbered from 0, as declared. */
-  Object batonComponent(int index);
+  /** Takes a record's components. Generated code calls these by name. */
+  interface Sink {
+    void putLong(Member member, long value);
+
+    void putObject(Member member, Object value);
+  }
+
+  /** Hands over each component as declared, with the member at its index. */
+  void batonComponents(Sink sink, Member[] members);
 }

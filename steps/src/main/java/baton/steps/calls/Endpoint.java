@@ -44,7 +44,7 @@ public final class Endpoint {
     parameters = new Member[declared.length];
     for (int i = 0; i < declared.length; i++) {
       Shape shape = shapes.resolve(declared[i].getParameterizedType(), shapes.of(owner));
-      parameters[i] = new Member(declared[i].getName(), shape, null, i);
+      parameters[i] = new Member(declared[i].getName(), shape, null, i, i == 0);
     }
   }
 

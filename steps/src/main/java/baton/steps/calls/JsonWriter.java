@@ -1,6 +1,12 @@
 package baton.steps.calls;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Writes JSON tokens straight into UTF-8 bytes. The caller supplies the commas and brackets.
@@ -10,6 +16,36 @@ import java.util.Arrays;
 public final class JsonWriter {
   private static final String HEX = "0123456789abcdef";
   private static final int MAX_BYTES_PER_CHAR = 6;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** The two digits of each number below 100. */
+  private static final byte[] DIGIT_PAIRS =
+      IntStream.range(100, 200)
+          .mapToObj(n -> Integer.toString(n).substring(1))
+          .collect(Collectors.joining())
+          .getBytes(StandardCharsets.US_ASCII);
+
+  /** Whether each ASCII character stands for itself inside a string. */
+  private static final boolean[] IS_PLAIN = new boolean[0x80];
+
+  static {
+    Arrays.fill(IS_PLAIN, ' ', 0x80, true);
+    IS_PLAIN['"'] = false;
+    IS_PLAIN['\\'] = false;
+  }
+
+  /** JSON that is written often. If it is short, that takes two stores and no call. */
+  record Fragment(byte[] bytes, long firstWord, long secondWord) {
+    Fragment(byte[] bytes) {
+      this(bytes, wordAt(bytes, 0), wordAt(bytes, Long.BYTES));
+    }
+
+    private static long wordAt(byte[] bytes, int offset) {
+      return (long) WORD.get(Arrays.copyOf(bytes, 2 * Long.BYTES), offset);
+    }
+  }
 
   private final int maxBytes;
   private byte[] bytes;
@@ -56,6 +92,16 @@ public final class JsonWriter {
     return this;
   }
 
+  JsonWriter raw(Fragment json) {
+    if (json.bytes.length > 2 * Long.BYTES || bytes.length - size < 2 * Long.BYTES) {
+      return raw(json.bytes);
+    }
+    WORD.set(bytes, size, json.firstWord);
+    WORD.set(bytes, size + Long.BYTES, json.secondWord);
+    size += json.bytes.length;
+    return this;
+  }
+
   /** Text that needs no quotes and no escapes. */
   @SuppressWarnings("deprecation") // The one way to copy ASCII without a temporary array.
   public JsonWriter ascii(String json) {
@@ -74,9 +120,16 @@ public final class JsonWriter {
       digits++;
     }
     reserve(digits);
+    byte[] into = bytes;
+    int at = size + digits;
     long rest = value;
-    for (int i = size + digits - 1; i >= size; i--, rest /= 10) {
-      bytes[i] = (byte) ('0' + rest % 10);
+    for (; rest >= 10; rest /= 100) {
+      int pair = 2 * (int) (rest % 100);
+      into[--at] = DIGIT_PAIRS[pair + 1];
+      into[--at] = DIGIT_PAIRS[pair];
+    }
+    if (at > size) {
+      into[--at] = (byte) ('0' + rest);
     }
     size += digits;
     return this;
@@ -114,7 +167,7 @@ public final class JsonWriter {
   }
 
   private static boolean isPlain(char character) {
-    return character >= ' ' && character < 0x80 && character != '"' && character != '\\';
+    return character < 0x80 && IS_PLAIN[character];
   }
 
   /** Surrogates are escaped one by one, so that a lone one survives. */

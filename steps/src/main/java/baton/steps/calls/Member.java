@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.steps.bytes.ByteWriter;
 import java.lang.reflect.Field;
 
 /** A parameter of a workflow, or a field of a record or plain class. */
@@ -13,15 +14,21 @@ public final class Member {
   /** Its place in canonical bytes: by position for parameters, and by name for fields. */
   final int rank;
 
-  /** The name in quotes and a colon, ready to copy into a result. */
-  final byte[] label;
+  /** What comes before its value in a result: a comma unless it is first, the name, and a colon. */
+  final JsonWriter.Fragment label;
 
-  Member(String name, Shape shape, Field field, int rank) {
+  /** The name as it stands in a call's bytes, with its tag. */
+  final byte[] encodedName;
+
+  Member(String name, Shape shape, Field field, int rank, boolean isFirst) {
     this.name = name;
     this.shape = shape;
     this.field = field;
     this.rank = rank;
-    label = new JsonWriter().string(name).mark(':').toByteArray();
+    label =
+        new JsonWriter.Fragment(
+            new JsonWriter().ascii(isFirst ? "" : ",").string(name).mark(':').toByteArray());
+    encodedName = new ByteWriter(32).writeByte(CallBytes.STRING).writeString(name).toByteArray();
   }
 
   public String name() {
@@ -30,6 +37,14 @@ public final class Member {
 
   public Shape shape() {
     return shape;
+  }
+
+  Object valueIn(Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new AssertionError("fields are made accessible when they are found", e);
+    }
   }
 
   static int indexOf(String name, Member[] members) {

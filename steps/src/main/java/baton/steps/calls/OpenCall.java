@@ -7,7 +7,6 @@ import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ public final class OpenCall {
    */
   public Object[] arguments(Resolver resolver) {
     try {
-      ByteReader in = readerAt(bodyOffset);
+      ByteReader in = new ByteReader(call, bodyOffset, call.length - bodyOffset);
       int first = endpoint.isStatic() ? 0 : 1;
       Object[] arguments = new Object[first + endpoint.parameters.length];
       if (first == 1) {
@@ -57,12 +56,15 @@ public final class OpenCall {
     }
   }
 
-  private ByteReader readerAt(int offset) {
-    return new ByteReader(call, offset, call.length - offset);
-  }
-
   private Object value(ByteReader in, Shape shape, Resolver resolver) {
-    return value(in.readByte(), in, shape, resolver);
+    int tag = in.readByte();
+    // The commonest arguments, which need no conversion and no check.
+    if (tag == CallBytes.STRING && shape.raw == String.class) {
+      return in.readString();
+    } else if (tag == CallBytes.INTEGER && shape.form == Form.LONG) {
+      return in.readSigned();
+    }
+    return value(tag, in, shape, resolver);
   }
 
   private Object value(int tag, ByteReader in, Shape shape, Resolver resolver) {
@@ -100,10 +102,9 @@ public final class OpenCall {
     return shape.form == Form.FLOAT ? (Object) (float) value : (Object) value;
   }
 
-  @SuppressWarnings({"unchecked", "rawtypes"}) // The form says that it is an enum.
   private static Object text(String text, Shape shape, Resolver resolver) {
     return switch (shape.form) {
-      case ENUM -> shape.constants().contains(text) ? Enum.valueOf((Class) shape.raw, text) : null;
+      case ENUM -> shape.constantNamed(text);
       case ENTITY, SOME_ENTITY -> {
         Shapes.EntityClass found = Scalars.entityClass(text, shape);
         yield found == null ? null : resolver.resolve(found.type(), Scalars.entityKey(text, shape));
@@ -151,12 +152,14 @@ public final class OpenCall {
     }
     Member[] members = shape.members();
     int[] offsets = locateFields(in, shape);
+    int end = in.position();
     try {
       Object plain = shape.form == Form.PLAIN ? shape.constructor().newInstance() : null;
       Object[] values = new Object[members.length];
       for (int i = 0; i < members.length; i++) {
         if (offsets[i] >= 0) {
-          values[i] = value(readerAt(offsets[i]), members[i].shape(), resolver);
+          in.moveTo(offsets[i]);
+          values[i] = value(in, members[i].shape(), resolver);
           if (plain != null) {
             members[i].field.set(plain, values[i]);
           }
@@ -164,6 +167,7 @@ public final class OpenCall {
           values[i] = absent(members[i].shape());
         }
       }
+      in.moveTo(end);
       return plain != null ? plain : shape.constructor().newInstance(values);
     } catch (InvocationTargetException e) {
       throw OpenCall.<RuntimeException>unchecked(e.getCause());
@@ -174,16 +178,17 @@ public final class OpenCall {
 
   /** Fields are logged in the order of their names, but built in the order of declaration. */
   private static int[] locateFields(ByteReader in, Shape shape) {
-    int[] offsets = new int[shape.members().length];
-    Arrays.fill(offsets, -1);
-    while (in.readByte() != CallBytes.END) {
-      String name = in.readString();
-      int index = Member.indexOf(name, shape.members());
-      if (index < 0) {
-        throw new StaleCall(shape + " has no field " + name);
+    Member[] members = shape.members();
+    int[] offsets = new int[members.length];
+    for (int index : shape.indexesByRank()) {
+      boolean isGiven = in.skipIf(members[index].encodedName);
+      offsets[index] = isGiven ? in.position() : -1;
+      if (isGiven) {
+        CallBytes.skipValue(in);
       }
-      offsets[index] = in.position();
-      CallBytes.skipValue(in);
+    }
+    if (in.readByte() != CallBytes.END) {
+      throw new StaleCall(shape + " has no field " + in.readString());
     }
     return offsets;
   }

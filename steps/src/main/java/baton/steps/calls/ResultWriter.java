@@ -1,10 +1,12 @@
 package baton.steps.calls;
 
 import baton.Entity;
+import baton.steps.codec.Sizes;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.time.chrono.ChronoLocalDate;
 import java.time.temporal.ValueRange;
 import java.time.temporal.WeekFields;
@@ -14,6 +16,7 @@ import java.util.Currency;
 import java.util.Date;
 import java.util.DoubleSummaryStatistics;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -24,9 +27,12 @@ import java.util.regex.Pattern;
  * Writes one result as JSON. A value's own class picks its form. The declared type only says
  * whether an entity needs its class name.
  */
-final class ResultWriter {
+final class ResultWriter implements Components.Sink {
   /** Counted, so that a cycle fails alike on every worker, and before any stack overflows. */
   private static final int MAX_DEPTH = 1_000;
+
+  private static final JsonWriter.Fragment NULL =
+      new JsonWriter.Fragment("null".getBytes(StandardCharsets.US_ASCII));
 
   private final JsonWriter out;
   private int depth;
@@ -41,14 +47,44 @@ final class ResultWriter {
     return writer.out.toByteArray();
   }
 
+  @Override
+  public void putLong(Member member, long value) {
+    requireRoomToNest();
+    out.raw(member.label).number(value);
+  }
+
+  @Override
+  public void putObject(Member member, Object value) {
+    out.raw(member.label);
+    write(value, member.shape());
+  }
+
+  /** Takes the commonest values itself, which need no {@link Shape} of their own. */
   private void write(Object value, Shape declared) {
     if (value == null) {
-      out.ascii("null");
+      out.raw(NULL);
       return;
     }
-    if (++depth > MAX_DEPTH) {
+    requireRoomToNest();
+    if (value instanceof String text) {
+      out.string(text);
+    } else if (value instanceof Integer number) {
+      out.number(number);
+    } else if (value instanceof Entity entity && declared.form == Form.ENTITY) {
+      out.string(entity.key());
+    } else {
+      writeByShape(value, declared);
+    }
+  }
+
+  private void requireRoomToNest() {
+    if (depth >= MAX_DEPTH) {
       throw new ResultTooLarge("the result has a cycle, or is nested over " + MAX_DEPTH + " deep");
     }
+  }
+
+  private void writeByShape(Object value, Shape declared) {
+    depth++;
     Shape actual = shapeOf(value, declared);
     switch (actual.form) {
       case BYTE, SHORT, INT, LONG -> out.number(((Number) value).longValue());
@@ -95,10 +131,18 @@ final class ResultWriter {
 
   private void collection(Collection<?> values, Shape element) {
     out.mark('[');
-    int index = 0;
-    for (Object value : values) {
-      separate(index++);
-      write(value, element);
+    if (Sizes.isImmutableList(values)) {
+      List<?> list = (List<?>) values;
+      for (int i = 0, size = list.size(); i < size; i++) {
+        separate(i);
+        write(list.get(i), element);
+      }
+    } else {
+      int index = 0;
+      for (Object value : values) {
+        separate(index++);
+        write(value, element);
+      }
     }
     out.mark(']');
   }
@@ -139,17 +183,12 @@ final class ResultWriter {
 
   private void object(Object value, Member[] members) {
     out.mark('{');
-    try {
-      Components compiled = value instanceof Components components ? components : null;
-      for (int i = 0; i < members.length; i++) {
-        separate(i);
-        out.raw(members[i].label);
-        write(
-            compiled != null ? compiled.batonComponent(i) : members[i].field.get(value),
-            members[i].shape());
+    if (value instanceof Components compiled) {
+      compiled.batonComponents(this, members);
+    } else {
+      for (Member member : members) {
+        putObject(member, member.valueIn(value));
       }
-    } catch (IllegalAccessException e) {
-      throw new AssertionError("fields are made accessible when they are found", e);
     }
     out.mark('}');
   }

@@ -100,11 +100,10 @@ final class Scalars {
 
   /** The class of the entity that the text names: a key, or "Class/key". */
   static Shapes.EntityClass entityClass(String text, Shape shape) {
-    String className =
+    Shapes.EntityClass found =
         shape.form == Form.ENTITY
-            ? shape.raw.getSimpleName()
-            : text.substring(0, Math.max(0, text.indexOf('/')));
-    Shapes.EntityClass found = shape.shapes.entityClass(className);
+            ? shape.entityClass()
+            : shape.shapes.entityClass(text.substring(0, Math.max(0, text.indexOf('/'))));
     return found != null && shape.raw.isAssignableFrom(found.javaClass()) ? found : null;
   }
 

@@ -6,6 +6,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,10 @@ public final class Shape {
   private volatile Shape key;
   private volatile Shape usualInstance;
   private volatile Member[] members;
+  private volatile int[] indexesByRank;
   private volatile List<String> constants;
+  private volatile Map<String, Object> constantsByName;
+  private volatile Shapes.EntityClass entityClass;
   private volatile Constructor<?> constructor;
 
   Shape(Shapes shapes, Class<?> raw, List<Shape> arguments) {
@@ -102,6 +106,36 @@ public final class Shape {
     return constants;
   }
 
+  /** Null if the enum has no such constant. Unlike the rest, this initialises the enum. */
+  Object constantNamed(String name) {
+    if (constantsByName == null) {
+      Map<String, Object> all = new HashMap<>();
+      Arrays.stream(raw.getEnumConstants()).forEach(each -> all.put(((Enum<?>) each).name(), each));
+      constantsByName = all;
+    }
+    return constantsByName.get(name);
+  }
+
+  /** For a concrete entity class. */
+  Shapes.EntityClass entityClass() {
+    if (entityClass == null) {
+      entityClass = shapes.entityClass(raw.getSimpleName());
+    }
+    return entityClass;
+  }
+
+  /** The indexes of the members, in the order of their names. */
+  int[] indexesByRank() {
+    if (indexesByRank == null) {
+      int[] indexes = new int[members().length];
+      for (int i = 0; i < indexes.length; i++) {
+        indexes[members()[i].rank] = i;
+      }
+      indexesByRank = indexes;
+    }
+    return indexesByRank;
+  }
+
   Member[] members() {
     if (members == null) {
       Map<String, Field> fields = new LinkedHashMap<>();
@@ -111,7 +145,7 @@ public final class Shape {
       fields.forEach(
           (name, field) -> {
             Shape shape = shapes.resolve(field.getGenericType(), this);
-            found.add(new Member(name, shape, field, sortedNames.indexOf(name)));
+            found.add(new Member(name, shape, field, sortedNames.indexOf(name), found.isEmpty()));
           });
       members = found.toArray(Member[]::new);
     }

@@ -1,18 +1,21 @@
 package baton.steps.codec;
 
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Array;
+import java.util.Arrays;
 
 /** Arrays, which are made empty and then filled. */
 final class ArrayKinds {
+  private static final int LONGEST = Integer.MAX_VALUE / Sizes.REFERENCE_BYTES;
+
   private ArrayKinds() {}
 
   static final class OfReferences extends Kind {
-    private static final int LONGEST = Integer.MAX_VALUE / Sizes.REFERENCE_BYTES;
 
-    @Override
-    boolean hasIdentity() {
-      return true;
+    OfReferences() {
+      super(true, true);
     }
 
     @Override
@@ -48,11 +51,21 @@ final class ArrayKinds {
           end++;
         }
       } else if (first instanceof String text) {
-        while (end < elements.length && text.equals(elements[end])) {
+        while (end < elements.length
+            && (elements[end] == first
+                || (elements[end] instanceof String next
+                    && mayEqual(text, next)
+                    && text.equals(next)))) {
           end++;
         }
       }
       return end;
+    }
+
+    /** Spares most neighbours that differ a call of {@code equals}. */
+    private static boolean mayEqual(String first, String second) {
+      int last = first.length() - 1;
+      return last == second.length() - 1 && (last < 0 || first.charAt(last) == second.charAt(last));
     }
 
     @Override
@@ -62,23 +75,25 @@ final class ArrayKinds {
         end =
             start
                 + (in.bytes.skipIf(Tags.RUN) ? in.bytes.readBelow(elements.length - start + 1) : 1);
-        Object element = in.readValue();
-        for (int i = start; element != null && i < end; i++) {
-          elements[i] = element;
+        if (elements.getClass() == String[].class) {
+          fill((String[]) elements, start, end, in.readString());
+        } else if (in.readValue() instanceof Object element) {
+          Arrays.fill(elements, start, end, element);
         }
+      }
+    }
+
+    /** The JIT knows the exact class here, and drops the check of each store. */
+    private static void fill(String[] strings, int start, int end, String text) {
+      for (int i = start; text != null && i < end; i++) {
+        strings[i] = text;
       }
     }
   }
 
   static final class OfPrimitives extends Kind {
-    @Override
-    boolean hasIdentity() {
-      return true;
-    }
-
-    @Override
-    boolean hasBody() {
-      return false;
+    OfPrimitives() {
+      super(true, false);
     }
 
     @Override
@@ -90,13 +105,44 @@ final class ArrayKinds {
         out.bytes.writeRaw(bytes, 0, length);
       } else if (array instanceof int[] ints) {
         out.count((long) length * Integer.BYTES);
-        out.bytes.writeSigned(ints);
+        writeRuns(out.bytes, ints);
       } else {
         for (int i = 0; i < length; i++) {
           writeElement(out, array, i);
         }
       }
       out.requireWithinLimit();
+    }
+
+    /** Each number's lowest bit says whether a count of its repeats follows. */
+    private static void writeRuns(ByteWriter out, int[] values) {
+      for (int start = 0, end; start < values.length; start = end) {
+        int value = values[start];
+        end = start + 1;
+        if (end < values.length && values[end] == value) {
+          int differing =
+              Arrays.mismatch(values, start, values.length - 1, values, end, values.length);
+          end = differing < 0 ? values.length : end + differing;
+          out.writeSigned(2L * value + 1).writeUnsigned(end - start);
+        } else {
+          out.writeSigned(2L * value);
+        }
+      }
+    }
+
+    private static int[] readRuns(ByteReader in, int length) {
+      int[] values = new int[length];
+      for (int start = 0; start < length; ) {
+        long marked = in.readSigned();
+        if ((marked & 1) == 0) {
+          values[start++] = (int) (marked >> 1);
+        } else {
+          int end = start + in.readBelow(length - start + 1);
+          Arrays.fill(values, start, end, (int) (marked >> 1));
+          start = end;
+        }
+      }
+      return values;
     }
 
     private static void writeElement(ValueWriter out, Object array, int index) {
@@ -121,10 +167,10 @@ final class ArrayKinds {
       if (type == 'B') {
         return in.bytes.readBytes();
       }
-      int length = in.bytes.readCount();
       if (type == 'I') {
-        return in.bytes.readSignedInts(length);
+        return readRuns(in.bytes, in.bytes.readBelow(LONGEST));
       }
+      int length = in.bytes.readCount();
       Object array = newArray(type, length);
       for (int i = 0; i < length; i++) {
         readElement(in, array, i);

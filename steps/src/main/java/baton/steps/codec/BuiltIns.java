@@ -127,12 +127,8 @@ final class BuiltIns {
     private final Supplier<?> blank;
 
     StandIn(Supplier<?> blank) {
+      super(true, true);
       this.blank = blank;
-    }
-
-    @Override
-    boolean hasIdentity() {
-      return true;
     }
 
     @Override

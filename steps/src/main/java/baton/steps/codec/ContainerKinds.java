@@ -118,6 +118,11 @@ final class ContainerKinds {
 
   private static Object readList(ValueReader in) {
     int header = in.bytes.readBelow(2 * in.bytes.remaining());
+    if (header == 2) {
+      return List.of(in.readValue());
+    } else if (header == 4) {
+      return List.of(in.readValue(), in.readValue());
+    }
     Object[] elements = new Object[header / 2];
     for (int i = 0; i < elements.length; i++) {
       elements[i] = in.readValue();

@@ -15,13 +15,14 @@ abstract class Kind {
   volatile boolean isUnstored;
 
   /** Whether sharing and cycles among its values survive. */
-  boolean hasIdentity() {
-    return false;
-  }
+  final boolean hasIdentity;
 
   /** Whether {@link #writeBody} has anything to write. */
-  boolean hasBody() {
-    return hasIdentity();
+  final boolean hasBody;
+
+  Kind(boolean hasIdentity, boolean hasBody) {
+    this.hasIdentity = hasIdentity;
+    this.hasBody = hasBody;
   }
 
   /** Writes what is needed to make the object. */

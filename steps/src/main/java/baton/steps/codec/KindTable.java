@@ -123,9 +123,7 @@ public final class KindTable {
     build = annotation == null ? 0 : annotation.value() + retired.digest();
     stateKinds[type.number()] = Layout.ofEntity(javaClass, retired);
     byName.put(new Description(Sort.STATE, type.name()), stateKinds[type.number()]);
-    Kind reference =
-        new SimpleKind<Entity>(
-            ValueWriter::writeReference, in -> in.context.shell(type, in.read()));
+    Kind reference = new ReferenceKind(type);
     referenceKinds[type.number()] = reference;
     add(reference, Sort.REFERENCE, List.of(type.name()));
   }
@@ -214,10 +212,14 @@ public final class KindTable {
     return stateKinds[entityTypeNumber];
   }
 
+  Kind referenceKind(CompiledEntity entity) {
+    return referenceKinds[entity.batonTypeNumber];
+  }
+
   /** Null if the value can be written only as a constant, or not at all. */
   Kind kindOf(Object value) {
     if (value instanceof CompiledEntity entity) {
-      return referenceKinds[entity.batonTypeNumber];
+      return referenceKind(entity);
     }
     Kind kind = byClass.get(value.getClass());
     if (kind != null) {

@@ -15,6 +15,7 @@ class Layout extends Kind {
   private final Coded prototype;
 
   Layout(Class<?> type, Sort sort, Coded prototype) {
+    super(sort != Sort.FREE_RECORD, true);
     this.type = type;
     this.sort = sort;
     this.prototype = prototype;
@@ -61,16 +62,6 @@ class Layout extends Kind {
 
   Coded prototype() {
     return prototype;
-  }
-
-  @Override
-  boolean hasIdentity() {
-    return sort != Sort.FREE_RECORD;
-  }
-
-  @Override
-  boolean hasBody() {
-    return true;
   }
 
   @Override

@@ -7,14 +7,8 @@ final class PatternKind extends Kind {
   private static final Pattern LATE_FLAGS =
       Pattern.compile("(?s)(?:\\(\\?[-a-zA-Z]+\\))*+.+?\\(\\?[-a-zA-Z]+\\)");
 
-  @Override
-  boolean hasIdentity() {
-    return true;
-  }
-
-  @Override
-  boolean hasBody() {
-    return false;
+  PatternKind() {
+    super(true, false);
   }
 
   /** A pattern tells only the flags in force at its end, and not those that it began with. */

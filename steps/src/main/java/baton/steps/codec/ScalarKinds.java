@@ -94,7 +94,7 @@ final class ScalarKinds {
   }
 
   private static void addNumbers(BuiltIns kinds) {
-    kinds.<Long>add(13, Long.class, ValueWriter::writeLong, ValueReader::readLong);
+
     kinds.<Boolean>add(14, Boolean.class, ValueWriter::writeBoolean, ValueReader::readBoolean);
     kinds.<Byte>add(15, Byte.class, (out, n) -> out.writeByte(n), in -> (byte) in.readByte());
     kinds.<Short>add(16, Short.class, (out, n) -> out.writeInt(n), in -> (short) in.readInt());

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Numbers the strings and objects of one encoding in the order they are met. Strings and the names
- * of frozen objects are matched by value, since which of them are one object varies with placement.
+ * Finds the objects and strings that one encoding has met before. Strings and the names of frozen
+ * objects are matched by value, since which of them are one object varies with placement.
  */
 final class Seen {
   static final int NEW = -1;
@@ -22,33 +22,35 @@ final class Seen {
 
   private Object[] keys = new Object[INITIAL_CAPACITY];
   private int[] hashes = new int[INITIAL_CAPACITY];
+  private int[] numbers = new int[INITIAL_CAPACITY];
 
-  /** Each holds a key's number plus one. */
+  /** Each holds a key's index plus one. */
   private int[] buckets = new int[2 * INITIAL_CAPACITY];
 
   /**
-   * Strings with the same hash as one in the buckets. A client can send any number of those, and
-   * the JDK's map keeps them in a tree. Null if there are none.
+   * Strings with the same hash as one in the buckets. A client can send any index of those, and the
+   * JDK's map keeps them in a tree. Null if there are none.
    */
   private Map<String, Integer> colliding;
 
   private int count;
 
-  /** The key's number, or {@link #NEW} after giving it the next. */
-  int numberOf(Object key, boolean byValue) {
+  /** The key's number, or {@link #NEW} after giving it the new one. */
+  int numberOf(Object key, boolean byValue, int newNumber) {
     if (count >= FEW) {
-      return numberByHash(key, byValue);
+      return numberByHash(key, byValue, newNumber);
     }
-    for (int number = 0; number < count; number++) {
-      if (keys[number] == key || (byValue && key.equals(keys[number]))) {
-        return number;
+    for (int index = 0; index < count; index++) {
+      if (keys[index] == key || (byValue && key.equals(keys[index]))) {
+        return numbers[index];
       }
     }
+    numbers[count] = newNumber;
     keys[count++] = key;
     if (count == FEW) {
-      for (int number = 0; number < FEW; number++) {
-        Object early = keys[number];
-        hashes[number] = hashOf(early, early instanceof String || early instanceof Long);
+      for (int index = 0; index < FEW; index++) {
+        Object early = keys[index];
+        hashes[index] = hashOf(early, early instanceof String || early instanceof Long);
       }
       fillBuckets();
     }
@@ -61,25 +63,26 @@ final class Seen {
     return (int) ((product ^ product >>> Integer.SIZE) * MULTIPLIER >>> Integer.SIZE);
   }
 
-  private int numberByHash(Object key, boolean byValue) {
+  private int numberByHash(Object key, boolean byValue, int newNumber) {
     int hash = hashOf(key, byValue);
     int bucket = firstBucket(hash);
     boolean collides = false;
     for (; buckets[bucket] != 0; bucket = nextBucket(bucket)) {
-      int number = buckets[bucket] - 1;
-      if (keys[number] == key || (byValue && hashes[number] == hash && key.equals(keys[number]))) {
-        return number;
+      int index = buckets[bucket] - 1;
+      if (keys[index] == key || (byValue && hashes[index] == hash && key.equals(keys[index]))) {
+        return numbers[index];
       }
-      collides |= hashes[number] == hash;
+      collides |= hashes[index] == hash;
     }
     if (collides && key instanceof String text) {
       colliding = colliding == null ? new HashMap<>() : colliding;
-      if (colliding.putIfAbsent(text, count) instanceof Integer earlier) {
+      if (colliding.putIfAbsent(text, newNumber) instanceof Integer earlier) {
         return earlier;
       }
     } else {
       keys[count] = key;
       hashes[count] = hash;
+      numbers[count] = newNumber;
       buckets[bucket] = count + 1;
     }
     if (++count == keys.length) {
@@ -89,16 +92,19 @@ final class Seen {
   }
 
   void clear() {
-    if (keys.length > INITIAL_CAPACITY) {
+    if (count == 0) {
+      return;
+    } else if (keys.length > INITIAL_CAPACITY) {
       keys = new Object[INITIAL_CAPACITY];
       hashes = new int[INITIAL_CAPACITY];
+      numbers = new int[INITIAL_CAPACITY];
       buckets = new int[2 * INITIAL_CAPACITY];
     } else if (count < FEW) {
       Arrays.fill(keys, 0, count, null);
     } else {
-      for (int number = 0; number < count; number++) {
-        keys[number] = null;
-        for (int at = firstBucket(hashes[number]); buckets[at] != 0; at = nextBucket(at)) {
+      for (int index = 0; index < count; index++) {
+        keys[index] = null;
+        for (int at = firstBucket(hashes[index]); buckets[at] != 0; at = nextBucket(at)) {
           buckets[at] = 0;
         }
       }
@@ -110,18 +116,19 @@ final class Seen {
   private void grow() {
     keys = Arrays.copyOf(keys, 2 * count);
     hashes = Arrays.copyOf(hashes, 2 * count);
+    numbers = Arrays.copyOf(numbers, 2 * count);
     buckets = new int[4 * count];
     fillBuckets();
   }
 
   private void fillBuckets() {
-    for (int number = 0; number < count; number++) {
-      if (keys[number] != null) {
-        int bucket = firstBucket(hashes[number]);
+    for (int index = 0; index < count; index++) {
+      if (keys[index] != null) {
+        int bucket = firstBucket(hashes[index]);
         while (buckets[bucket] != 0) {
           bucket = nextBucket(bucket);
         }
-        buckets[bucket] = number + 1;
+        buckets[bucket] = index + 1;
       }
     }
   }

@@ -9,17 +9,13 @@ final class SimpleKind<T> extends Kind {
   private final Function<ValueReader, T> reader;
 
   SimpleKind(BiConsumer<ValueWriter, T> writer, Function<ValueReader, T> reader) {
+    super(false, false);
     this.writer = writer;
     this.reader = reader;
   }
 
   static Kind constant(Object value) {
     return new SimpleKind<>((_, _) -> {}, _ -> value);
-  }
-
-  @Override
-  boolean hasBody() {
-    return false;
   }
 
   @Override

@@ -16,6 +16,8 @@ final class Tags {
   /** A name, and then the frozen object that has it. */
   static final int FROZEN = 5;
 
+  static final int LONG = 6;
+
   /** In an array, a count, and then the null or the string that occurs so many times in a row. */
   static final int RUN = 7;
 

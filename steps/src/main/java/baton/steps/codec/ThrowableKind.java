@@ -32,9 +32,8 @@ final class ThrowableKind extends Kind {
         }
       };
 
-  @Override
-  boolean hasIdentity() {
-    return true;
+  ThrowableKind() {
+    super(true, true);
   }
 
   @Override

@@ -7,18 +7,22 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import baton.steps.journal.Marks;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /** Reads what a {@link ValueWriter} wrote. One reader serves many encodings in turn. */
 public final class ValueReader {
+  private static final int SEEN_CAPACITY = 256;
+
   private record Waiting(Kind kind, Object value) {}
 
   final KindTable kinds;
   final Context context;
   ByteReader bytes;
 
-  private final List<Object> seen = new ArrayList<>();
+  /** The strings and objects with an identity so far, by their numbers. */
+  private Object[] seen = new Object[SEEN_CAPACITY];
+
+  private int seenCount;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean stored;
   private boolean migrated;
@@ -38,7 +42,10 @@ public final class ValueReader {
     stored = false;
     lastString = null;
     depth = 0;
-    seen.clear();
+    if (seenCount > SEEN_CAPACITY) {
+      seen = new Object[SEEN_CAPACITY];
+    }
+    seenCount = 0;
     if (!waiting.isEmpty()) {
       waiting.clear();
     }
@@ -84,9 +91,20 @@ public final class ValueReader {
       case Tags.STRING -> readNewString();
       case Tags.AGAIN -> readAgain();
       case Tags.INTEGER -> readInt();
+      case Tags.LONG -> readLong();
       case Tags.FROZEN -> readFrozen();
-      default -> readWhole(readKind(tag), newMark);
+      default -> {
+        Kind kind = readKind(tag);
+        yield kind instanceof ReferenceKind reference
+            ? reference.readHead(this)
+            : readWhole(kind, newMark);
+      }
     };
+  }
+
+  /** The same as {@link #readValue} where a string must come, but small enough to be inlined. */
+  String readString() {
+    return bytes.skipIf(Tags.STRING) ? readNewString() : (String) readValue();
   }
 
   /** A stand-in's generic fields are only ever given what they wrote. */
@@ -138,12 +156,19 @@ public final class ValueReader {
 
   private String readNewString() {
     lastString = bytes.readString();
-    seen.add(lastString);
-    return lastString;
+    return remember(lastString);
+  }
+
+  private <T> T remember(T value) {
+    if (seenCount == seen.length) {
+      seen = Arrays.copyOf(seen, 4 * seenCount);
+    }
+    seen[seenCount++] = value;
+    return value;
   }
 
   private Object readAgain() {
-    Object value = seen.get(bytes.readBelow(seen.size()));
+    Object value = seen[bytes.readBelow(seenCount)];
     if (value instanceof String text) {
       lastString = text;
     }
@@ -156,19 +181,19 @@ public final class ValueReader {
   }
 
   private Object readWhole(Kind kind, long mark) {
-    int number = seen.size();
-    boolean hasIdentity = kind.hasIdentity();
+    int number = seenCount;
+    boolean hasIdentity = kind.hasIdentity;
     if (hasIdentity) {
-      seen.add(null);
+      remember(null);
     }
     depth++;
     Object value = kind.readHead(this);
     depth--;
     if (hasIdentity) {
-      seen.set(number, value);
+      seen[number] = value;
       Marks.set(value, mark);
     }
-    boolean hasBody = kind.hasBody();
+    boolean hasBody = kind.hasBody;
     if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {
       waiting.add(new Waiting(kind, value));
     } else if (hasBody) {

@@ -18,19 +18,33 @@ public final class ValueWriter {
   /** The JDK's immutable containers must be read inside out, so they can only nest so far. */
   private static final int DEEPEST_HEAD = 1_000;
 
+  /**
+   * In the first bytes of a stored form, a short string may be written again though it has been
+   * met. These two bound what that can add. Its size is then counted too high, which is safe, since
+   * a stored size is only an upper bound.
+   */
+  private static final int LOOSELY_SHARED_BYTES = 32 << 10;
+
+  private static final int LONGEST_SHORT_STRING = 64;
+
   private record Waiting(Kind kind, Object value) {}
 
   final KindTable kinds;
   ByteWriter bytes;
 
   private final Seen seen = new Seen();
+  private final RecentStrings recentStrings = new RecentStrings();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean stored;
-  private boolean notesKinds;
   private boolean entersConstants;
+  private boolean isForStorage;
   private Walk walk;
   private Consumer<Entity> referenceListener;
-  private String lastString;
+
+  /** Strings and objects with an identity are numbered in the order that they are first written. */
+  private int nextNumber;
+
+  private int lastStringNumber;
   private int depth;
   private long sizeBytes;
   private long limitBytes;
@@ -45,12 +59,14 @@ public final class ValueWriter {
     this.limitBytes = limitBytes;
     bytes = out;
     stored = false;
-    notesKinds = false;
     entersConstants = false;
-    lastString = null;
+    isForStorage = false;
+    nextNumber = 0;
+    lastStringNumber = Seen.NEW;
     depth = 0;
     sizeBytes = 0;
     seen.clear();
+
     if (!waiting.isEmpty()) {
       waiting.clear();
     }
@@ -81,7 +97,8 @@ public final class ValueWriter {
    */
   public ValueWriter forStorage() {
     stored = true;
-    notesKinds = true;
+    isForStorage = true;
+    recentStrings.clear();
     return this;
   }
 
@@ -109,9 +126,14 @@ public final class ValueWriter {
     } else if (value instanceof Integer number) {
       bytes.writeByte(Tags.INTEGER);
       writeInt(number);
+    } else if (value instanceof Long number) {
+      sizeBytes += Sizes.OBJECT_BYTES;
+      bytes.writeByte(Tags.LONG);
+      writeLong(number);
+      requireWithinLimit();
     } else if (value instanceof CompiledEntity entity && depth > 0 && depth < DEEPEST_HEAD) {
       count(Sizes.OBJECT_BYTES); // What writeWhole would do, without its calls through the kind.
-      writeTag(kinds.kindOf(entity));
+      writeTag(kinds.referenceKind(entity));
       writeReference(entity);
     } else {
       writeObject(value, null);
@@ -201,25 +223,33 @@ public final class ValueWriter {
   }
 
   void writeString(String text) {
-    if (text.equals(lastString)) {
-      bytes.writeByte(Tags.SAME_STRING);
-      return;
-    }
-    lastString = text;
-    int number = seen.numberOf(text, true);
+    int number =
+        isForStorage && text.length() <= LONGEST_SHORT_STRING && bytes.size() < LOOSELY_SHARED_BYTES
+            ? recentStrings.numberOf(text, nextNumber)
+            : seen.numberOf(text, true, nextNumber);
     if (number == Seen.NEW) {
       count(Sizes.OBJECT_BYTES + (long) text.length());
       bytes.writeByte(Tags.STRING).writeString(text);
+      lastStringNumber = nextNumber++;
+    } else {
+      writeRepeatedString(number);
+    }
+  }
+
+  private void writeRepeatedString(int number) {
+    if (number == lastStringNumber) {
+      bytes.writeByte(Tags.SAME_STRING);
     } else {
       bytes.writeByte(Tags.AGAIN).writeUnsigned(number);
     }
+    lastStringNumber = number;
   }
 
   private void writeObject(Object value, Object holder) {
     Kind kind = kinds.kindOf(value);
     if (kind == null) {
       writeUnknown(value);
-    } else if (!kind.hasIdentity()) {
+    } else if (!kind.hasIdentity) {
       writeWhole(kind, value);
     } else if (walk.meet(value, holder)) {
       writeOnce(kind, value);
@@ -243,11 +273,13 @@ public final class ValueWriter {
       writeTag(constant);
       return;
     }
-    int number = frozen ? seen.numberOf(mark, true) : seen.numberOf(value, false);
+    int number =
+        frozen ? seen.numberOf(mark, true, nextNumber) : seen.numberOf(value, false, nextNumber);
     if (number != Seen.NEW) {
       bytes.writeByte(Tags.AGAIN).writeUnsigned(number);
       return;
     }
+    nextNumber++;
     if (frozen) {
       bytes.writeByte(Tags.FROZEN).writeLong(mark);
     }
@@ -262,7 +294,7 @@ public final class ValueWriter {
     }
     kind.writeHead(this, value);
     depth--;
-    boolean hasBody = kind.hasBody();
+    boolean hasBody = kind.hasBody;
     if (hasBody && depth >= DEEPEST_BODY) {
       waiting.add(new Waiting(kind, value));
     } else if (hasBody) {
@@ -294,7 +326,7 @@ public final class ValueWriter {
   }
 
   private void note(Kind kind) {
-    if (notesKinds && kind.isUnstored) {
+    if (isForStorage && kind.isUnstored) {
       kind.isUnstored = false;
     }
   }

@@ -233,7 +233,12 @@ final class StepRunner implements Runner {
 
   @Override
   public byte[] encode(Entity entity) {
-    return asCurrent(() -> execution.values.encode(entity));
+    Context outer = Context.install(execution);
+    try {
+      return execution.values.encode(entity);
+    } finally {
+      Context.install(outer);
+    }
   }
 
   @Override

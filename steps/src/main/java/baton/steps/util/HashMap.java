@@ -222,6 +222,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
     boolean storesHashes = in.readBoolean();
     int build = storesHashes ? in.uncounted().readInt() : in.build();
     staleBuild = build == in.build() ? null : build;
+    table.reserve(links.length);
     for (Link<K, V> link : links) {
       link.owner = this;
       int storedHash = storesHashes ? in.uncounted().readInt() : 0;

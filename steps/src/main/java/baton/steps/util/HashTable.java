@@ -123,6 +123,13 @@ final class HashTable<K, V> implements Restorable {
     changes++;
   }
 
+  /** Spares an empty table that is being made from growing step by step. */
+  void reserve(int linkCount) {
+    if (linkCount > buckets.length) {
+      buckets = newBuckets(Integer.highestOneBit(linkCount) << 1);
+    }
+  }
+
   /** Journals nothing, so it is only for a table that is being made. */
   void append(Link<K, V> link) {
     Link<K, V> first = first(link.hash);
