@@ -14,6 +14,8 @@ pages were written along the way and are not kept up to date, and many of their 
 - [A getter that returns the entity's own collection](getters.md)
 - [What the checks refuse, and what they leave to the run](what-the-checks-refuse.md)
 - [Counting loops, allocation and the JDK's work](counted-limits.md)
+- [A price for every JDK call](pricing-the-jdk.md)
+- [Keys that are long, or that collide](long-and-colliding-keys.md)
 - [Judging the compiler](judging-the-compiler.md)
 - [An independent check of the compiler](independent-check-compiler.md)
 - [Reading what compiled code runs on](reading-steps.md)

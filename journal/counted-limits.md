@@ -66,6 +66,8 @@ concatenations and 97 collectors, with the streams interpreted) overflowed 16 an
 
 ## What is still not counted
 
+Calls that had no line in the table were free, which [proved wrong](pricing-the-jdk.md).
+
 - A `StackOverflowError` still becomes `LimitExceeded`, as a last resort. We know of no way to get one.
 - A regular expression pays for the characters that it reads. One that could backtrack far without reading any is refused by an
   estimate from its text, which comments in the pattern can fool.

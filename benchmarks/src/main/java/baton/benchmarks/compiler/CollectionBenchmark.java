@@ -1,6 +1,7 @@
 package baton.benchmarks.compiler;
 
 import baton.steps.Context;
+import baton.steps.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -42,6 +43,7 @@ public class CollectionBenchmark {
   @Benchmark
   public Object removeAndPut() {
     context.journal.clear();
+    context.meter.begin(Limits.DEFAULT);
     int index = random.nextInt(size);
     map.remove(keys[index]);
     keys[index] = random.nextLong();

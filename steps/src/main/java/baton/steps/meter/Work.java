@@ -66,11 +66,16 @@ public final class Work {
     meter.spendTicks(extraTicks(value));
   }
 
-  /** A sorted map, a priority queue or one of the JDK's comparators is comparing this value. */
+  /** A priority queue or one of the JDK's comparators is comparing this value. */
   public static void comparing(Object value) {
+    searching(value, 1);
+  }
+
+  /** A sorted map of this size is searched for the key. */
+  public static void searching(Object key, int size) {
     Context context = Context.current();
     if (context != null) {
-      context.meter.spendTicks(TICKS_PER_COMPARISON + extraTicks(value));
+      context.meter.spendTicks(levels(size) * (TICKS_PER_COMPARISON + extraTicks(key)));
     }
   }
 

@@ -24,6 +24,9 @@ import java.util.Spliterator;
 public class Sequence<E> extends TrackedList<E> {
   private static final Object[] NO_SLOTS = {};
 
+  /** Copying these is quicker than storing each null, which passes a barrier of the collector. */
+  private static final Object[] NULLS = new Object[1024];
+
   /** Slots below this are the fields of an application's subclass. */
   private static final int PUT = 1 << 20;
 
@@ -281,11 +284,11 @@ public class Sequence<E> extends TrackedList<E> {
       gap += length;
     }
     gap = to;
-    if (vacated > 0) {
-      int start = wrap(firstVacated);
-      int unwrapped = Math.min(vacated, slots.length - start);
-      Arrays.fill(slots, start, start + unwrapped, null);
-      Arrays.fill(slots, 0, vacated - unwrapped, null);
+    for (int cleared = 0; cleared < vacated; ) {
+      int start = wrap(firstVacated + cleared);
+      int length = Math.min(Math.min(vacated - cleared, slots.length - start), NULLS.length);
+      System.arraycopy(NULLS, 0, slots, start, length);
+      cleared += length;
     }
   }
 

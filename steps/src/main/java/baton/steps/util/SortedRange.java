@@ -41,7 +41,6 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
 
   @SuppressWarnings("unchecked")
   final int compare(Object first, Object second) {
-    Work.comparing(first);
     Comparator<? super K> comparator = root.order;
     return comparator == null
         ? ((Comparable<Object>) first).compareTo(second)
@@ -57,6 +56,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
     int expectedChanges = changes();
     int from = 0;
     int to = nodes.count();
+    Work.searching(key, to);
     while (from < to) {
       int middle = (from + to) >>> 1;
       int sign = compare(key, nodes.at(middle).key);
