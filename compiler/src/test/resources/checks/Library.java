@@ -4,7 +4,7 @@ import java.util.function.*;
 import java.util.stream.*;
 
 public class Library {
-  synchronized void locked() {} // B003
+  synchronized void locked() {}
 
   native void outside(); // B010
 
@@ -14,7 +14,7 @@ public class Library {
   public static void threads(List<Integer> list) throws Exception {
     new Thread(() -> {}).start(); // B003
     Thread.sleep(1); // B003
-    synchronized (list) { // B003
+    synchronized (list) {
       list.wait(); // B003
     }
     list.parallelStream().count(); // B003
@@ -96,6 +96,6 @@ public class Library {
     java.util.Arrays.compare(new int[1], 0, 1, new int[1], 0, 1);
     java.util.Arrays.compare(names, 0, 1, names, 0, 1); // B010
     java.util.Arrays.mismatch(names, 0, 1, names, 0, 1, String::compareTo); // B010
-    return new java.util.concurrent.atomic.AtomicInteger().weakCompareAndSetPlain(0, 1); // B003
+    return new java.util.concurrent.atomic.AtomicInteger().weakCompareAndSetPlain(0, 1); // B010
   }
 }

@@ -18,7 +18,10 @@ public final class BuildStep {
     try {
       Files.deleteIfExists(output);
       byte[] jar =
-          Compiler.compile(ApplicationReader.read(paths(arguments[0]), paths(arguments[1])));
+          Compiler.compileAloud(
+                  () -> ApplicationReader.read(paths(arguments[0]), paths(arguments[1])),
+                  System.err)
+              .jar();
       Files.createDirectories(output.getParent());
       Files.write(output, jar);
     } catch (CompileFailed report) {

@@ -3,9 +3,12 @@ package baton.compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.check.Checks;
+import baton.compiler.check.reach.Discoveries;
+import baton.compiler.check.reach.Reach;
 import baton.compiler.check.statics.InitialiserTrial;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Warning;
 import baton.compiler.emit.FrameClasses;
 import baton.compiler.emit.HoistContext;
 import baton.compiler.emit.JarWriter;
@@ -46,15 +49,25 @@ import baton.compiler.state.StateClasses;
 import baton.compiler.values.CompareIdentities;
 import baton.compiler.values.FreeRecords;
 import baton.compiler.values.OfferArguments;
+import baton.compiler.values.RecomputeCaches;
 import baton.steps.jar.Linkage;
 import baton.steps.jar.ProgramIndex;
 import baton.steps.upgrade.Orders;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -63,20 +76,48 @@ import org.objectweb.asm.tree.MethodNode;
  * bytecode. The same application always gives the same jar.
  */
 public final class Compiler {
-  /** A jar for {@code Programs.load}, and how its methods were split. */
-  public record Result(byte[] jar, Explanation explanation) {}
+  /** A jar for {@code Programs.load}, how its methods were split, and what may abort in it. */
+  public record Result(byte[] jar, Explanation explanation, List<Warning> warnings) {}
+
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+  private static final int MOST_PASSES = 30;
 
   private final Application application;
+  private final Discoveries discoveries;
   private final FrameClasses frames;
+  private final Diagnostics diagnostics = new Diagnostics();
 
-  private Compiler(Application application) {
+  private Compiler(Application application, Discoveries discoveries) {
     this.application = application;
+    this.discoveries = discoveries;
     this.frames = new FrameClasses(application);
   }
 
-  /** Compiles a folder of sources, a folder of classes or a jar. */
+  /** Compiles whatever {@link ApplicationReader#read(Path)} reads. */
   public static byte[] compile(Path app) {
     return compile(ApplicationReader.read(app));
+  }
+
+  /** For people: it prints the warnings, and says every few seconds that it is still at work. */
+  public static Result compileAloud(Supplier<Application> reader, PrintStream out) {
+    long startNanos = System.nanoTime();
+    AtomicReference<String> doing =
+        new AtomicReference<>("reading the application, or building it with Maven");
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      long every = LONGEST_SILENCE.toSeconds();
+      var _ =
+          timer.scheduleAtFixedRate(
+              () ->
+                  out.printf(
+                      "baton: still %s, after %d s%n",
+                      doing.get(), Duration.ofNanos(System.nanoTime() - startNanos).toSeconds()),
+              every,
+              every,
+              TimeUnit.SECONDS);
+      Result result = compile(reader.get(), pass -> doing.set("compiling (pass " + pass + ")"));
+      result.warnings().forEach(out::println);
+      return result;
+    }
   }
 
   /**
@@ -89,11 +130,31 @@ public final class Compiler {
   }
 
   public static Result compileAndExplain(Application application) {
-    return CompileFailed.guarding(() -> new Compiler(application).runStages());
+    return compile(application, _ -> {});
+  }
+
+  /**
+   * Each pass ends by running the static initialisers, and is repeated if that shows anything new.
+   */
+  private static Result compile(Application application, IntConsumer passes) {
+    Discoveries discoveries = new Discoveries();
+    for (int pass = 1; pass <= MOST_PASSES; pass++) {
+      passes.accept(pass);
+      int known = discoveries.count();
+      Application fresh = pass == 1 ? application : application.original();
+      Result result = CompileFailed.guarding(() -> new Compiler(fresh, discoveries).runStages());
+      if (discoveries.count() == known) {
+        return result;
+      }
+    }
+    throw new CompileFailed(
+        "The static initialisers of this application's dependencies still load more classes by name after "
+            + MOST_PASSES
+            + " passes.");
   }
 
   private Result runStages() {
-    check();
+    Set<String> checkedClasses = check();
     lower();
     Orders orders = SortOrders.of(application);
     FieldInitialisers.extract(application);
@@ -119,17 +180,24 @@ public final class Compiler {
 
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());
     resources.put(Orders.RESOURCE, orders.toBytes());
-    return new Result(emit(program, resources), explanation);
+    byte[] jar =
+        InitialiserTrial.run(application, emit(program, resources), checkedClasses, discoveries);
+    return new Result(jar, explanation, diagnostics.warnings());
   }
 
-  private void check() {
-    Diagnostics diagnostics = new Diagnostics();
-    Checks.run(application, diagnostics);
+  /** Returns the classes whose initialisers are the user's, and needed. */
+  private Set<String> check() {
+    Reach reach = Checks.run(application, diagnostics, discoveries);
     diagnostics.throwIfAny();
+    return application.methods().stream()
+        .filter(method -> method.isStaticInitialiser() && reach.isChecked(method))
+        .map(method -> method.owner().name)
+        .collect(Collectors.toSet());
   }
 
   private void lower() {
     MarkConstants.run(application);
+    RecomputeCaches.run(application);
     LowerLambdas.run(application);
     LowerFieldAccess.run(application);
     DeclareInherited.run(application);
@@ -178,7 +246,6 @@ public final class Compiler {
     InitialiserTrial.prepare(application);
     byte[] jar = JarWriter.write(application, resources);
     Linkage.check(jar);
-    InitialiserTrial.run(application, jar);
     return jar;
   }
 }

@@ -92,7 +92,7 @@ class DamagedInputTest {
     assertThatThrownBy(
             () -> Compiler.compile(ApplicationReader.fromSources(source.formatted(value))))
         .isInstanceOf(CompileFailed.class)
-        .hasMessageStartingWith("Main cannot be initialised");
+        .hasMessageContaining("Main cannot be initialised");
   }
 
   private Path write(Map<String, byte[]> classes) throws IOException {

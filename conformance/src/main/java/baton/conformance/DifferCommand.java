@@ -62,7 +62,7 @@ final class DifferCommand implements Callable<Integer> {
               .toList();
       return new Subject(
           new Draft(application.toString(), Map.of(), trials, false),
-          List.copyOf(ApplicationReader.read(application).originalBytes().values()));
+          ApplicationReader.read(application).classPath());
     }
   }
 

@@ -1,5 +1,6 @@
 package baton.maven;
 
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -32,10 +33,20 @@ public final class CompileMojo extends AbstractMojo {
     }
     try {
       Process compiler = new ProcessBuilder(command()).redirectErrorStream(true).start();
-      String report = new String(compiler.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      StringBuilder report = new StringBuilder();
+      try (BufferedReader lines = compiler.inputReader(StandardCharsets.UTF_8)) {
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+          if (line.startsWith("baton: still ")) {
+            getLog().info(line);
+          } else {
+            report.append(line).append('\n');
+          }
+        }
+      }
       if (compiler.waitFor() != 0) {
         throw new MojoFailureException("Baton refused the application:\n\n" + report);
       }
+      report.toString().lines().forEach(getLog()::warn);
       getLog().info("Checked and compiled into " + output);
     } catch (IOException | URISyntaxException e) {
       throw new MojoExecutionException("Could not run Baton's compiler: " + e.getMessage(), e);

@@ -3,6 +3,7 @@ package baton.steps;
 import baton.steps.calls.Catalogue;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A compiled application, loaded and ready to run. Safe to share between threads. */
 public interface Program {
@@ -32,5 +33,12 @@ public interface Program {
   /** The bytes of an entry of the compiled jar, or null if there is none. */
   default byte[] resource(String name) {
     return null;
+  }
+
+  /**
+   * For tests that look into decoded entities, which may call the application's metered methods.
+   */
+  default <T> T inspect(Supplier<T> work) {
+    return work.get();
   }
 }

@@ -10,7 +10,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "compile", description = "Checks an application, and compiles it into steps.")
 public final class CompileCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "APP", description = "A folder of sources or classes, or a jar.")
+  @Parameters(
+      paramLabel = "APP",
+      description =
+          "Sources, classes, a jar, a Maven project, or a class path that starts with one of the first three.")
   private Path application;
 
   @Option(

@@ -2,8 +2,10 @@ package baton.cli.compile;
 
 import baton.cli.Mistake;
 import baton.compiler.Compiler;
+import baton.compiler.application.ApplicationReader;
 import baton.server.files.DurableFiles;
 import baton.steps.run.Programs;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +40,9 @@ public record CompiledApplication(Path jar) {
   /** Takes sources, classes, a plain jar, or a jar that is compiled already. */
   public static byte[] compile(Path application) throws IOException {
     byte[] jar =
-        isCompiled(application) ? Files.readAllBytes(application) : Compiler.compile(application);
+        isCompiled(application)
+            ? Files.readAllBytes(application)
+            : Compiler.compileAloud(() -> ApplicationReader.read(application), System.err).jar();
     try {
       Programs.load(jar); // A static initialiser that throws should stop us here, not a worker.
     } catch (IllegalArgumentException problem) {
@@ -60,14 +65,39 @@ public record CompiledApplication(Path jar) {
   /** Changes when the application's files do, or Baton itself. */
   public static String fingerprint(Path application) throws IOException {
     MessageDigest digest = sha256();
-    for (Path file : filesOf(application)) {
-      digest.update(application.relativize(file).toString().getBytes(StandardCharsets.UTF_8));
-      digest.update(sha256().digest(Files.readAllBytes(file)));
+    for (Path file : filesIn(application)) {
+      boolean isWithin = file.startsWith(application);
+      digest.update(
+          (isWithin ? application.relativize(file) : file)
+              .toString()
+              .getBytes(StandardCharsets.UTF_8));
+      // This runs several times a second under dev, and a class path's jars may be large.
+      boolean isDependency = !isWithin && file.toString().endsWith(".jar");
+      digest.update(
+          isDependency
+              ? (Files.size(file) + " " + Files.getLastModifiedTime(file))
+                  .getBytes(StandardCharsets.UTF_8)
+              : sha256().digest(Files.readAllBytes(file)));
     }
     Path built = Path.of(System.getProperty("baton.home", ""), "target", "lib", "built");
     String versions = built.toFile().lastModified() + " " + Runtime.version();
     digest.update(versions.getBytes(StandardCharsets.UTF_8));
     return HexFormat.of().formatHex(digest.digest(), 0, 12);
+  }
+
+  private static List<Path> filesIn(Path application) throws IOException {
+    boolean isClassPath =
+        !Files.exists(application) && application.toString().contains(File.pathSeparator);
+    List<Path> files = new ArrayList<>();
+    for (Path entry :
+        isClassPath ? ApplicationReader.entriesOf(application) : List.of(application)) {
+      // Compiling a Maven project writes to its target, which must not look like a change.
+      boolean isProject =
+          Files.exists(entry.resolve("pom.xml")) && Files.exists(entry.resolve("src/main"));
+      files.addAll(isProject ? List.of(entry.resolve("pom.xml")) : List.of());
+      files.addAll(filesOf(isProject ? entry.resolve("src/main") : entry));
+    }
+    return files;
   }
 
   private static List<Path> filesOf(Path application) throws IOException {
@@ -76,7 +106,7 @@ public record CompiledApplication(Path jar) {
     }
     try (Stream<Path> files = Files.walk(application, FileVisitOption.FOLLOW_LINKS)) {
       return files
-          .filter(file -> file.toString().endsWith(".java") || file.toString().endsWith(".class"))
+          .filter(file -> file.toString().matches(".*\\.(java|kt|class)"))
           .filter(Files::isRegularFile)
           .sorted()
           .toList();

@@ -47,7 +47,7 @@ public final class ExplainCommand implements Callable<Integer> {
       throw new Mistake(application + " is compiled already. Explain its sources or classes.");
     }
     Explanation explanation =
-        Compiler.compileAndExplain(ApplicationReader.read(application)).explanation();
+        Compiler.compileAloud(() -> ApplicationReader.read(application), System.err).explanation();
     if (method != null && !explanation.knows(method)) {
       throw new Mistake("The application has no method " + method + ". Name one as Class.method.");
     }

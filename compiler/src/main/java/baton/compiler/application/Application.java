@@ -3,9 +3,12 @@ package baton.compiler.application;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.objectweb.asm.tree.ClassNode;
@@ -15,19 +18,29 @@ import org.objectweb.asm.tree.ClassNode;
  * are always listed in name order, so that compiling gives the same bytes everywhere.
  */
 public final class Application {
-  private final SortedMap<String, byte[]> originalBytes = new TreeMap<>();
+  private final ClassPath classPath;
   private final SortedMap<String, ClassNode> classes = new TreeMap<>();
   private final Map<String, String> sources;
   private final Hierarchy hierarchy = new Hierarchy(this);
 
-  /** {@code sources} maps a path such as {@code shop/Cart.java} to its text, and may be empty. */
+  /**
+   * The classes of dependencies that have been read, each with its place in the order of reading.
+   */
+  private final Map<String, Integer> dependencies = new HashMap<>();
+
+  private boolean isPruned;
+
   public Application(Collection<byte[]> classFiles, Map<String, String> sources) {
+    this(ClassPath.of(classFiles), sources);
+  }
+
+  /** {@code sources} maps a path such as {@code shop/Cart.java} to its text, and may be empty. */
+  public Application(ClassPath classPath, Map<String, String> sources) {
+    this.classPath = classPath;
     this.sources = Map.copyOf(sources);
-    for (byte[] classFile : classFiles) {
-      ClassNode node = ClassFiles.parse(classFile);
-      if (!node.name.endsWith("module-info") && !node.name.endsWith("package-info")) {
-        originalBytes.put(node.name, classFile);
-        classes.put(node.name, node);
+    for (String name : classPath.own()) {
+      if (!name.endsWith("-info")) {
+        classes.put(name, Substitutes.read(classPath.classFiles().get(name), true));
       }
     }
   }
@@ -39,11 +52,45 @@ public final class Application {
 
   /** The application's class of this name, or null. */
   public ClassNode find(String name) {
-    return classes.get(name);
+    ClassNode type = classes.get(name);
+    if (type == null && !isPruned) {
+      byte[] classFile = classPath.classFiles().get(name);
+      type = classFile != null ? Substitutes.read(classFile, false) : Substitutes.find(name, this);
+      if (type != null) {
+        classes.put(name, type);
+        dependencies.put(name, dependencies.size());
+      }
+    }
+    return type;
   }
 
   public boolean contains(String name) {
-    return classes.containsKey(name);
+    return find(name) != null;
+  }
+
+  /** Whether the class is neither the user's own, nor generated. */
+  public boolean isDependency(ClassNode type) {
+    return dependencies.containsKey(type.name);
+  }
+
+  /** The user's classes come first, and the others much as a plain run would first use them. */
+  public List<ClassNode> classesInOrderOfUse() {
+    return classes.values().stream()
+        .sorted(Comparator.comparing(type -> dependencies.getOrDefault(type.name, -1)))
+        .toList();
+  }
+
+  /**
+   * Drops all other classes. Until this is called, a dependency's are read as they are asked for.
+   */
+  public void retain(Set<String> names) {
+    isPruned = true;
+    classes.keySet().retainAll(names);
+    hierarchy.forgetAnswers();
+  }
+
+  public ClassPath classPath() {
+    return classPath;
   }
 
   /** Adds a generated class. */
@@ -56,12 +103,12 @@ public final class Application {
 
   /** The class files as javac wrote them, by name. */
   public SortedMap<String, byte[]> originalBytes() {
-    return Collections.unmodifiableSortedMap(originalBytes);
+    return Collections.unmodifiableSortedMap(classPath.classFiles());
   }
 
   /** The application as it was before any pass changed it. */
   public Application original() {
-    return new Application(originalBytes.values(), sources);
+    return new Application(classPath, sources);
   }
 
   public Hierarchy hierarchy() {

@@ -1,28 +1,22 @@
 package baton.compiler.application;
 
 import baton.compiler.diagnostics.CompileFailed;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.ProviderNotFoundException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.objectweb.asm.ClassReader;
 
 /** Reads an application in any of its forms. Every failure is a {@link CompileFailed}. */
 public final class ApplicationReader {
-  private static final int NEWEST_JAVA = 25;
-  private static final int CLASS_VERSION_OF_JAVA_0 = 44;
   private static final Pattern PACKAGE = Pattern.compile("(?m)^\\s*package\\s+([\\w.]+)\\s*;");
   private static final Pattern PUBLIC_TYPE =
       Pattern.compile("\\bpublic\\s+(?:[a-z-]+\\s+)*?(?:class|interface|enum|record)\\s+(\\w+)");
@@ -34,20 +28,56 @@ public final class ApplicationReader {
 
   private ApplicationReader() {}
 
-  /** Reads a folder of sources, a Maven project, one source file, a folder of classes, or a jar. */
+  /**
+   * Reads a folder of sources, one source file, a folder of classes, a jar or a Maven project. It
+   * may also be a class path, whose first entry is the application and may be sources.
+   */
   public static Application read(Path app) {
-    return CompileFailed.guarding(() -> readAnyForm(app));
+    return CompileFailed.guarding(() -> readAnyForm(entriesOf(app)));
   }
 
-  private static Application readAnyForm(Path app) {
-    if (!Files.exists(app)) {
+  /** The path itself if it exists, or else the entries of the class path that it spells. */
+  public static List<Path> entriesOf(Path app) {
+    List<Path> entries = new ArrayList<>();
+    String[] parts = app.toString().split(File.pathSeparator);
+    for (Path entry : Files.exists(app) ? List.of(app) : Stream.of(parts).map(Path::of).toList()) {
+      if (entry.endsWith("*")) {
+        entries.addAll(jarsIn(entry.toAbsolutePath().getParent()));
+      } else if (Files.exists(entry)) {
+        entries.add(entry);
+      } else {
+        throw new CompileFailed(entry + " does not exist.");
+      }
+    }
+    if (entries.isEmpty()) {
       throw new CompileFailed(app + " does not exist.");
     }
+    return entries;
+  }
+
+  private static List<Path> jarsIn(Path folder) {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(".jar")).sorted().toList();
+    } catch (IOException _) {
+      throw new CompileFailed(folder + " is not a readable folder.");
+    }
+  }
+
+  private static Application readAnyForm(List<Path> entries) {
+    Path app = entries.getFirst();
+    List<Path> dependencies = entries.subList(1, entries.size());
     boolean isJar = Files.isRegularFile(app) && !app.toString().endsWith(".java");
     Path mavenSources = app.resolve("src/main/java");
-    Map<String, String> sources =
-        isJar ? Map.of() : sourcesIn(Files.isDirectory(mavenSources) ? mavenSources : app);
-    return sources.isEmpty() ? read(List.of(app), List.of()) : fromSources(sources);
+    Path sourceRoot = Files.isDirectory(mavenSources) ? mavenSources : app;
+    if (dependencies.isEmpty() && MavenProject.needsMaven(app)) {
+      return readClasses(MavenProject.build(app), List.of(sourceRoot));
+    }
+    Map<String, String> sources = isJar ? Map.of() : sourcesIn(sourceRoot);
+    if (sources.isEmpty()) {
+      return readClasses(entries, List.of());
+    }
+    ClassPath classPath = ClassPath.read(Javac.compile(sources, dependencies), dependencies);
+    return new Application(classPath, byPackagePath(sources));
   }
 
   /** Reads jars and folders of classes. The sources only lend their lines to errors. */
@@ -56,20 +86,19 @@ public final class ApplicationReader {
   }
 
   private static Application readClasses(List<Path> classPath, List<Path> sourceRoots) {
-    Map<String, byte[]> classFiles = new TreeMap<>();
-    classPath.forEach(entry -> classesIn(entry).forEach(classFiles::putIfAbsent));
-    if (classFiles.isEmpty()) {
+    ClassPath files = ClassPath.read(List.of(), classPath);
+    if (files.classFiles().isEmpty()) {
       String where = classPath.isEmpty() ? "The project" : classPath.getFirst().toString();
       throw new CompileFailed(where + " holds no Java sources or classes.");
     }
     Map<String, String> sources = new TreeMap<>();
     sourceRoots.forEach(root -> sources.putAll(sourcesIn(root)));
-    return new Application(classFiles.values(), byPackagePath(sources));
+    return new Application(files, byPackagePath(sources));
   }
 
   /** Compiles sources that are given by file name, such as {@code shop/Cart.java}. */
   public static Application fromSources(Map<String, String> sources) {
-    return new Application(Javac.compile(sources), byPackagePath(sources));
+    return new Application(Javac.compile(sources, List.of()), byPackagePath(sources));
   }
 
   /** Compiles sources, each in a file named after its public type, or else its first. */
@@ -97,48 +126,10 @@ public final class ApplicationReader {
         .orElse("Main");
   }
 
-  private static Map<String, byte[]> classesIn(Path entry) {
-    Map<String, byte[]> classFiles = new TreeMap<>();
-    try (FileSystem jar = Files.isDirectory(entry) ? null : FileSystems.newFileSystem(entry)) {
-      Path root = jar == null ? entry : jar.getPath("/");
-      for (Path file : filesIn(root, ".class")) {
-        if (!root.relativize(file).startsWith("META-INF")) {
-          byte[] bytes = Files.readAllBytes(file);
-          classFiles.put(nameOf(file, bytes), bytes);
-        }
-      }
-    } catch (IOException | UncheckedIOException | ProviderNotFoundException _) {
-      throw new CompileFailed(entry + " is not a readable folder or jar.");
-    }
-    classFiles.keySet().removeIf(ApplicationReader::isBatonsOwn);
-    return classFiles;
-  }
-
-  /** A jar that bundles its dependencies has a copy of the API. */
-  private static boolean isBatonsOwn(String name) {
-    return name.matches("baton/[^/]+") && LibraryClasses.find(name) != null;
-  }
-
-  private static String nameOf(Path file, byte[] bytes) {
-    if (bytes.length < 10 || ByteBuffer.wrap(bytes).getInt() != 0xCAFEBABE) {
-      throw new CompileFailed(file + " is not a class file.");
-    }
-    int java = ByteBuffer.wrap(bytes).getChar(6) - CLASS_VERSION_OF_JAVA_0;
-    if (java > NEWEST_JAVA) {
-      throw new CompileFailed(
-          "%s is for Java %d; compile it with --release %d.".formatted(file, java, NEWEST_JAVA));
-    }
-    try {
-      return new ClassReader(bytes).getClassName();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
-      throw new CompileFailed(file + " is a damaged class file.");
-    }
-  }
-
   private static Map<String, String> sourcesIn(Path root) {
     Map<String, String> sources = new TreeMap<>();
     try {
-      for (Path file : filesIn(root, ".java")) {
+      for (Path file : ClassPath.filesIn(root, ".java")) {
         if (!file.endsWith("module-info.java")) {
           Path name = file.equals(root) ? file.getFileName() : root.relativize(file);
           sources.put(
@@ -149,15 +140,6 @@ public final class ApplicationReader {
       throw new CompileFailed(root + " cannot be read (" + e.getMessage() + ").");
     }
     return sources;
-  }
-
-  private static List<Path> filesIn(Path root, String ending) throws IOException {
-    try (Stream<Path> files = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      return files
-          .filter(file -> file.toString().endsWith(ending) && Files.isRegularFile(file))
-          .sorted()
-          .toList();
-    }
   }
 
   /** Class files know their package and file name, but not the folder that the source was in. */

@@ -7,23 +7,46 @@ import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.V1_8;
 
 import baton.compiler.diagnostics.CompileFailed;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.JSRInlinerAdapter;
+import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Parses class files of any age into one form. */
 final class ClassFiles {
+  private static final int NEWEST_JAVA = 25;
+  private static final int CLASS_VERSION_OF_JAVA_0 = 44;
+
   private ClassFiles() {}
 
-  static ClassNode parse(byte[] classFile) {
+  static String nameOf(String file, byte[] bytes) {
+    if (bytes.length < 10 || ByteBuffer.wrap(bytes).getInt() != 0xCAFEBABE) {
+      throw new CompileFailed(file + " is not a class file.");
+    }
+    int java = ByteBuffer.wrap(bytes).getChar(6) - CLASS_VERSION_OF_JAVA_0;
+    if (java > NEWEST_JAVA) {
+      throw new CompileFailed(
+          "%s is for Java %d; compile it with --release %d.".formatted(file, java, NEWEST_JAVA));
+    }
+    try {
+      return Objects.requireNonNull(new ClassReader(bytes).getClassName());
+    } catch (RuntimeException _) {
+      throw new CompileFailed(file + " is a damaged class file.");
+    }
+  }
+
+  static ClassNode parse(byte[] classFile, Remapper names) {
     String name = "A class";
     try {
       ClassReader reader = new ClassReader(classFile);
       name = reader.getClassName();
       ClassNode node = new ClassNode();
-      reader.accept(new Modernised(node), ClassReader.SKIP_FRAMES);
+      reader.accept(new Modernised(new ClassRemapper(node, names)), ClassReader.SKIP_FRAMES);
       return node;
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError _) {
       throw new CompileFailed(name + " has a damaged class file.");

@@ -36,6 +36,8 @@ public final class Hierarchy {
   private final Map<String, Set<String>> supertypes = new HashMap<>();
   private final Map<String, List<ClassNode>> subtypes = new HashMap<>();
 
+  private final Map<String, Boolean> loadable = new HashMap<>();
+
   Hierarchy(Application application) {
     this.application = application;
   }
@@ -44,12 +46,29 @@ public final class Hierarchy {
   public void forgetAnswers() {
     supertypes.clear();
     subtypes.clear();
+    loadable.clear();
   }
 
   /** The class of this name, or null. Those outside the application come without code. */
   public ClassNode find(String name) {
     ClassNode own = application.find(name);
     return own != null ? own : LibraryClasses.find(name);
+  }
+
+  /**
+   * Whether the class and all its supertypes exist. A library may name others that it can do
+   * without.
+   */
+  public boolean isLoadable(String name) {
+    if (loadable.putIfAbsent(name, true) == null) {
+      ClassNode type = find(name);
+      loadable.put(
+          name,
+          type != null
+              && (type.superName == null || isLoadable(type.superName))
+              && type.interfaces.stream().allMatch(this::isLoadable));
+    }
+    return loadable.get(name);
   }
 
   public boolean isInterface(String name) {

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.tools.Diagnostic;
 import javax.tools.DiagnosticCollector;
 import javax.tools.FileObject;
@@ -28,13 +29,13 @@ import javax.tools.StandardJavaFileManager;
 import javax.tools.StandardLocation;
 import javax.tools.ToolProvider;
 
-/** Runs javac in this process and in memory, against Baton's API alone. */
+/** Runs javac in this process and in memory, against Baton's API and the given dependencies. */
 final class Javac {
   private static final List<String> OPTIONS = List.of("-parameters", "-g", "-proc:none", "-nowarn");
 
   private Javac() {}
 
-  static List<byte[]> compile(Map<String, String> sources) {
+  static List<byte[]> compile(Map<String, String> sources, List<Path> dependencies) {
     JavaCompiler javac = ToolProvider.getSystemJavaCompiler();
     if (javac == null) {
       throw new CompileFailed("Compiling sources needs a JDK, and this Java has no javac.");
@@ -44,7 +45,9 @@ final class Javac {
     DiagnosticCollector<JavaFileObject> problems = new DiagnosticCollector<>();
     try (StandardJavaFileManager files =
         javac.getStandardFileManager(problems, Locale.ROOT, StandardCharsets.UTF_8)) {
-      files.setLocationFromPaths(StandardLocation.CLASS_PATH, List.of(apiLocation()));
+      files.setLocationFromPaths(
+          StandardLocation.CLASS_PATH,
+          Stream.concat(Stream.of(apiLocation()), dependencies.stream()).toList());
       Outputs outputs = new Outputs(files);
       if (!javac.getTask(null, outputs, problems, OPTIONS, null, units).call()) {
         throw new CompileFailed(

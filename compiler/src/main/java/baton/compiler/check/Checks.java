@@ -1,7 +1,10 @@
 package baton.compiler.check;
 
 import baton.compiler.application.Application;
+import baton.compiler.check.reach.Aborts;
+import baton.compiler.check.reach.Discoveries;
 import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.Pruner;
 import baton.compiler.check.reach.Reach;
 import baton.compiler.check.sharing.SharingCheck;
 import baton.compiler.check.statics.InitialiserCycles;
@@ -14,20 +17,36 @@ import baton.compiler.diagnostics.Diagnostics;
 public final class Checks {
   private Checks() {}
 
-  /** Reports every error. Refused code that no request can reach is taken out instead. */
+  /**
+   * Reports every error, drops what cannot run, and turns what dependencies may not do into aborts.
+   */
   public static void run(Application application, Diagnostics diagnostics) {
-    Reach reach = new Reach(application);
-    Findings findings = new Findings(application, reach, diagnostics);
+    run(application, diagnostics, new Discoveries());
+  }
+
+  public static Reach run(
+      Application application, Diagnostics diagnostics, Discoveries discoveries) {
+    Aborts aborts = new Aborts();
+    Reach reach = Pruner.prune(application, discoveries);
+    Findings findings = new Findings(application, reach, diagnostics, aborts);
+    new LibraryCheck(application, discoveries, findings).run();
+    new SubclassCheck(application, reach, findings).run();
+    aborts.insert();
+
+    // Nothing after an abort can run, and in a large library that is most of what seemed reachable.
+    reach = Pruner.prune(application, discoveries);
+    findings = new Findings(application, reach, diagnostics, aborts);
     new WorkflowCheck(application, findings).run();
     new EntityCheck(application, findings).run();
-    new LibraryCheck(application, findings).run();
-    new SubclassCheck(application, reach, findings).run();
     Initialisers initialisers = new Initialisers(application.hierarchy());
     InitialiserWrites writes = new InitialiserWrites(application, initialisers, reach, findings);
-    new StaticsCheck(application, reach, writes, findings).run();
-    new InitialiserCycles(application, initialisers, findings).run();
+    writes.checkSeen(discoveries);
+    new StaticsCheck(application, reach, discoveries, writes, findings).run();
+    new InitialiserCycles(application, initialisers, reach, findings).run();
     new IdentityCheck(application, findings).run();
     new SharingCheck(application, reach, writes, findings).run();
-    DeadCode.disarm(application, reach, findings.refusedButUnreachable());
+    aborts.insert();
+    aborts.warnings(application, reach).forEach(diagnostics::add);
+    return reach;
   }
 }

@@ -78,7 +78,7 @@ final class EntityCheck {
   private void checkFields(ClassNode type) {
     if ((type.access & ACC_ENUM) == 0 && stored.add(type.name)) {
       for (Field field : TypeUse.instanceFields(application, type.name)) {
-        if (!field.is(ACC_SYNTHETIC)) {
+        if (!field.is(ACC_SYNTHETIC) && !application.isDependency(field.owner())) {
           checkType(field, TypeUse.of(field));
         }
       }
@@ -89,7 +89,10 @@ final class EntityCheck {
     String name = type.name();
     ClassNode own = application.find(name);
     if (own != null) {
-      checkFields(own);
+      // A library declares fields for all its uses, so what they really hold is left to the run.
+      if (!application.isDependency(own)) {
+        checkFields(own);
+      }
     } else if (name.contains("/") && !isStorable(name)) {
       findings.declaration(
           Rule.ENTITY_FIELD,

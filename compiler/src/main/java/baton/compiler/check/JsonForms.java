@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.code.Names;
 import java.util.HashSet;
@@ -70,7 +71,7 @@ final class JsonForms {
         || MAPS.matcher(name).matches()) {
       return firstIn(type.arguments());
     }
-    ClassNode declared = application.find(name);
+    ClassNode declared = name.startsWith(Substitutes.PACKAGE) ? null : application.find(name);
     if (declared == null) {
       return Optional.of(Names.qualified(name) + " cannot be written as JSON");
     }

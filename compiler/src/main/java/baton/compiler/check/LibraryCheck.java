@@ -2,17 +2,21 @@ package baton.compiler.check;
 
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
-import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ICONST_0;
-import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.MemberTable;
 import baton.compiler.application.Method;
+import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.Call;
+import baton.compiler.check.reach.Discoveries;
 import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.References;
 import baton.compiler.check.reach.Site;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Rule;
@@ -27,8 +31,10 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
-/** Holds everything outside the application against library.txt, and refuses locks. */
+/** Holds everything outside the application against library.txt. */
 final class LibraryCheck {
   /** The rule is null if the member is allowed. */
   private record Verdict(Rule rule, String fix) {
@@ -44,6 +50,8 @@ final class LibraryCheck {
 
   private static final MemberTable<Verdict> LIBRARY =
       new MemberTable<>(LibraryCheck.class, "library.txt", Verdict::parse);
+  private static final MemberTable<Boolean> WHILE_LOADING =
+      new MemberTable<>(LibraryCheck.class, "loading.txt", "yes"::equals);
   private static final Set<String> BOOTSTRAPS_OF_JAVAC =
       Set.of(
           "java/lang/invoke/LambdaMetafactory",
@@ -61,12 +69,18 @@ final class LibraryCheck {
   private static final Pattern SKELETONS =
       Pattern.compile("java/util/Abstract(Collection|Set|SequentialList)");
 
+  private static final String MISSING =
+      "Put its jar on the class path, in the version that this code was compiled against.";
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final Findings findings;
   private final Map<Call, Verdict> verdicts = new HashMap<>();
 
-  LibraryCheck(Application application, Findings findings) {
+  private final Discoveries discoveries;
+
+  LibraryCheck(Application application, Discoveries discoveries, Findings findings) {
+    this.discoveries = discoveries;
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.findings = findings;
@@ -83,15 +97,7 @@ final class LibraryCheck {
 
   private void checkDeclaration(Method method) {
     Site site = new Site(method, null);
-    if (method.is(ACC_SYNCHRONIZED)) {
-      String what = method + " is synchronized";
-      boolean hasCode = method.node().instructions.size() > 0;
-      if (hasCode) {
-        Site start = new Site(method, method.node().instructions.getFirst().getNext());
-        what += " (its body starts at " + findings.locate(start) + ")";
-      }
-      findings.code(Rule.THREADS, site, what);
-    } else if (method.is(ACC_NATIVE)) {
+    if (method.is(ACC_NATIVE)) {
       findings.code(Rule.UNSUPPORTED_LIBRARY, site, method + " is native");
     } else if (!method.is(ACC_STATIC)
         && (method.node().name + method.node().desc).equals("finalize()V")) {
@@ -109,16 +115,33 @@ final class LibraryCheck {
   private void check(Site site) {
     AbstractInsnNode instruction = site.instruction();
     Call call = Call.of(instruction);
-    if (call != null) {
+    if (References.missingFrom(instruction, hierarchy) instanceof String missing) {
+      findings.code(
+          Rule.UNSUPPORTED_LIBRARY,
+          List.of(site),
+          Names.qualified(missing) + " cannot be found",
+          MISSING);
+    } else if (classUsedBy(instruction) instanceof String used
+        && discoveries.failureOf(used, hierarchy) instanceof String why) {
+      findings.code(
+          Rule.UNSUPPORTED_LIBRARY,
+          List.of(site),
+          Names.simple(used) + " cannot be initialised: " + why,
+          "Do without this class, or use it in the client.");
+    } else if (call != null) {
       checkCall(site, call);
     } else if (instruction instanceof FieldInsnNode access) {
       Field field = hierarchy.resolve(access);
       String owner = field == null ? access.owner : field.owner().name;
-      if (!application.contains(owner)) {
+      if (field == null) {
+        findings.code(
+            Rule.UNSUPPORTED_LIBRARY,
+            List.of(site),
+            Names.simple(owner) + "." + access.name + " cannot be found",
+            MISSING);
+      } else if (!application.contains(owner)) {
         report(site, verdictOn(List.of(owner), access.name, ""), owner, access.name);
       }
-    } else if (instruction.getOpcode() == MONITORENTER) {
-      findings.code(Rule.THREADS, site, "a synchronized block takes a lock");
     } else if (instruction instanceof InvokeDynamicInsnNode dynamic
         && !BOOTSTRAPS_OF_JAVAC.contains(dynamic.bsm.getOwner())) {
       findings.code(Rule.REFLECTION, site, "this call is linked at run time");
@@ -127,6 +150,24 @@ final class LibraryCheck {
     } else if (instruction instanceof LdcInsnNode constant) {
       checkClassLiteral(site, constant.cst);
     }
+  }
+
+  /** The class that the instruction would initialise, or null. */
+  private String classUsedBy(AbstractInsnNode instruction) {
+    if (Call.of(instruction) instanceof Call call
+        && (call.opcode() == INVOKESTATIC || call.name().equals("<init>"))) {
+      return call.resolve(hierarchy) instanceof Method target ? target.owner().name : call.owner();
+    }
+    return switch (instruction) {
+      case TypeInsnNode type when type.getOpcode() == NEW -> type.desc;
+      case FieldInsnNode access when access.getOpcode() <= PUTSTATIC ->
+          hierarchy.resolve(access) instanceof Field field ? field.owner().name : access.owner;
+      case LdcInsnNode constant
+          when constant.cst instanceof Type type
+              && hierarchy.isSubtype(type.getInternalName(), "java/lang/Enum") ->
+          type.getInternalName();
+      default -> null;
+    };
   }
 
   private void checkClassLiteral(Site site, Object constant) {
@@ -157,8 +198,10 @@ final class LibraryCheck {
       return new Verdict(null, "");
     }
     if (target == null && !call.owner().startsWith("java/lang/invoke/")) {
-      String fix = "Compile against Java 25 or earlier, and put its library's classes in the app.";
-      return new Verdict(Rule.UNSUPPORTED_LIBRARY, fix);
+      boolean isSubstitute = call.owner().startsWith(Substitutes.PACKAGE);
+      return new Verdict(
+          Rule.UNSUPPORTED_LIBRARY,
+          isSubstitute ? "Use one of the class's more common methods." : MISSING);
     }
     String declaring = target == null ? call.owner() : target.owner().name;
     if (hierarchy.isSubtype(declaring, "java/lang/Throwable") && !declaring.startsWith("baton/")) {
@@ -187,8 +230,13 @@ final class LibraryCheck {
           case REFLECTION -> " is reflection";
           case IDENTITY -> " depends on an object's identity hash";
           case ENVIRONMENT -> " depends on the machine that it runs on";
-          default -> hierarchy.find(owner) == null ? " cannot be found" : " is not supported";
+          default -> verdict.fix().equals(MISSING) ? " cannot be found" : " is not supported";
         };
-    findings.code(verdict.rule(), List.of(site), name + what, verdict.fix());
+    if (site.instruction() instanceof MethodInsnNode call
+        && WHILE_LOADING.find(List.of(owner), member, call.desc).isPresent()) {
+      findings.unlessLoading(verdict.rule(), site, name + what, verdict.fix());
+    } else {
+      findings.code(verdict.rule(), List.of(site), name + what, verdict.fix());
+    }
   }
 }

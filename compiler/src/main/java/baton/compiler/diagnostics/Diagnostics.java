@@ -14,6 +14,16 @@ public final class Diagnostics {
               .thenComparing(Diagnostic::rule)
               .thenComparing(error -> error.location().within()));
 
+  private final SortedSet<Warning> warnings = new TreeSet<>();
+
+  public void add(Warning warning) {
+    warnings.add(warning);
+  }
+
+  public List<Warning> warnings() {
+    return List.copyOf(warnings);
+  }
+
   public void add(Diagnostic error) {
     errors.add(error);
   }

@@ -41,7 +41,7 @@ public final class StepsClass {
     List<Method> workflows = application.workflows();
     ProgramIndex index =
         new ProgramIndex(
-            application.classes().stream()
+            application.classesInOrderOfUse().stream()
                 .filter(type -> !type.name.startsWith(Names.PACKAGE))
                 .filter(type -> !type.superName.equals(Type.getInternalName(Frame.class)))
                 .map(StepsClass::binaryName)

@@ -1,6 +1,14 @@
 package baton.compiler.jdk;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.AASTORE;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.POP;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
@@ -8,6 +16,7 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Types;
+import baton.steps.jar.Loading;
 import baton.steps.jdk.Collecting;
 import baton.steps.jdk.Composing;
 import baton.steps.jdk.Defaults;
@@ -142,7 +151,8 @@ public final class RedirectCalls {
             Defaults.class,
             RawBits.class,
             Exceptions.class,
-            Views.class)
+            Views.class,
+            Loading.class)
         .flatMap(type -> Arrays.stream(type.getMethods()))
         .filter(method -> method.isAnnotationPresent(Replaces.class))
         .sorted(Comparator.comparing(Object::toString))

@@ -1,6 +1,7 @@
 package baton.conformance.corpus;
 
 import baton.compiler.application.ApplicationReader;
+import baton.compiler.application.ClassPath;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -25,7 +26,9 @@ public record Draft(
     Map<String, String> sources = new TreeMap<>();
     drafts.forEach(draft -> sources.putAll(draft.sources()));
     SortedMap<String, byte[]> classFiles = ApplicationReader.fromSources(sources).originalBytes();
-    return drafts.stream().map(draft -> new Subject(draft, draft.ownAmong(classFiles))).toList();
+    return drafts.stream()
+        .map(draft -> new Subject(draft, ClassPath.of(draft.ownAmong(classFiles))))
+        .toList();
   }
 
   /** Complete source files, by their paths. */

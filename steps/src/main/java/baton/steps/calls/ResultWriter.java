@@ -2,6 +2,7 @@ package baton.steps.calls;
 
 import baton.Entity;
 import baton.steps.codec.Sizes;
+import baton.steps.jdk.Defaults;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.net.URI;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 
@@ -211,7 +213,7 @@ final class ResultWriter implements Components.Sink {
       case CharSequence _, Currency _, Locale _, URI _, Charset _, Pattern _, MathContext _ -> true;
       case ChronoLocalDate _, WeekFields _, ValueRange _, Date _, AtomicBoolean _ -> true;
       case IntSummaryStatistics _, LongSummaryStatistics _, DoubleSummaryStatistics _ -> true;
-      default -> false;
+      default -> Defaults.nameForPeople(value.getClass()).equals(AtomicBoolean.class.getName());
     };
   }
 

@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.steps.EntityType;
+import baton.steps.jdk.Defaults;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -41,7 +42,7 @@ final class Shapes {
   }
 
   boolean isApplicationClass(Class<?> type) {
-    return type != null && applicationClasses.contains(type);
+    return type != null && applicationClasses.contains(type) && !Defaults.isSubstitute(type);
   }
 
   /** The concrete entity class of that simple name, or null. */

@@ -73,7 +73,7 @@ final class Constants {
   private static List<Field> staticsOf(Class<?> type) {
     return Arrays.stream(type.getDeclaredFields())
         .filter(field -> Modifier.isStatic(field.getModifiers()))
-        .filter(field -> !field.isSynthetic() && !field.getType().isPrimitive())
+        .filter(field -> StoredClasses.isVisible(field) && !field.getType().isPrimitive())
         .sorted(Comparator.comparing(Field::getName))
         .toList();
   }

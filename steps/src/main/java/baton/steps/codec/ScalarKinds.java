@@ -23,6 +23,7 @@ import java.time.ZonedDateTime;
 import java.time.temporal.ValueRange;
 import java.time.temporal.WeekFields;
 import java.util.Currency;
+import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -41,6 +42,7 @@ final class ScalarKinds {
           Float.class,
           Double.class,
           UUID.class,
+          Date.class,
           Instant.class,
           Duration.class,
           LocalDate.class,
@@ -80,6 +82,11 @@ final class ScalarKinds {
     addText(kinds, 36, ZoneId.of("UTC").getClass(), ZoneId::of);
     addText(kinds, 37, MathContext.class, MathContext::new);
     addText(kinds, 38, Currency.class, Currency::getInstance);
+    kinds.<Date>add(
+        45,
+        Date.class,
+        (out, date) -> out.writeLong(date.getTime()),
+        in -> new Date(in.readLong()));
     kinds.<Locale>add(39, Locale.class, ScalarKinds::writeLocale, ScalarKinds::readLocale);
     kinds.<Object>add(
         41, Class.class, (out, type) -> out.writeClass((Class<?>) type), ValueReader::readClass);

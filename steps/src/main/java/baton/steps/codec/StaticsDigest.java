@@ -44,7 +44,11 @@ public final class StaticsDigest implements Walk {
     for (Field member :
         fieldsByClass.computeIfAbsent(
             own.getClass(), type -> List.copyOf(StoredClasses.fieldsOf(type).values()))) {
-      writer.writeValue(StoredClasses.read(member, own));
+      // Filling a cache changes nothing that can be seen.
+      writer.writeValue(
+          member.isSynthetic() && !member.getName().contains("$")
+              ? null
+              : StoredClasses.read(member, own));
     }
   }
 

@@ -63,6 +63,11 @@ public final class StoredClasses {
     return fields;
   }
 
+  /** Whether code can get at what a static holds. A compiler keeps its own arrays to itself. */
+  public static boolean isVisible(Field field) {
+    return !field.isSynthetic() || !field.getType().isArray();
+  }
+
   public static List<String> oldNames(Renamed annotation) {
     return annotation == null ? List.of() : List.of(annotation.value());
   }

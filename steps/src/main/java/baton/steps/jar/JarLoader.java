@@ -3,6 +3,7 @@ package baton.steps.jar;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -11,7 +12,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /** Loads classes from a jar in memory, in preference to uncompiled ones on the class path. */
-public final class JarLoader extends ClassLoader {
+public final class JarLoader extends ResourceLoader {
   public static final String NAME = "baton-program";
 
   /** A few megabytes of jar can unpack to gigabytes. */
@@ -55,6 +56,11 @@ public final class JarLoader extends ClassLoader {
 
   Set<String> entryNames() {
     return entries.keySet();
+  }
+
+  @Override
+  protected List<byte[]> contentsOf(String name) {
+    return Loading.resources(name, this);
   }
 
   @Override

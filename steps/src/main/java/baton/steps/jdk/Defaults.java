@@ -11,7 +11,14 @@ import java.util.Locale;
 public final class Defaults {
   private static final Locale LOCALE = Locale.US;
 
+  /** The package of the classes that the compiler copies into an application in the JDK's place. */
+  private static final String SUBSTITUTES = "baton.library.";
+
   private Defaults() {}
+
+  public static boolean isSubstitute(Class<?> type) {
+    return type.getName().startsWith(SUBSTITUTES);
+  }
 
   @Replaces(Locale.class)
   public static Locale getDefault() {
@@ -82,7 +89,7 @@ public final class Defaults {
 
   @Replaces(Class.class)
   public static String getPackageName(Class<?> type) {
-    return type.getPackageName().equals("baton.steps.util")
+    return type.getPackageName().matches("baton\\.(steps\\.util|library)")
         ? asInTheJdk(type.getTypeName()).replaceFirst("\\.[^.]*$", "")
         : type.getPackageName();
   }
@@ -119,7 +126,10 @@ public final class Defaults {
 
   /** A stand-in goes by the name of the class that it stands in for. */
   private static String asInTheJdk(String name) {
-    return name.replace("baton.steps.util.StringBuilder", "java.lang.StringBuilder")
+    return name.replace(SUBSTITUTES + "Atomic", "java.util.concurrent.atomic.Atomic")
+        .replace(SUBSTITUTES + "Reentrant", "java.util.concurrent.locks.Reentrant")
+        .replace(SUBSTITUTES + "Co", "java.util.concurrent.Co")
+        .replace("baton.steps.util.StringBuilder", "java.lang.StringBuilder")
         .replace("baton.steps.util.", "java.util.");
   }
 }

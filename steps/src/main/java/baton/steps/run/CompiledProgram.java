@@ -13,6 +13,7 @@ import baton.steps.codec.Dictionary;
 import baton.steps.codec.KindTable;
 import baton.steps.codec.RetiredFields;
 import baton.steps.jar.JarLoader;
+import baton.steps.jar.Loading;
 import baton.steps.jar.ProgramIndex;
 import baton.steps.meter.Meter;
 import java.lang.invoke.MethodType;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** A loaded jar. Nothing in it changes after loading, but for the note of what it has stored. */
 final class CompiledProgram implements Program {
@@ -51,7 +53,8 @@ final class CompiledProgram implements Program {
     entityTypes = index.entities().stream().<EntityType>map(this::addEntityType).toList();
     Context outer = Context.install(new Execution(this, null));
     try {
-      List<Class<?>> classes = index.classes().stream().<Class<?>>map(this::initialise).toList();
+      List<Class<?>> classes =
+          Loading.of(loader, () -> InitialiserWatch.initialise(index.classes(), this::initialise));
       RetiredFields retired = RetiredFields.fromBytes(loader.entry(RetiredFields.RESOURCE));
       Dictionary dictionary = Dictionary.fromBytes(loader.entry(Dictionary.RESOURCE));
       kinds = new KindTable(classes, entityTypes, retired, dictionary);
@@ -138,6 +141,18 @@ final class CompiledProgram implements Program {
   @Override
   public BitSet storedKinds() {
     return kinds.storedNumbers();
+  }
+
+  @Override
+  public <T> T inspect(Supplier<T> work) {
+    Execution execution = new Execution(this, null);
+    execution.values.open(kinds);
+    Context outer = Context.install(execution);
+    try {
+      return work.get();
+    } finally {
+      Context.install(outer);
+    }
   }
 
   @Override

@@ -56,6 +56,9 @@ public final class Execution extends Context {
 
   long callCount;
 
+  /** How often this visit has read the request, or called the running entity. */
+  int localInputs;
+
   final byte[] jsonScratch = new byte[1024];
 
   private final List<Object> gathered = new ArrayList<>();
@@ -83,6 +86,7 @@ public final class Execution extends Context {
   void beginVisit(Facts facts) {
     values.beginVisit(facts);
     references.clear();
+    localInputs = 0;
     depth = 0;
     suspended = false;
     firstPushed = null;
@@ -118,6 +122,7 @@ public final class Execution extends Context {
 
   /** Whether a call on this reference is the running entity's call to itself. */
   public boolean isInside(CompiledEntity target) {
+    localInputs++;
     return cell != null
         && cell.type.number() == target.batonTypeNumber
         && cell.key.equals(target.key());

@@ -1,6 +1,6 @@
 package baton.steps.run;
 
-import baton.steps.Program;
+import baton.steps.Context;
 import baton.steps.codec.Captures;
 import baton.steps.codec.KindTable;
 import baton.steps.codec.StaticContents;
@@ -17,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Sees which static initialiser changes which static. Each says when it begins and ends, and
@@ -26,12 +28,16 @@ import java.util.Set;
  */
 public final class InitialiserWatch {
   /** One class's initialiser changed a static of another, or what it holds. Names are binary. */
-  public record Change(String writer, String owner, String field) {}
+  public record Change(String writer, String owner, String field, boolean isDuringOwners) {}
 
   /** A static, or an enum constant's field, holds something of that class, which is not tracked. */
   public record Mutable(String owner, String field, String className) {}
 
-  public record Report(Set<Change> changes, List<Mutable> mutables) {}
+  /** The class is the innermost whose initialiser was running. */
+  public record Failure(String className, Throwable thrown) {}
+
+  /** If anything failed, the rest is incomplete. */
+  public record Report(List<Failure> failures, Set<Change> changes, List<Mutable> mutables) {}
 
   private static final ScopedValue<InitialiserWatch> CURRENT = ScopedValue.newInstance();
 
@@ -40,20 +46,57 @@ public final class InitialiserWatch {
   private final Map<Field, ByteBuffer> digests = new LinkedHashMap<>();
   private final Set<Change> changes = new LinkedHashSet<>();
 
+  private final List<Failure> failures = new ArrayList<>();
+
   private InitialiserWatch() {}
 
-  /**
-   * Loads the jar.
-   *
-   * @throws IllegalArgumentException if it cannot be loaded
-   */
+  /** Loads the jar. */
   public static Report watch(byte[] jar) {
     InitialiserWatch watch = new InitialiserWatch();
-    return Captures.recording(
-        () -> {
-          Program program = ScopedValue.where(CURRENT, watch).call(() -> Programs.load(jar));
-          return new Report(watch.changes, watch.mutables(((CompiledProgram) program).kinds()));
-        });
+    return Captures.recording(() -> ScopedValue.where(CURRENT, watch).call(() -> watch.load(jar)));
+  }
+
+  private Report load(byte[] jar) {
+    try {
+      return new Report(
+          failures, changes, mutables(((CompiledProgram) Programs.load(jar)).kinds()));
+    } catch (IllegalArgumentException cannotBeLoaded) {
+      if (failures.isEmpty()) {
+        throw cannotBeLoaded;
+      }
+      return new Report(failures, Set.of(), List.of());
+    }
+  }
+
+  /**
+   * A worker stops at the first class that fails. The compiler goes on, to find them all at once.
+   */
+  static List<Class<?>> initialise(List<String> names, Function<String, Class<?>> initialiser) {
+    List<Class<?>> classes = new ArrayList<>();
+    for (String name : names) {
+      try {
+        classes.add(initialiser.apply(name));
+      } catch (IllegalArgumentException failure) {
+        if (!CURRENT.isBound()) {
+          throw failure;
+        }
+        CURRENT.get().failed(name, failure.getCause());
+      }
+    }
+    if (classes.size() < names.size()) {
+      throw new IllegalArgumentException("A static initialiser has failed.");
+    }
+    return classes;
+  }
+
+  private void failed(String name, Throwable thrown) {
+    Throwable reason =
+        Objects.requireNonNullElse(
+            Context.current().meter.pending(),
+            thrown instanceof ExceptionInInitializerError ? thrown.getCause() : thrown);
+    failures.add(new Failure(running.isEmpty() ? name : running.peek().getName(), reason));
+    digests.keySet().removeIf(field -> running.contains(field.getDeclaringClass()));
+    running.clear();
   }
 
   private List<Mutable> mutables(KindTable kinds) {
@@ -97,7 +140,7 @@ public final class InitialiserWatch {
   private void add(Class<?> type) {
     running.push(type);
     for (Field field : type.getDeclaredFields()) {
-      if (Modifier.isStatic(field.getModifiers()) && !field.isSynthetic()) {
+      if (Modifier.isStatic(field.getModifiers()) && StoredClasses.isVisible(field)) {
         digests.put(field, digest.of(field));
       }
     }
@@ -118,7 +161,12 @@ public final class InitialiserWatch {
 
   private void note(String owner, String field) {
     if (running.peek() instanceof Class<?> writer && !writer.getName().equals(owner)) {
-      changes.add(new Change(writer.getName(), owner, field));
+      changes.add(
+          new Change(
+              writer.getName(),
+              owner,
+              field,
+              running.stream().anyMatch(type -> type.getName().equals(owner))));
     }
   }
 }

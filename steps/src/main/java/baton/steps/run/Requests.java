@@ -12,21 +12,27 @@ public final class Requests {
 
     @Override
     public long nextLong() {
-      return Execution.current().transaction.nextRandom();
+      return transaction().nextRandom();
     }
   }
 
   private Requests() {}
 
   public static String id() {
-    return Objects.requireNonNull(Execution.current().transaction.requestId, "no request runs");
+    return Objects.requireNonNull(transaction().requestId, "no request runs");
   }
 
   public static Instant time() {
-    return Instant.ofEpochMilli(Execution.current().transaction.facts.timeMillis());
+    return Instant.ofEpochMilli(transaction().facts.timeMillis());
   }
 
   public static RandomGenerator random() {
     return Generator.INSTANCE;
+  }
+
+  private static Transaction transaction() {
+    Execution execution = Execution.current();
+    execution.localInputs++;
+    return execution.transaction;
   }
 }

@@ -12,6 +12,7 @@ import baton.steps.util.TrackedMap;
 import baton.steps.util.Views;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,10 @@ public final class Identity {
    * have no identity that Java promises, so equal ones count as the same.
    */
   public static boolean same(Object first, Object second) {
-    if (first instanceof BigDecimal || first instanceof BigInteger || first instanceof UUID) {
+    if (first instanceof BigDecimal
+        || first instanceof BigInteger
+        || first instanceof UUID
+        || first instanceof Date) {
       return refuseIfEqual(first, second);
     }
     if (first == second) {
@@ -109,7 +113,10 @@ public final class Identity {
   }
 
   private static boolean samePart(Object first, Object second) {
-    return first instanceof Number || first instanceof UUID || first instanceof Record
+    return first instanceof Number
+            || first instanceof UUID
+            || first instanceof Date
+            || first instanceof Record
         ? first.equals(second)
         : same(first, second);
   }

@@ -15,6 +15,7 @@ import baton.steps.codec.ValueWriter;
 import baton.steps.codec.Walk;
 import baton.steps.journal.Additions;
 import baton.steps.journal.Journal;
+import baton.steps.journal.Marks;
 import java.util.function.Consumer;
 
 /**
@@ -98,6 +99,26 @@ public final class Values {
   /** What the caller gets for a result or an exception. Crossing that again changes nothing. */
   public Object crossResult(Object result, Entity sender) {
     return passesFree(result) ? result : cross(new Object[] {result}, sender, true)[0];
+  }
+
+  /**
+   * Freezes for good all that the value holds and is not frozen yet, under names made from this.
+   */
+  public void freezeNew(Object value, long name) {
+    int[] count = {0};
+    Walk freezing =
+        (part, _) -> {
+          boolean isNew = !Marks.isFrozen(Marks.of(part));
+          if (isNew) {
+            journal.freeze(part, Marks.name(name, count[0]++));
+          }
+          return isNew;
+        };
+    try {
+      new ValueWriter(kinds).begin(new ByteWriter(), freezing, Long.MAX_VALUE).writeValue(value);
+    } catch (Unencodable problem) {
+      throw abort(problem, "a shared object would cache");
+    }
   }
 
   /** Whether the value may be copied into a message with no one able to tell. */

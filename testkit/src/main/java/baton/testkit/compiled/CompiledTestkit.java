@@ -74,7 +74,9 @@ public final class CompiledTestkit extends Testkit {
     for (Map.Entry<Name, byte[]> stored : cluster.stored().entrySet()) {
       String text = textOfStored.get(stored.getValue());
       if (text == null) {
-        text = StateText.of(cluster.worker(0).decode(stored.getKey(), stored.getValue()));
+        text =
+            program.inspect(
+                () -> StateText.of(cluster.worker(0).decode(stored.getKey(), stored.getValue())));
       }
       texts.put(stored.getValue(), text);
       state.put(stored.getKey().toString(), text);

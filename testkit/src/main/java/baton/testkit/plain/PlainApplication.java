@@ -16,12 +16,14 @@ public final class PlainApplication {
   private final Map<String, Method> workflows = new HashMap<>();
 
   public PlainApplication(Application application) {
-    ClassLoader loader = new WatchingLoader(application.originalBytes());
-    for (String name : application.originalBytes().keySet()) {
+    ClassLoader loader = new WatchingLoader(application.classPath());
+    for (String name : application.classPath().own()) {
       try {
         add(loader.loadClass(name.replace('/', '.')));
       } catch (ClassNotFoundException e) {
         throw new IllegalStateException(e);
+      } catch (NoClassDefFoundError unusable) {
+        // A class that no workflow uses may need a library that is not there.
       }
     }
   }

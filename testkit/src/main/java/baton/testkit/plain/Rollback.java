@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Saves all that an entity can reach when a transaction first uses it, and can put it back in
@@ -96,6 +97,7 @@ public final class Rollback implements AutoCloseable {
       case AtomicInteger number -> saveNumber(number, number.get());
       case AtomicLong number -> saveNumber(number, number.get());
       case AtomicBoolean flag -> saveFlag(flag, flag.get());
+      case AtomicReference<?> reference -> saveReference(reference);
       default -> {}
     }
   }
@@ -203,6 +205,12 @@ public final class Rollback implements AutoCloseable {
 
   private void saveNumber(AtomicLong number, long before) {
     objectRestorers.add(() -> number.set(before));
+  }
+
+  private <V> void saveReference(AtomicReference<V> reference) {
+    V before = reference.get();
+    reach(before);
+    objectRestorers.add(() -> reference.set(before));
   }
 
   private void saveFlag(AtomicBoolean flag, boolean before) {

@@ -1,23 +1,37 @@
 package baton.testkit.plain;
 
 import baton.Entity;
+import baton.compiler.application.CacheFields;
+import baton.compiler.application.ClassPath;
+import baton.steps.jar.ResourceLoader;
+import java.util.List;
 import java.util.Map;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.FieldVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Loads an application with a call to {@link Rollback#using} before each use of an entity's field.
  */
-final class WatchingLoader extends ClassLoader {
+final class WatchingLoader extends ResourceLoader {
   private final Map<String, byte[]> classFiles;
 
-  WatchingLoader(Map<String, byte[]> classFilesByInternalName) {
-    super(WatchingLoader.class.getClassLoader());
-    this.classFiles = classFilesByInternalName;
+  private final ClassPath classPath;
+
+  WatchingLoader(ClassPath classPath) {
+    super("plain", WatchingLoader.class.getClassLoader());
+    this.classPath = classPath;
+    this.classFiles = classPath.classFiles();
+  }
+
+  @Override
+  protected List<byte[]> contentsOf(String name) {
+    return classPath.resources().apply(name);
   }
 
   /** Looks here first, since a test usually has the application on its class path too. */
@@ -38,9 +52,27 @@ final class WatchingLoader extends ClassLoader {
 
   private byte[] watch(byte[] original) {
     ClassReader reader = new ClassReader(original);
+    ClassNode type = new ClassNode();
+    reader.accept(type, ClassReader.SKIP_FRAMES);
+    List<String> caches =
+        CacheFields.of(type, classPath.own().contains(type.name)).stream()
+            .map(field -> field.name)
+            .toList();
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     reader.accept(
         new ClassVisitor(Opcodes.ASM9, writer) {
+          /** A cache is no part of a reply or of the state, and both leave out synthetic fields. */
+          @Override
+          public FieldVisitor visitField(
+              int access, String name, String descriptor, String signature, Object value) {
+            return super.visitField(
+                access | (caches.contains(name) ? Opcodes.ACC_SYNTHETIC : 0),
+                name,
+                descriptor,
+                signature,
+                value);
+          }
+
           @Override
           public MethodVisitor visitMethod(
               int access, String name, String descriptor, String signature, String[] exceptions) {

@@ -38,14 +38,16 @@ public final class Fields {
   }
 
   public static boolean isJdk(Object value) {
-    return value.getClass().getModule().isNamed();
+    return value.getClass().getModule().isNamed()
+        || value.getClass().getName().startsWith("baton.library.");
   }
 
   /** Baton's own classes count as the JDK's do: compiled code uses them in the JDK's place. */
   static boolean isApplication(Class<?> type) {
     return !type.getModule().isNamed()
         && type != Entity.class
-        && !type.getName().startsWith("baton.steps.");
+        && !type.getName().startsWith("baton.steps.")
+        && !type.getName().startsWith("baton.library.");
   }
 
   /** An application's own collection, built on an abstract class or none, is just its fields. */
@@ -63,6 +65,16 @@ public final class Fields {
     try {
       return field.get(owner);
     } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static Object readNamed(String name, Object owner) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return read(field, owner);
+    } catch (NoSuchFieldException e) {
       throw new IllegalStateException(e);
     }
   }

@@ -16,6 +16,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Consumer;
 
 /**
@@ -69,6 +72,13 @@ public final class StateText {
           text.append(constant.getDeclaringClass().getSimpleName())
               .append('.')
               .append(constant.name());
+      case Lock _, ReadWriteLock _ -> text.append("lock");
+      case Object logger
+          when logger
+              .getClass()
+              .getName()
+              .matches("(java|jdk|sun|org\\.slf4j|baton)\\..*Logger\\w*") ->
+          text.append("logger");
       case Number number when Fields.isJdk(number) ->
           text.append(number).append(':').append(number.getClass().getSimpleName());
       default -> {
@@ -111,6 +121,9 @@ public final class StateText {
       case Map<?, ?> map -> listed("map", map.entrySet(), map instanceof SortedMap, this::entry);
       case Map.Entry<?, ?> entry -> entry(entry);
       case Comparator<?> _ -> text.append("lambda");
+      case AtomicReference<?> reference -> value(reference.get());
+      case Object compiled when compiled.getClass().getSimpleName().equals("AtomicReference") ->
+          value(Fields.readNamed("value", compiled));
       default -> text.append('<').append(value).append('>');
     }
   }

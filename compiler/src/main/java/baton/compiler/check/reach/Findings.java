@@ -7,22 +7,24 @@ import baton.compiler.diagnostics.Diagnostic;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Location;
 import baton.compiler.diagnostics.Rule;
+import baton.compiler.diagnostics.Warning;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
-/** Turns what the checks find into errors, with the calls that lead there. */
+/** Turns what the checks find into errors, with the calls that lead there, or else into aborts. */
 public final class Findings {
+  private final Application application;
   private final Locations locations;
   private final Reach reach;
   private final Diagnostics diagnostics;
-  private final Set<Method> refusedButUnreachable = new HashSet<>();
+  private final Aborts aborts;
 
-  public Findings(Application application, Reach reach, Diagnostics diagnostics) {
+  public Findings(Application application, Reach reach, Diagnostics diagnostics, Aborts aborts) {
+    this.application = application;
     this.locations = new Locations(application);
     this.reach = reach;
     this.diagnostics = diagnostics;
+    this.aborts = aborts;
   }
 
   public Locations locations() {
@@ -40,6 +42,10 @@ public final class Findings {
     diagnostics.error(rule, location, what);
   }
 
+  public void warn(Rule rule, Site site, String what) {
+    diagnostics.add(new Warning(rule, locate(site), what));
+  }
+
   public void code(Rule rule, Site site, String what) {
     code(rule, List.of(site), what, rule.fix());
   }
@@ -47,19 +53,28 @@ public final class Findings {
   /** {@code path} has the offending instruction, then the calls that make it so, nearest first. */
   public void code(Rule rule, List<Site> path, String what, String fix) {
     Method outermost = path.getLast().method();
-    if (!reach.contains(outermost)) {
-      refusedButUnreachable.add(outermost);
-      return;
+    if (reach.isChecked(outermost)) {
+      List<Site> sites =
+          new ArrayList<>(
+              path.stream()
+                  .dropWhile(site -> application.isDependency(site.method().owner()))
+                  .toList());
+      sites.addAll(reach.callersOf(outermost, rule == Rule.STATIC_INITIALISER));
+      diagnostics.add(
+          new Diagnostic(rule, locate(sites.getFirst()), what)
+              .withFix(fix)
+              .withChain(sites.stream().skip(1).map(this::locate).toList()));
+    } else if (reach.contains(outermost)) {
+      aborts.add(path.getLast(), rule, what, false);
     }
-    List<Site> callers = new ArrayList<>(path.subList(1, path.size()));
-    callers.addAll(reach.callersOf(outermost, rule == Rule.STATIC_INITIALISER));
-    diagnostics.add(
-        new Diagnostic(rule, locate(path.getFirst()), what)
-            .withFix(fix)
-            .withChain(callers.stream().map(this::locate).toList()));
   }
 
-  public Set<Method> refusedButUnreachable() {
-    return refusedButUnreachable;
+  /** The same, for an instruction that a dependency may still run from a static initialiser. */
+  public void unlessLoading(Rule rule, Site site, String what, String fix) {
+    if (reach.isChecked(site.method())) {
+      code(rule, List.of(site), what, fix);
+    } else {
+      aborts.add(site, rule, what, true);
+    }
   }
 }

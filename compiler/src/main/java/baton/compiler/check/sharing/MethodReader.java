@@ -1,5 +1,13 @@
 package baton.compiler.check.sharing;
 
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
@@ -138,7 +146,7 @@ final class MethodReader extends BasicInterpreter {
     }
     if (instruction instanceof FieldInsnNode access && hierarchy.resolve(access) != null) {
       Member member = new Member(Reference.originOf(first), hierarchy.resolve(access));
-      if (!hierarchy.isEntity(member.field().owner().name)) {
+      if (!hierarchy.isEntity(member.field().owner().name) && !member.field().is(ACC_SYNTHETIC)) {
         changes.change(state, member.parent(), null, List.of(site(instruction)));
       }
       if (second instanceof Reference) {

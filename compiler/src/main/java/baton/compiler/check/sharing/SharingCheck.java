@@ -3,6 +3,7 @@ package baton.compiler.check.sharing;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.Call;
 import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Reach;
@@ -31,13 +32,16 @@ public final class SharingCheck {
   }
 
   public void run() {
-    application.methods().stream().filter(reach::contains).forEach(this::summaryOf);
+    application.methods().stream().filter(reach::isChecked).forEach(this::summaryOf);
     violations.report();
   }
 
   /** Empty while the method is being read, so recursion teaches nothing. */
   Optional<Summary> summaryOf(Method method) {
-    if (!summaries.containsKey(method) && depth < DEEPEST_CALL_CHAIN) {
+    // What a dependency changes is left to the barriers, since it may only be filling a cache.
+    boolean isRead =
+        reach.isChecked(method) || method.owner().name.startsWith(Substitutes.PACKAGE + "Atomic");
+    if (isRead && !summaries.containsKey(method) && depth < DEEPEST_CALL_CHAIN) {
       summaries.put(method, Optional.empty());
       if (method.node().instructions.size() > 0) {
         depth++;

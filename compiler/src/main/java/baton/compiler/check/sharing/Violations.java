@@ -105,7 +105,7 @@ final class Violations {
         .filter(change -> mayChange(change.target()))
         .forEach(change -> writes.check(change.constant(), change.path()));
     for (Violation violation : violations) {
-      if (mayChange(violation.target())) {
+      if (mayChange(violation.target()) && reach.isChecked(violation.path().getLast().method())) {
         findings.code(violation.rule(), violation.path(), violation.what(), violation.fix());
       }
     }

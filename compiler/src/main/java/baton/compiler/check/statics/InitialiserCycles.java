@@ -1,6 +1,13 @@
 package baton.compiler.check.statics;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
@@ -13,7 +20,20 @@ import baton.compiler.check.reach.Site;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Rule;
 import java.util.*;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.objectweb.asm.tree.*;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Refuses static initialisers that need each other's fields. In plain Java, what they see depends
@@ -22,11 +42,14 @@ import org.objectweb.asm.tree.*;
 public final class InitialiserCycles {
   private final Application application;
   private final Hierarchy hierarchy;
+  private final Reach reach;
   private final Findings findings;
   private final Initialisers initialisers;
   private final Map<ClassNode, Set<ClassNode>> started = new HashMap<>();
 
-  public InitialiserCycles(Application application, Initialisers initialisers, Findings findings) {
+  public InitialiserCycles(
+      Application application, Initialisers initialisers, Reach reach, Findings findings) {
+    this.reach = reach;
     this.initialisers = initialisers;
     this.application = application;
     this.hierarchy = application.hierarchy();
@@ -36,8 +59,12 @@ public final class InitialiserCycles {
   public void run() {
     Set<Site> reported = new HashSet<>();
     for (ClassNode type : application.classes()) {
-      for (Site site : initialisers.sitesOf(type)) {
-        if (site.instruction().getOpcode() == GETSTATIC
+      // A library must work whichever of its classes is used first, so its cycles are its own
+      // affair.
+      for (Site site :
+          application.isDependency(type) ? List.<Site>of() : initialisers.sitesOf(type)) {
+        if (reach.isChecked(site.method())
+            && site.instruction().getOpcode() == GETSTATIC
             && fieldOf(site.instruction()) instanceof Field field
             && field.owner() != type
             && mayStart(field.owner(), type)

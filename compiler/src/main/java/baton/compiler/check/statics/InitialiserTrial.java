@@ -2,27 +2,31 @@ package baton.compiler.check.statics;
 
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.RETURN;
 
+import baton.Abort;
 import baton.compiler.application.Application;
+import baton.compiler.application.ClassPath;
 import baton.compiler.application.Field;
-import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
-import baton.compiler.check.reach.Findings;
-import baton.compiler.check.reach.Reach;
-import baton.compiler.check.reach.Site;
+import baton.compiler.check.reach.Discoveries;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.Names;
 import baton.compiler.code.Types;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.compiler.diagnostics.Diagnostics;
+import baton.compiler.diagnostics.Location;
 import baton.compiler.diagnostics.Rule;
+import baton.steps.jar.JarLoader;
+import baton.steps.jar.Loading;
 import baton.steps.run.InitialiserWatch;
-import baton.steps.run.InitialiserWatch.Change;
+import baton.steps.run.InitialiserWatch.Failure;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -48,62 +52,86 @@ public final class InitialiserTrial {
   }
 
   /**
-   * Throws {@code CompileFailed} if an initialiser fails, if the initialisers depend on their
-   * order, or if they leave something in a static that requests could change.
+   * Adds what it sees to the discoveries, and returns the jar with the resources that were read.
+   *
+   * @throws CompileFailed if one of the user's initialisers fails, and no discovery may cure that
    */
-  public static void run(Application compiled, byte[] jar) {
+  public static byte[] run(
+      Application compiled, byte[] jar, Set<String> checkedClasses, Discoveries discoveries) {
     if (compiled.classes().stream().allMatch(type -> Initialisers.of(type) == null)) {
-      return;
+      return jar;
     }
-    InitialiserWatch.Report report;
-    try {
-      report = InitialiserWatch.watch(jar);
-    } catch (IllegalArgumentException cannotBeLoaded) {
-      throw new CompileFailed(cannotBeLoaded.getMessage());
+    int before = discoveries.count();
+    Reads reads = new Reads(compiled.classPath(), discoveries, new TreeMap<>());
+    InitialiserWatch.Report report = Loading.observed(reads, () -> InitialiserWatch.watch(jar));
+    if (discoveries.count() > before) {
+      return jar; // A class that is found by name was missing, so the rest means nothing.
     }
-    if (report.changes().isEmpty() && report.mutables().isEmpty()) {
-      return;
-    }
-    Application application = compiled.original();
-    Hierarchy hierarchy = application.hierarchy();
-    Reach reach = new Reach(application);
-    Diagnostics diagnostics = new Diagnostics();
-    Findings findings = new Findings(application, reach, diagnostics);
-    InitialiserWrites writes =
-        new InitialiserWrites(application, new Initialisers(hierarchy), reach, findings);
-    report.mutables().forEach(mutable -> refuseReads(mutable, application, reach, findings));
-    for (Change change : report.changes()) {
-      ClassNode owner = application.find(change.owner().replace('.', '/'));
-      ClassNode writer = application.find(change.writer().replace('.', '/'));
-      owner.fields.stream()
-          .filter(field -> field.name.equals(change.field()))
-          .forEach(field -> writes.checkSeen(new Field(owner, field), writer));
-    }
-    diagnostics.throwIfAny();
-  }
-
-  /** Its own class's initialiser may use it. So may others, where {@link #reportUses} sees that. */
-  private static void refuseReads(
-      InitialiserWatch.Mutable mutable, Application application, Reach reach, Findings findings) {
-    Hierarchy hierarchy = application.hierarchy();
-    for (Method method : application.methods()) {
-      for (FieldInsnNode access : Instructions.of(method.node(), FieldInsnNode.class)) {
-        if (access.name.equals(mutable.field())
-            && (access.getOpcode() == GETSTATIC || access.getOpcode() == GETFIELD)
-            && hierarchy.resolve(access) instanceof Field field
-            && Names.binary(field.owner().name).equals(mutable.owner())
-            && (reach.duringRequests(method)
-                || (method.owner() != field.owner()
-                    && !StaticsCheck.changesAsItIsUsed(access.desc, hierarchy)))) {
-          String what = "the constant %s (%s) holds a %s, which is not known to be immutable";
-          findings.code(
-              Rule.MUTABLE_STATIC,
-              List.of(new Site(method, access)),
-              what.formatted(field, findings.locations().of(field), mutable.className()),
-              "Make one where it is needed.");
-        }
+    for (Failure failure : report.failures()) {
+      String name = failure.className().replace('.', '/');
+      // One that fails only because another has failed is judged once that one is left out.
+      if (!checkedClasses.contains(name)
+          && !(failure.thrown() instanceof NoClassDefFoundError && discoveries.count() > before)) {
+        discoveries.addFailure(name, reasonOf(failure.thrown()));
       }
     }
+    if (!report.failures().isEmpty() && discoveries.count() == before) {
+      refuse(report.failures().getFirst(), compiled);
+    }
+    report.changes().forEach(discoveries::addChange);
+    report
+        .mutables()
+        .forEach(
+            each ->
+                discoveries.addMutable(
+                    each.owner().replace('.', '/'), each.field(), each.className()));
+    return reads.entries.isEmpty() ? jar : new JarLoader(jar).with(reads.entries);
+  }
+
+  /** Initialisers take no input, so a worker's will ask for exactly what they ask for here. */
+  private record Reads(ClassPath classPath, Discoveries discoveries, Map<String, byte[]> entries)
+      implements Loading.Observer {
+    @Override
+    public List<byte[]> resources(String name) {
+      List<byte[]> files = classPath.resources().apply(name);
+      for (int i = 0; i < files.size(); i++) {
+        entries.put(Loading.entryName(name, i), files.get(i));
+      }
+      return files;
+    }
+
+    @Override
+    public void reflects(String className) {
+      if (classPath.classFiles().containsKey(className.replace('.', '/'))) {
+        discoveries.addReflected(className.replace('.', '/'));
+      }
+    }
+  }
+
+  private static String reasonOf(Throwable thrown) {
+    return thrown instanceof Abort ? thrown.getMessage() : thrown.toString();
+  }
+
+  /** The error is at the innermost of the user's lines. */
+  private static void refuse(Failure failure, Application compiled) {
+    String what = failure.className() + " cannot be initialised: " + reasonOf(failure.thrown());
+    for (StackTraceElement line : failure.thrown().getStackTrace()) {
+      if (compiled.find(line.getClassName().replace('.', '/')) instanceof ClassNode type
+          && !compiled.isDependency(type)
+          && line.getLineNumber() > 0) {
+        String path = Application.sourcePath(type);
+        Location location =
+            new Location(
+                path,
+                line.getLineNumber(),
+                compiled.sourceLine(path, line.getLineNumber()).orElse(""),
+                Names.simple(type.name));
+        Diagnostics diagnostics = new Diagnostics();
+        diagnostics.error(Rule.STATIC_INITIALISER, location, what);
+        diagnostics.throwIfAny();
+      }
+    }
+    throw new CompileFailed(what);
   }
 
   private static boolean hasStatics(ClassNode type) {
@@ -129,6 +157,8 @@ public final class InitialiserTrial {
     List<FieldInsnNode> accesses = Instructions.of(method.node(), FieldInsnNode.class);
     for (FieldInsnNode access : accesses) {
       if (access.getOpcode() == GETSTATIC
+          && access.desc.startsWith("Ljava")
+          && !application.isDependency(method.owner())
           && StaticsCheck.changesAsItIsUsed(access.desc, application.hierarchy())
           && application.hierarchy().resolve(access) instanceof Field field
           && application.contains(field.owner().name)) {

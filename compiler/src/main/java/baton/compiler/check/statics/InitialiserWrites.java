@@ -1,22 +1,28 @@
 package baton.compiler.check.statics;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.Call;
+import baton.compiler.check.reach.Discoveries;
 import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Reach;
 import baton.compiler.check.reach.Site;
 import baton.compiler.code.Instructions;
 import baton.compiler.diagnostics.Rule;
+import baton.steps.run.InitialiserWatch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
 
 /**
  * Refuses a static initialiser that changes another class's static, as a class that registers
@@ -46,7 +52,7 @@ public final class InitialiserWrites {
     for (ClassNode writer : application.classes()) {
       if (writer != field.owner()
           && Initialisers.of(writer) instanceof Method initialiser
-          && reach.contains(initialiser)
+          && reach.isChecked(initialiser)
           && initialisers.sitesOf(writer).contains(path.getLast())) {
         judge(field, initialiser, path);
       }
@@ -54,11 +60,27 @@ public final class InitialiserWrites {
   }
 
   /**
-   * For a change that was seen to happen, at some instruction that the writer's initialiser ran.
+   * For the changes that the trial has seen. A dependency's class that makes one cannot be used,
+   * unless the class that it changes had started it, and so has it done before any use.
    */
-  void checkSeen(Field field, ClassNode writer) {
-    Method initialiser = Initialisers.of(writer);
-    judge(field, initialiser, List.of(new Site(initialiser, null)));
+  public void checkSeen(Discoveries discoveries) {
+    for (InitialiserWatch.Change change : discoveries.changes()) {
+      ClassNode owner = application.find(change.owner().replace('.', '/'));
+      ClassNode writer = application.find(change.writer().replace('.', '/'));
+      Method initialiser = writer == null ? null : Initialisers.of(writer);
+      for (FieldNode node :
+          owner == null || initialiser == null ? List.<FieldNode>of() : owner.fields) {
+        Field field = new Field(owner, node);
+        if (!node.name.equals(change.field())) {
+          continue;
+        } else if (reach.isChecked(initialiser)) {
+          judge(field, initialiser, List.of(new Site(initialiser, null)));
+        } else if (!change.isDuringOwners() && !isSeenOnlyThrough(writer, field)) {
+          discoveries.addFailure(
+              writer.name, "it changes " + field + ", so the order of first uses matters");
+        }
+      }
+    }
   }
 
   private void judge(Field field, Method initialiser, List<Site> path) {

@@ -1,6 +1,9 @@
 package baton.compiler.check.statics;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
@@ -10,7 +13,9 @@ import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.MemberTable;
 import baton.compiler.application.Method;
+import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.Call;
+import baton.compiler.check.reach.Discoveries;
 import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Reach;
 import baton.compiler.check.reach.Site;
@@ -34,11 +39,17 @@ public final class StaticsCheck {
   private final Application application;
   private final Hierarchy hierarchy;
   private final Reach reach;
+  private final Discoveries discoveries;
   private final InitialiserWrites writes;
   private final Findings findings;
 
   public StaticsCheck(
-      Application application, Reach reach, InitialiserWrites writes, Findings findings) {
+      Application application,
+      Reach reach,
+      Discoveries discoveries,
+      InitialiserWrites writes,
+      Findings findings) {
+    this.discoveries = discoveries;
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.reach = reach;
@@ -66,31 +77,51 @@ public final class StaticsCheck {
   private void checkAccess(Site site, Field field) {
     int opcode = site.instruction().getOpcode();
     boolean inRequest = reach.duringRequests(site.method());
+    boolean isChecked = reach.isChecked(site.method());
     boolean ofEnum = (field.owner().access & ACC_ENUM) != 0;
     if (opcode == PUTSTATIC && inRequest) {
       refuse(site, field, "the static field %s (%s) is assigned during a request");
     } else if (opcode == PUTSTATIC
+        && isChecked
         && !nestOf(site.method().owner()).equals(nestOf(field.owner()))) {
       refuse(site, field, "the static field %s (%s) is assigned by another class");
-    } else if (opcode == PUTSTATIC) {
+    } else if (opcode == PUTSTATIC && isChecked) {
       writes.check(field, List.of(site));
-    } else if (opcode == PUTFIELD && ofEnum && inRequest) {
+    } else if (opcode == PUTFIELD && ofEnum && inRequest && isChecked && !field.is(ACC_SYNTHETIC)) {
       refuse(site, field, "%s (%s) belongs to an enum constant, and is assigned during a request");
-    } else if (opcode == GETSTATIC
-        && inRequest
-        && changesAsItIsUsed(field.node().desc, hierarchy)) {
+    } else if (opcode == GETSTATIC || opcode == GETFIELD) {
+      checkRead(site, field, inRequest, isChecked);
+    }
+  }
+
+  /**
+   * An initialiser may use a mutable object of its own class. It may use another's only if the
+   * field's type gives that away, since only then does the trial see the use.
+   */
+  private void checkRead(Site site, Field field, boolean inRequest, boolean isChecked) {
+    boolean isEvident = field.is(ACC_STATIC) && changesAsItIsUsed(field.node().desc, hierarchy);
+    if (isEvident && inRequest && isChecked) {
       refuse(site, field, "the static field %s (%s) holds an object that changes as it is used");
+    } else if (discoveries.mutableIn(field) instanceof String held
+        && (inRequest || (isChecked && !isEvident && site.method().owner() != field.owner()))) {
+      String what = "the constant %s (%s) holds a %s, which is not known to be immutable";
+      findings.unlessLoading(
+          Rule.MUTABLE_STATIC,
+          site,
+          what.formatted(field, findings.locations().of(field), held),
+          "Make one where it is needed.");
     }
   }
 
   /** Whether a field's type alone shows that what it holds can be neither frozen nor trusted. */
   static boolean changesAsItIsUsed(String descriptor, Hierarchy hierarchy) {
     String name = Type.getType(descriptor).getInternalName();
-    return descriptor.startsWith("Ljava")
-        && !hierarchy.isSubtype(name, "java/lang/Enum")
-        && !hierarchy.isSubtype(name, "java/lang/Throwable")
-        && !Immutables.includes(Names.binary(name))
-        && !CONSTANT_TYPES.find(List.of(name), "", "").orElse(false);
+    return name.startsWith(Substitutes.PACKAGE + "Atomic")
+        || descriptor.startsWith("Ljava")
+            && !hierarchy.isSubtype(name, "java/lang/Enum")
+            && !hierarchy.isSubtype(name, "java/lang/Throwable")
+            && !Immutables.includes(Names.binary(name))
+            && !CONSTANT_TYPES.find(List.of(name), "", "").orElse(false);
   }
 
   private void checkInitialiser(Site site, Call call) {
@@ -108,7 +139,11 @@ public final class StaticsCheck {
   }
 
   private void refuse(Site site, Field field, String what) {
-    findings.code(Rule.MUTABLE_STATIC, site, what.formatted(field, findings.locations().of(field)));
+    findings.unlessLoading(
+        Rule.MUTABLE_STATIC,
+        site,
+        what.formatted(field, findings.locations().of(field)),
+        Rule.MUTABLE_STATIC.fix());
   }
 
   private static String nestOf(ClassNode type) {

@@ -1,0 +1,178 @@
+package baton.compiler.application;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.ILOAD;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.MONITOREXIT;
+import static org.objectweb.asm.Opcodes.NOP;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/**
+ * Recognises fields that only remember what a method has computed, as in {@code if (text == null)
+ * text = ...; return text;}. The method takes no arguments, starts by testing the field, and
+ * returns at once what it finds or stores there. No other method reads the field.
+ *
+ * <p>Such a field is not part of its object's JSON form. In the user's own classes it must be
+ * transient to count.
+ */
+public final class CacheFields {
+  private CacheFields() {}
+
+  public static List<FieldNode> of(ClassNode type, boolean isOwn) {
+    return type.fields.stream()
+        .filter(field -> (field.access & (ACC_STATIC | ACC_FINAL | ACC_PRIVATE)) == ACC_PRIVATE)
+        .filter(field -> !isOwn || (field.access & ACC_TRANSIENT) != 0)
+        .filter(field -> field.desc.matches("I|[L\\[].*") && methodOf(type, field) != null)
+        .toList();
+  }
+
+  /** The method that fills the cache, or null if the field is no cache. */
+  public static MethodNode methodOf(ClassNode type, FieldNode field) {
+    List<MethodNode> readers =
+        type.methods.stream()
+            .filter(each -> !accesses(each, GETFIELD, type, field).isEmpty())
+            .toList();
+    if (readers.size() != 1) {
+      return null;
+    }
+    MethodNode method = readers.getFirst();
+    List<AbstractInsnNode> writes = accesses(method, PUTFIELD, type, field);
+    if (writes.size() != 1 || !method.desc.startsWith("()") || (method.access & ACC_STATIC) != 0) {
+      return null;
+    }
+    try {
+      Values values = new Values(method, new Analyzer<>(new Copies()).analyze(type.name, method));
+      return values.isCaching(accesses(method, GETFIELD, type, field), writes.getFirst())
+          ? method
+          : null;
+    } catch (AnalyzerException invalid) {
+      return null;
+    }
+  }
+
+  public static List<AbstractInsnNode> accesses(
+      MethodNode method, int opcode, ClassNode type, FieldNode field) {
+    return Arrays.stream(method.instructions.toArray())
+        .filter(
+            each ->
+                each.getOpcode() == opcode
+                    && each instanceof FieldInsnNode access
+                    && access.owner.equals(type.name)
+                    && access.name.equals(field.name))
+        .toList();
+  }
+
+  private record Values(MethodNode method, Frame<SourceValue>[] frames) {
+    boolean isCaching(List<AbstractInsnNode> reads, AbstractInsnNode write) {
+      if (frames[method.instructions.indexOf(write)] == null
+          || operand(write, 1) != Copies.RECEIVER
+          || !reads.stream().allMatch(read -> operand(read, 0) == Copies.RECEIVER)
+          || !(skipMoves(method.instructions.getFirst(), reads) instanceof JumpInsnNode test)
+          || !operand(test, 0).insns.equals(Set.of(reads.getFirst()))) {
+        return false;
+      }
+      AbstractInsnNode ifFilled =
+          switch (test.getOpcode()) {
+            case IFNULL, IFEQ -> test.getNext();
+            case IFNONNULL, IFNE -> test.label;
+            default -> null;
+          };
+      Set<AbstractInsnNode> cached = new HashSet<>(reads);
+      cached.addAll(operand(write, 0).insns);
+      return ifFilled != null
+          && returns(ifFilled, reads, cached)
+          && returns(write.getNext(), reads, cached);
+    }
+
+    private boolean returns(
+        AbstractInsnNode from, List<AbstractInsnNode> reads, Set<AbstractInsnNode> cached) {
+      AbstractInsnNode end = skipMoves(from, reads);
+      return (end.getOpcode() == ARETURN || end.getOpcode() == IRETURN)
+          && operand(end, 0) != Copies.RECEIVER
+          && cached.containsAll(operand(end, 0).insns);
+    }
+
+    /** The first instruction that does more than read the cache, move values or release a lock. */
+    private AbstractInsnNode skipMoves(AbstractInsnNode from, List<AbstractInsnNode> reads) {
+      AbstractInsnNode at = from;
+      for (int left = method.instructions.size(); left > 0; left--) {
+        boolean moves =
+            switch (at.getOpcode()) {
+              case -1, ALOAD, ILOAD, ASTORE, ISTORE, DUP, POP, CHECKCAST, MONITOREXIT, GOTO -> true;
+              default -> reads.contains(at);
+            };
+        if (!moves) {
+          break;
+        }
+        at = at.getOpcode() == GOTO ? ((JumpInsnNode) at).label : at.getNext();
+      }
+      return at;
+    }
+
+    private SourceValue operand(AbstractInsnNode instruction, int depth) {
+      Frame<SourceValue> frame = frames[method.instructions.indexOf(instruction)];
+      return frame == null ? new SourceValue(1) : frame.getStack(frame.getStackSize() - 1 - depth);
+    }
+  }
+
+  /** Follows each value through copies and casts, to the instructions that made it. */
+  private static final class Copies extends SourceInterpreter {
+    static final SourceValue RECEIVER = new SourceValue(1, new InsnNode(NOP));
+
+    Copies() {
+      super(ASM9);
+    }
+
+    @Override
+    public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+      return RECEIVER;
+    }
+
+    @Override
+    public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+      return value;
+    }
+
+    @Override
+    public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
+      return instruction.getOpcode() == CHECKCAST
+          ? value
+          : super.unaryOperation(instruction, value);
+    }
+  }
+}

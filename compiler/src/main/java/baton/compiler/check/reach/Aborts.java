@@ -1,0 +1,123 @@
+package baton.compiler.check.reach;
+
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ATHROW;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Locations;
+import baton.compiler.application.Method;
+import baton.compiler.code.Code;
+import baton.compiler.diagnostics.Rule;
+import baton.compiler.diagnostics.Warning;
+import baton.steps.run.Refusals;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * What a dependency does that a request may not. Its author cannot be asked to change it, and the
+ * branch may never be taken, so it becomes an abort at that place, and the user gets a warning.
+ */
+public final class Aborts {
+  /** If {@code allowsLoading}, the instruction stays, and aborts only during a request. */
+  private record Refusal(Rule rule, String what, boolean allowsLoading) {}
+
+  private final Map<Site, Refusal> pending = new LinkedHashMap<>();
+  private final Set<AbstractInsnNode> guarded = new HashSet<>();
+  private final Map<AbstractInsnNode, Refusal> inserted = new HashMap<>();
+
+  void add(Site site, Rule rule, String what, boolean allowsLoading) {
+    if (!(allowsLoading && guarded.contains(site.instruction()))) {
+      pending.merge(
+          site,
+          new Refusal(rule, what, allowsLoading),
+          (first, second) -> first.allowsLoading ? second : first);
+    }
+  }
+
+  /** Changes the code, which no check may be reading at the time. */
+  public void insert() {
+    Set<MethodNode> changed = new HashSet<>();
+    pending.forEach(
+        (site, refusal) -> {
+          MethodNode method = site.method().node();
+          if (site.instruction() != null) {
+            String message = refusal.what + ", in " + site.method();
+            Code code =
+                refusal.allowsLoading
+                    ? new Code().constant(message).call(Refusals.class, "requireLoading")
+                    : abort(message);
+            inserted.put(code.instructions().getFirst(), refusal);
+            guarded.add(site.instruction());
+            method.instructions.insertBefore(site.instruction(), code.instructions());
+            method.maxStack += changed.add(method) ? 1 : 0;
+          }
+        });
+    pending.forEach(
+        (site, refusal) -> {
+          if (site.instruction() == null) {
+            replaceBody(site.method().node(), refusal.what);
+            inserted.put(site.method().node().instructions.getFirst(), refusal);
+          }
+        });
+    changed.forEach(DeadCode::remove);
+    pending.clear();
+  }
+
+  static void replaceBody(MethodNode method, String message) {
+    method.access &= ~ACC_NATIVE;
+    method.instructions = abort(message).instructions();
+    method.tryCatchBlocks.clear();
+    method.localVariables = null;
+    method.visibleLocalVariableAnnotations = null;
+    method.invisibleLocalVariableAnnotations = null;
+    method.visitMaxs(1, Type.getArgumentsAndReturnSizes(method.desc) >> 2);
+  }
+
+  private static Code abort(String message) {
+    return new Code().constant(message).call(Refusals.class, "unsupported").op(ATHROW);
+  }
+
+  /** One for each of the user's lines that leads a request to an abort, about the nearest abort. */
+  public List<Warning> warnings(Application application, Reach reach) {
+    record Found(int distance, Warning warning) {}
+    Locations locations = new Locations(application);
+    List<Found> found = new ArrayList<>();
+    for (Method method : application.methods()) {
+      for (AbstractInsnNode instruction : method.node().instructions) {
+        if (inserted.get(instruction) instanceof Refusal refusal && reach.duringRequests(method)) {
+          List<Site> chain = reach.callersOf(method, false);
+          chain.stream()
+              .filter(site -> reach.isChecked(site.method()))
+              .findFirst()
+              .ifPresent(
+                  use -> {
+                    String what =
+                        "this may reach %s, where %s. A request that does so aborts."
+                            .formatted(method, refusal.what);
+                    found.add(
+                        new Found(
+                            chain.indexOf(use),
+                            new Warning(
+                                refusal.rule,
+                                locations.of(use.method(), use.instruction()),
+                                what)));
+                  });
+        }
+      }
+    }
+    Map<String, Warning> byLine = new HashMap<>();
+    found.stream()
+        .sorted(Comparator.comparing(Found::distance))
+        .forEach(each -> byLine.putIfAbsent(each.warning.location().toString(), each.warning));
+    return List.copyOf(byLine.values());
+  }
+}

@@ -1,0 +1,28 @@
+package baton.compiler.library;
+
+import java.io.Serializable;
+import java.util.concurrent.locks.ReadWriteLock;
+
+/** Takes the place of the JDK's class of this name. Nothing may ask who holds it. */
+public class ReentrantReadWriteLock implements ReadWriteLock, Serializable {
+  public static class ReadLock extends ErasedLock {}
+
+  public static class WriteLock extends ErasedLock {}
+
+  private final ReadLock readLock = new ReadLock();
+  private final WriteLock writeLock = new WriteLock();
+
+  public ReentrantReadWriteLock() {}
+
+  public ReentrantReadWriteLock(boolean isFair) {}
+
+  @Override
+  public ReadLock readLock() {
+    return readLock;
+  }
+
+  @Override
+  public WriteLock writeLock() {
+    return writeLock;
+  }
+}

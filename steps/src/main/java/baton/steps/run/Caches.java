@@ -1,0 +1,41 @@
+package baton.steps.run;
+
+import baton.steps.Context;
+import baton.steps.codec.Sizes;
+import baton.steps.journal.Marks;
+
+/**
+ * For a method that caches its result in a field. A frozen object cannot keep the result, so it is
+ * computed afresh each time. It is frozen too, under a name that is the same each time, so that
+ * neither a change to it nor {@code ==} can show the difference.
+ */
+public final class Caches {
+  private Caches() {}
+
+  public static boolean isFrozen(Object owner) {
+    return Marks.isFrozen(Marks.of(owner));
+  }
+
+  /** A number that changes whenever the running code uses an entity or the request. */
+  public static long inputs() {
+    return Context.current() instanceof Execution execution
+        ? execution.possibleHops() << Integer.SIZE | execution.localInputs
+        : 0;
+  }
+
+  /** Computing the result again gives the same only if it depends on the frozen object alone. */
+  public static void requireNoInputsSince(long inputs) {
+    if (inputs() != inputs) {
+      throw Refusals.unsupported(
+          "a shared object would cache something that depends on an entity or on the request");
+    }
+  }
+
+  /** Returns the value. The number tells the owner's caches apart. */
+  public static Object freeze(Object owner, Object value, int number) {
+    if (!Sizes.isLeaf(value)) {
+      Context.current().values.freezeNew(value, Marks.name(Marks.of(owner), number));
+    }
+    return value;
+  }
+}

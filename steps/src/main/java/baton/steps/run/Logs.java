@@ -1,0 +1,27 @@
+package baton.steps.run;
+
+import baton.steps.jar.Loading;
+import baton.steps.jdk.Defaults;
+import baton.steps.jdk.MethodTest;
+
+/** What an application's loggers call. A line stays with its transaction until that ends. */
+public final class Logs {
+  private static final MethodTest PRINTS_ADDRESS =
+      new MethodTest("toString", method -> method.getDeclaringClass() == Object.class);
+
+  private Logs() {}
+
+  /** What a static initialiser logs is dropped, since every worker runs it at every start. */
+  public static void add(String level, String logger, String text) {
+    if (!Loading.isUnderWay()) {
+      // LINES
+    }
+  }
+
+  /** The name of its class if printing the value would show its address, and else null. */
+  public static String nameIfUnprintable(Object value) {
+    return value != null && PRINTS_ADDRESS.get(value.getClass())
+        ? Defaults.nameForPeople(value.getClass())
+        : null;
+  }
+}
