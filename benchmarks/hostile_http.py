@@ -40,6 +40,7 @@ ATTACKS = {
     "silent": (16_500, bytes),
     "unread-console": (900, lambda: b"GET /console/console.css HTTP/1.1\r\n\r\n" * 3_500),
     "unfinished-headers": (8_000, lambda: b"GET /" + b"x" * 30_000 + b" HTTP/1.1\r\n" + b"a:\r\n" * 3_000),
+    "long-headers": (8_000, lambda: b"GET /" + b"x" * 30_000 + b" HTTP/1.1\r\n" + (b"a:" + b"b" * 150 + b"\r\n") * 99),
     "idle-with-token": (16_500, lambda: post("/v1/batch", b"[]")),
     "unread-with-token": (200, lambda: post("/v1/batch", b"[" + b"1," * 9_999 + b"1]") * 20),
     "stalled-uploads": (40, lambda: post("/v1/batch", b" " * (15 << 20), missing=1)),

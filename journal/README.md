@@ -57,12 +57,14 @@ pages were written along the way and are not kept up to date, and many of their 
 - [A fourth independent check: TLS, damage, full disks and clocks](independent-check-last.md)
 - [Three stalls, and a reading of the runtime](reading-the-runtime.md)
 - [A deploy, a join and a leave under load](changes-under-load.md)
+- [Settings: ranges, and the values that must agree](settings-that-must-agree.md)
 - [A retry after a deploy](retries-after-a-deploy.md)
 - [Deploys that lose nothing unasked](deploys-that-lose-nothing.md)
 
 ## The ways in
 
 - [The HTTP front, and what TLS costs](http-front.md)
+- [Clients that hold connections, do not read, or come from another web site](hostile-http-clients.md)
 - [What a call looks like in the log](call-bytes.md)
 - [The stored form of an entity](stored-form.md)
 - [How the Java client is typed](typed-client.md)

@@ -47,9 +47,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
   /** Bounds what a client with no token can leave unread in the kernel's buffers. */
   private static final int MAX_ANONYMOUS_REQUESTS = 16;
 
-  /** About what a TLS handshake that is never finished can hold. */
-  private static final int HANDSHAKE_BYTES = 32 << 10;
-
   /** About what the objects around a response take until it has left. */
   private static final int RESPONSE_OVERHEAD_BYTES = 512;
 
@@ -59,10 +56,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
       MemoryBudget budget,
       ConnectionTable table,
       Executor parsers,
-      HttpSettings settings) {}
+      HttpLimits limits) {}
 
   private final Shared shared;
   private final Channel channel;
+  private final MeteredTls tls;
   private final RequestDecoder decoder = new RequestDecoder(this::demand);
   private final HttpLimits limits;
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
@@ -95,10 +93,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
 
   private long writeDeadlineNanos;
 
-  Connection(Shared shared, Channel channel) {
+  /** {@code tls} is null for plain HTTP. */
+  Connection(Shared shared, Channel channel, MeteredTls tls) {
+    this.tls = tls;
     this.shared = shared;
     this.channel = channel;
-    limits = shared.settings().limits();
+    limits = shared.limits();
   }
 
   /** It goes before this handler in the channel's pipeline. */
@@ -124,7 +124,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
     long period = watchPeriodNanos();
     watch =
         added.executor().scheduleWithFixedDelay(this::watch, period, period, TimeUnit.NANOSECONDS);
-    report();
   }
 
   @Override
@@ -298,7 +297,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
     return decoder.heldBytes()
         + (arriving == null ? 0 : arriving.body().length)
         + responseBytes
-        + (!isAuthorized && shared.settings().tls().isPresent() ? HANDSHAKE_BYTES : 0);
+        + (tls == null ? 0 : tls.heldBytes());
   }
 
   /** A small call that arrives in one read, and is answered in one write, never takes the lock. */

@@ -103,7 +103,7 @@ public final class HttpServer implements AutoCloseable {
       MemoryBudget budget = new MemoryBudget(settings.limits().memoryBytes());
       ConnectionTable table = new ConnectionTable(settings.limits());
       Router router = new Router(settings, backend, budget, new HttpMetrics(registry, budget));
-      shared = new Connection.Shared(router, budget, table, parsers, settings);
+      shared = new Connection.Shared(router, budget, table, parsers, settings.limits());
       tls = settings.tls().isPresent() ? load(settings.tls().get()) : null;
       Gauge.builder("baton.http.connections", table::size).register(registry);
       Gauge.builder("baton.http.buffered", table::heldBytes)
@@ -117,14 +117,15 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     protected void initChannel(Channel channel) {
-      Connection connection = new Connection(shared, channel);
+      MeteredTls encryption = tls == null ? null : new MeteredTls(tls.newEngine(channel.alloc()));
+      Connection connection = new Connection(shared, channel, encryption);
       if (!shared.table().add(connection)) {
         channel.close();
         return;
       }
       channel.closeFuture().addListener(_ -> shared.table().remove(connection));
-      if (tls != null) {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      if (encryption != null) {
+        channel.pipeline().addLast(encryption);
       }
       channel.pipeline().addLast(connection.decoder(), new HttpResponseEncoder(), connection);
     }

@@ -29,6 +29,8 @@ final class RequestDecoder extends HttpRequestDecoder {
       new HttpDecoderConfig()
           .setMaxInitialLineLength(MAX_LINE_BYTES)
           .setMaxHeaderSize(16 << 10)
+          .setHeadersFactory(new BoundedHeaders())
+          .setTrailersFactory(new BoundedHeaders())
           .setMaxChunkSize(1 << 20);
   private static final long TIME_SLICE_NANOS = 200_000;
   private static final int HEADER_OBJECT_BYTES = 128;

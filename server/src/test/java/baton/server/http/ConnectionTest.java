@@ -62,6 +62,8 @@ class ConnectionTest extends ServerFixture {
     assertThat(garbage.ask("hello\r\n\r\n" + post(SAY, "[\"a\"]")).status()).isEqualTo(400);
     assertThat(garbage.isHungUp()).isTrue();
     assertThat(connect().ask(get("/" + "x".repeat(100_000))).status()).isEqualTo(413);
+    assertThat(connect().ask(get("/healthz", "a: b\r\n".repeat(100) + "a: b")).status())
+        .isEqualTo(413);
     assertThat(backend.submitted).hasValue(0);
   }
 

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** No deadline passes in these tests, so it is the bounds alone that keep others served. */
 @Timeout(60)
@@ -67,13 +69,28 @@ class HostileClientsTest extends ServerFixture {
   @Test
   void unfinishedHeadersAreBounded() throws Exception {
     startWith(1_000);
-    for (int i = 0; i < 100; i++) {
-      connect().send("GET /healthz HTTP/1.1\r\n" + "a: b\r\n".repeat(2_000));
+    for (int i = 0; i < 200; i++) {
+      connect().send("GET /healthz HTTP/1.1\r\n" + ("a: " + "b".repeat(150) + "\r\n").repeat(90));
     }
 
-    await(() -> evictions() >= 90);
+    await(() -> evictions() >= 160);
     assertThat(gauge("buffered")).isLessThanOrEqualTo(MEMORY_BYTES / 8.0);
     assertThat(connect().ask(HELLO).status()).isEqualTo(200);
+  }
+
+  @Test
+  void unfinishedTlsRecordsAreBounded(@TempDir Path folder) throws Exception {
+    SelfSigned identity = SelfSigned.in(folder);
+    start(
+        Tokens.NONE, Optional.of(identity.files()), new HttpLimits(1, 1_000, 1 << 20, LONG, LONG));
+    for (int i = 0; i < 30; i++) {
+      connect().send("\u0016\u0003\u0003\u0040\u0000" + "x".repeat(16_000));
+    }
+
+    await(() -> evictions() >= 20);
+    try (var client = new RawClient(identity.sockets().createSocket("127.0.0.1", server.port()))) {
+      assertThat(client.ask(HELLO).status()).isEqualTo(200);
+    }
   }
 
   @Test
