@@ -57,3 +57,9 @@ deploy. `baton dev` deploys through the ordinary route, before it opens its port
 
 A dropped field's bytes stay in an object until it is next written, but nothing can bring them back. A class whose last instance is
 gone still counts as stored.
+
+## On a real cluster
+
+Three workers took 252,000 transfers from four clients through 15 deploys that added or dropped a list field and an entity class, and the
+kill of one worker. Every transfer committed, and all 20,000 balances were right. Each deploy took 0.25 to 0.94 s. Then an instance of the class was made
+0.4 s after a rollback had been asked for. It committed, and the rollback was refused after 1.4 s. Made later than that, it was the call that was refused.

@@ -50,6 +50,8 @@ The same walk finds what cannot be stored, such as an iterator, and aborts then 
 
 ## Stored state
 
+This was later replaced by [a dictionary](stored-form.md).
+
 Each entity's bytes spell out its classes' names and fields, so it can be read with nothing else at hand.
 That is 17 of a `Wallet`'s 25 bytes. If the description is the present one, generated code reads the fields;
 otherwise they are matched by name, by reflection. Strings are written once, matched by content, since

@@ -17,7 +17,7 @@ public final class MeasureCommand implements Callable<Integer> {
   @Parameters(
       arity = "0..1",
       paramLabel = "PATTERN",
-      description = "Which timings to take: Checkout, Undo, Codec or Collection.")
+      description = "Which timings to take: Checkout, Undo, Codec, Call or Collection.")
   private String pattern = "Checkout|Undo";
 
   @Option(names = "--forks", description = "Fresh JVMs for each timing.")

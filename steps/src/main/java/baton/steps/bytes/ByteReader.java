@@ -70,12 +70,17 @@ public final class ByteReader {
 
   /** Moves past the next bytes if they are these. */
   public boolean skipIf(byte[] expected) {
-    boolean matches =
-        expected.length <= remaining()
-            && Arrays.equals(
-                bytes, position, position + expected.length, expected, 0, expected.length);
-    position += matches ? expected.length : 0;
-    return matches;
+    if (expected.length > remaining()) {
+      return false;
+    }
+    // They are mostly too few for Arrays.equals to pay for its call.
+    for (int i = 0; i < expected.length; i++) {
+      if (bytes[position + i] != expected[i]) {
+        return false;
+      }
+    }
+    position += expected.length;
+    return true;
   }
 
   /** Goes back, or forward, to a position that it has been at. */

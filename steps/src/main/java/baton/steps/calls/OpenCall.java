@@ -18,6 +18,9 @@ public final class OpenCall {
     Entity resolve(EntityType type, String key);
   }
 
+  private static final int ABSENT = -1;
+  private static final int READ = -2;
+
   private final Endpoint endpoint;
   private final byte[] call;
   private final int bodyOffset;
@@ -63,6 +66,12 @@ public final class OpenCall {
       return in.readString();
     } else if (tag == CallBytes.INTEGER && shape.form == Form.LONG) {
       return in.readSigned();
+    } else if (tag == CallBytes.INTEGER && shape.form == Form.INT) {
+      long number = in.readSigned();
+      if (number != (int) number) {
+        throw stale(shape);
+      }
+      return (int) number;
     }
     return value(tag, in, shape, resolver);
   }
@@ -151,19 +160,19 @@ public final class OpenCall {
       return null;
     }
     Member[] members = shape.members();
-    int[] offsets = locateFields(in, shape);
+    Object[] values = new Object[members.length];
+    int[] offsets = readSimpleFields(in, shape, values);
     int end = in.position();
     try {
       Object plain = shape.form == Form.PLAIN ? shape.constructor().newInstance() : null;
-      Object[] values = new Object[members.length];
       for (int i = 0; i < members.length; i++) {
         if (offsets[i] >= 0) {
           in.moveTo(offsets[i]);
           values[i] = value(in, members[i].shape(), resolver);
-          if (plain != null) {
-            members[i].field.set(plain, values[i]);
-          }
-        } else if (plain == null) {
+        }
+        if (plain != null && offsets[i] != ABSENT) {
+          members[i].field.set(plain, values[i]);
+        } else if (plain == null && offsets[i] == ABSENT) {
           values[i] = absent(members[i].shape());
         }
       }
@@ -176,14 +185,23 @@ public final class OpenCall {
     }
   }
 
-  /** Fields are logged in the order of their names, but built in the order of declaration. */
-  private static int[] locateFields(ByteReader in, Shape shape) {
+  /**
+   * Fields are logged in the order of their names, but those that may name an entity or run a
+   * constructor must be built in the order of declaration. Reads the others, and returns for each
+   * field where it begins, or {@link #READ} or {@link #ABSENT}.
+   */
+  private int[] readSimpleFields(ByteReader in, Shape shape, Object[] values) {
     Member[] members = shape.members();
     int[] offsets = new int[members.length];
     for (int index : shape.indexesByRank()) {
-      boolean isGiven = in.skipIf(members[index].encodedName);
-      offsets[index] = isGiven ? in.position() : -1;
-      if (isGiven) {
+      Member member = members[index];
+      if (!in.skipIf(member.encodedName)) {
+        offsets[index] = ABSENT;
+      } else if (member.shape().isScalar) {
+        offsets[index] = READ;
+        values[index] = value(in, member.shape(), null);
+      } else {
+        offsets[index] = in.position();
         CallBytes.skipValue(in);
       }
     }

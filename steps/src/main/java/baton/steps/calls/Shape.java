@@ -26,6 +26,9 @@ public final class Shape {
   final List<Shape> arguments;
   final Form form;
 
+  /** Whether a value of it can hold no other value, and is no entity. */
+  final boolean isScalar;
+
   private volatile Shape element;
   private volatile Shape key;
   private volatile Shape usualInstance;
@@ -42,6 +45,11 @@ public final class Shape {
     this.arguments = arguments;
     boxed = MethodType.methodType(raw).wrap().returnType();
     form = Form.of(boxed, shapes.isApplicationClass(raw));
+    isScalar =
+        switch (form) {
+          case OPTIONAL, ARRAY, COLLECTION, MAP, RECORD, PLAIN, ENTITY, SOME_ENTITY, OTHER -> false;
+          default -> true;
+        };
   }
 
   /** The shape of an instance whose class is not the declared one. It is mostly the same class. */

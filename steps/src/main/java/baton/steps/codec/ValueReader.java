@@ -85,6 +85,12 @@ public final class ValueReader {
 
   public Object readValue() {
     int tag = readTag();
+    if (tag >= Tags.FIRST_BUILT_IN) {
+      Kind kind = readKind(tag);
+      return kind instanceof ReferenceKind reference
+          ? reference.readHead(this)
+          : readWhole(kind, newMark);
+    }
     return switch (tag) {
       case Tags.NULL -> null;
       case Tags.SAME_STRING -> lastString;
@@ -93,12 +99,7 @@ public final class ValueReader {
       case Tags.INTEGER -> readInt();
       case Tags.LONG -> readLong();
       case Tags.FROZEN -> readFrozen();
-      default -> {
-        Kind kind = readKind(tag);
-        yield kind instanceof ReferenceKind reference
-            ? reference.readHead(this)
-            : readWhole(kind, newMark);
-      }
+      default -> throw new MalformedBytes("no value begins with the tag " + tag);
     };
   }
 
