@@ -90,6 +90,11 @@ final class JsonForms {
     } else if (isJdk(raw) || raw.isEnum()) {
       return MAPPER.treeToValue(json, type);
     }
+    for (Class<?> variant : variantsOf(raw)) {
+      if (variant.getSimpleName().equals(json.path("@type").asText())) {
+        return readFields(json, MAPPER.getTypeFactory().constructSpecializedType(type, variant));
+      }
+    }
     return json.isTextual() ? readEntity(json.asText(), type) : readFields(json, type);
   }
 
@@ -158,6 +163,10 @@ final class JsonForms {
     JavaType type =
         declared.hasRawClass(value.getClass()) ? declared : MAPPER.constructType(value.getClass());
     ObjectNode object = MAPPER.createObjectNode();
+    if (!variantsOf(declared.getRawClass()).isEmpty()) {
+      object.put("@type", value.getClass().getSimpleName());
+      type = MAPPER.getTypeFactory().constructSpecializedType(declared, value.getClass());
+    }
     for (Field field : fields(value.getClass())) {
       try {
         object.set(field.getName(), toJson(field.get(value), typeOf(field, type)));
@@ -218,5 +227,22 @@ final class JsonForms {
 
   private static boolean isJdk(Class<?> type) {
     return type.getClassLoader() == null;
+  }
+
+  /**
+   * The records that a sealed interface permits, directly or not. Empty if it permits anything
+   * else.
+   */
+  private static List<Class<?>> variantsOf(Class<?> type) {
+    List<Class<?>> variants = new ArrayList<>();
+    for (Class<?> each :
+        type.isInterface() && type.isSealed() ? type.getPermittedSubclasses() : new Class<?>[0]) {
+      List<Class<?>> own = each.isRecord() ? List.of(each) : variantsOf(each);
+      if (own.isEmpty()) {
+        return List.of();
+      }
+      variants.addAll(own);
+    }
+    return variants;
   }
 }

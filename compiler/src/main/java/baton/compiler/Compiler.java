@@ -231,8 +231,7 @@ public final class Compiler {
   private void trackState(Set<String> freeRecords) {
     Set<ClassNode> countingLists = ModificationCounts.declare(application);
     StateClasses classes = new StateClasses(application, freeRecords);
-    FieldBarriers.insert(classes);
-    Codecs.define(classes);
+    Codecs.define(classes, FieldBarriers.insert(classes));
     ModificationCounts.copyWritesToTheJdk(countingLists);
   }
 

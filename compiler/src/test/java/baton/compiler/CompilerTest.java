@@ -117,6 +117,31 @@ class CompilerTest {
   }
 
   @Test
+  void readingAChildAfterItsOwnerHasChangedItGetsAWarning() {
+    String source =
+        """
+        import java.util.*;
+        public class Item extends baton.Entity {
+          static class Task { final String id = "t"; int hours; int hours() { return hours; } }
+          final List<Task> tasks = new ArrayList<>();
+          Item(String key) { super(key); }
+          List<Task> all() { return tasks; }
+          void estimate() { tasks.forEach(task -> task.hours++); }
+          @baton.Workflow public static String run(Item item) {
+            Task task = item.all().getFirst();
+            int before = task.hours();
+            item.estimate();
+            String harmless = before + task.id + item.all().getFirst().hours;
+            return harmless + task.hours();
+          }
+        }
+        """;
+    assertThat(Compiler.compileAndExplain(ApplicationReader.fromSources(source)).warnings())
+        .map(warning -> warning.location().toString())
+        .containsExactly("Item.java:13");
+  }
+
+  @Test
   void theJarCarriesItsExplanation() {
     byte[] json = Programs.load(RESULT.jar()).resource(Explanation.RESOURCE);
     assertThat(new String(json, StandardCharsets.UTF_8))

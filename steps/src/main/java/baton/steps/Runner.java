@@ -1,6 +1,7 @@
 package baton.steps;
 
 import baton.Entity;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -47,4 +48,12 @@ public interface Runner {
 
   /** Calls of entity methods and constructors so far, repeats included, for measuring work. */
   long callCount();
+
+  /**
+   * What the last visit's transaction has logged, in all its visits. It is complete once a visit
+   * has committed or aborted, and must be written only if that run is the one that counts.
+   */
+  default List<LogLine> logLines() {
+    return List.of();
+  }
 }

@@ -7,6 +7,7 @@ import baton.compiler.check.reach.Findings;
 import baton.compiler.check.reach.Pruner;
 import baton.compiler.check.reach.Reach;
 import baton.compiler.check.sharing.SharingCheck;
+import baton.compiler.check.sharing.StaleReads;
 import baton.compiler.check.statics.InitialiserCycles;
 import baton.compiler.check.statics.InitialiserWrites;
 import baton.compiler.check.statics.Initialisers;
@@ -45,6 +46,7 @@ public final class Checks {
     new InitialiserCycles(application, initialisers, reach, findings).run();
     new IdentityCheck(application, findings).run();
     new SharingCheck(application, reach, writes, findings).run();
+    new StaleReads(application, findings).run(reach);
     aborts.insert();
     aborts.warnings(application, reach).forEach(diagnostics::add);
     return reach;

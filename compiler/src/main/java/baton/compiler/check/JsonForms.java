@@ -82,6 +82,12 @@ final class JsonForms {
     if (!seen.add(type.name)) {
       return Optional.empty();
     }
+    List<ClassNode> variants = variantsOf(type);
+    if (!variants.isEmpty()) {
+      return variants.stream().map(Application::simpleName).distinct().count() < variants.size()
+          ? Optional.of("two records of " + Names.simple(type.name) + " have the same simple name")
+          : variants.stream().flatMap(variant -> inClass(variant).stream()).findFirst();
+    }
     if ((type.access & ACC_ABSTRACT) != 0) {
       return hierarchy.mayBeEntity(type.name)
           ? Optional.empty()
@@ -102,6 +108,21 @@ final class JsonForms {
       }
     }
     return Optional.empty();
+  }
+
+  /** The records of a sealed interface, or none if it permits anything else. */
+  private List<ClassNode> variantsOf(ClassNode type) {
+    List<ClassNode> subtypes = hierarchy.subtypes(type.name);
+    boolean isSealed =
+        subtypes.stream()
+            .allMatch(
+                each ->
+                    hierarchy.isInterface(each.name)
+                        ? each.permittedSubclasses != null
+                        : each.superName.equals("java/lang/Record"));
+    return isSealed && hierarchy.isInterface(type.name)
+        ? hierarchy.concreteSubtypes(type.name)
+        : List.of();
   }
 
   private Optional<String> firstIn(List<TypeUse> types) {

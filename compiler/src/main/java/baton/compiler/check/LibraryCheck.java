@@ -87,12 +87,24 @@ final class LibraryCheck {
   }
 
   void run() {
+    UnsetStatics unset = new UnsetStatics(application, this::ruleBrokenWhileLoading);
     for (Method method : application.methods()) {
       checkDeclaration(method);
       for (AbstractInsnNode instruction : method.node().instructions) {
         check(new Site(method, instruction));
+        if (instruction instanceof FieldInsnNode read
+            && hierarchy.resolve(read) instanceof Field field
+            && unset.ruleOf(field) instanceof Rule rule) {
+          findings.code(rule, new Site(method, read), field + " would differ between workers");
+        }
       }
     }
+  }
+
+  private Rule ruleBrokenWhileLoading(MethodInsnNode call) {
+    return WHILE_LOADING.find(List.of(call.owner), call.name, call.desc).isPresent()
+        ? null
+        : verdicts.computeIfAbsent(Call.of(call), this::verdictOn).rule();
   }
 
   private void checkDeclaration(Method method) {

@@ -117,11 +117,19 @@ final class SubclassCheck {
         && !hierarchy.isInterface(type.name)
         && hierarchy.select(type.name, inherited) instanceof Method selected
         && application.contains(selected.owner().name)
-        && hierarchy.isInterface(selected.owner().name)) {
+        && hierarchy.isInterface(selected.owner().name)
+        && hierarchy.superclasses(type.name).stream()
+            .anyMatch(parent -> leavesToTheJdk(parent, inherited))) {
       String name = Names.simple(type.name);
       String what = "%s has Map.%s from an interface".formatted(name, signatureOf(inherited));
       refuse(type, selected, what, "Override the method in " + name + " itself.");
     }
+  }
+
+  private boolean leavesToTheJdk(ClassNode type, Method inherited) {
+    return application.contains(type.name)
+        && hierarchy.isSubtype(type.name, "java/util/Map")
+        && inherited.equals(hierarchy.select(type.name, inherited));
   }
 
   /** The stand-ins have none of the JDK's protected fields, and nothing would undo a write. */

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.GOTO;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
+import baton.compiler.code.Instructions;
 import java.util.HashMap;
 import java.util.Map;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -22,6 +23,8 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
  * instruction, and before anything renames those calls.
  */
 public final class Meters {
+  private static final int LONG_INITIALISER = 2_000;
+
   private final Application application;
   private final AllocationMeter allocations;
   private final CallMeter calls;
@@ -44,13 +47,22 @@ public final class Meters {
     boolean paysOnEntry = paysOnEntry(method);
     LoopTails.copy(code);
     LoopMeter.insert(code);
+    // An initialiser that spells out a table may be too near the JVM's limit to take the charges.
+    boolean isLongTable =
+        method.isStaticInitialiser()
+            && code.instructions.size() > LONG_INITIALISER
+            && Instructions.of(code, JumpInsnNode.class).isEmpty();
     int firstScratchSlot = code.maxLocals;
     for (AbstractInsnNode instruction : code.instructions.toArray()) {
       Site site = new Site(code, instruction, firstScratchSlot);
       switch (instruction) {
         case MethodInsnNode call -> calls.meter(site, call);
         case InvokeDynamicInsnNode call -> calls.meter(site, call);
-        default -> allocations.meter(site, instruction);
+        default -> {
+          if (!isLongTable) {
+            allocations.meter(site, instruction);
+          }
+        }
       }
     }
     guardHandlers(code);

@@ -1,6 +1,11 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.AASTORE;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Method;
@@ -58,6 +63,7 @@ public final class ArrayBarriers {
           new Writer(".*\\.toArray\\(\\[Ljava/lang/Object;\\)", 0, Extent.WHOLE, true),
           new Writer(".*\\.nextBytes\\(\\[B", 0, Extent.WHOLE, false),
           new Writer(".*\\.get(Chars|Bytes)\\(II\\[", 2, Extent.WHOLE, false),
+          new Writer(".*\\.read\\(\\[C", 0, Extent.WHOLE, false),
           new Writer("java/lang/Character\\.toChars\\(I\\[", 1, Extent.WHOLE, false),
           new Writer("java/util/Base64\\$.*code\\(\\[B\\[B", 1, Extent.WHOLE, false),
           new Writer("java/security/MessageDigest\\.digest\\(\\[BII", 0, Extent.WHOLE, false));

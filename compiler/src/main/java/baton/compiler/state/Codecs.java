@@ -1,6 +1,17 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.LRETURN;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
@@ -15,6 +26,7 @@ import baton.steps.codec.Free;
 import baton.steps.codec.Sizes;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
+import baton.steps.journal.Barriers;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.objectweb.asm.Type;
@@ -45,13 +57,17 @@ public final class Codecs {
   private final StateClasses classes;
   private final Hierarchy hierarchy;
 
-  private Codecs(StateClasses classes) {
+  private final Set<ClassNode> guarded;
+
+  private Codecs(StateClasses classes, Set<ClassNode> guarded) {
+    this.guarded = guarded;
     this.classes = classes;
     hierarchy = classes.hierarchy;
   }
 
-  public static void define(StateClasses classes) {
-    Codecs pass = new Codecs(classes);
+  /** An instance of a guarded class may be an outdated copy, which must not be written. */
+  public static void define(StateClasses classes, Set<ClassNode> guarded) {
+    Codecs pass = new Codecs(classes, guarded);
     CRC32C digest = new CRC32C();
     classes.application.originalBytes().values().forEach(digest::update);
     for (ClassNode type : classes.all()) {
@@ -136,6 +152,9 @@ public final class Codecs {
     }
     Code write = new Code();
     Code read = new Code();
+    if (guarded.contains(type)) {
+      write.self().call(Barriers.class, "beforeReadingField");
+    }
     if (classes.firstSlotOf(type) > 0) {
       write.self().load(Code.OBJECT, 1).invokeSuper(type, "writeFields", WRITE);
       read.self().load(Code.OBJECT, 1).invokeSuper(type, "readFields", READ);

@@ -1,6 +1,25 @@
 package baton.compiler.state;
 
 import static org.objectweb.asm.Opcodes.*;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.LRETURN;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.RETURN;
 
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
@@ -13,7 +32,10 @@ import baton.steps.journal.Barriers;
 import baton.steps.journal.Journal;
 import baton.steps.values.Identity;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -33,18 +55,28 @@ public final class FieldBarriers {
   private final StateClasses classes;
   private final Hierarchy hierarchy;
 
+  /**
+   * The fields of plain objects that are assigned after construction. Reads of them are checked.
+   */
+  private final Set<FieldNode> guarded = new HashSet<>();
+
   private FieldBarriers(StateClasses classes) {
     this.classes = classes;
     hierarchy = classes.hierarchy;
   }
 
-  public static void insert(StateClasses classes) {
+  /** Returns the classes that declare a field whose reads are checked. */
+  public static Set<ClassNode> insert(StateClasses classes) {
     FieldBarriers pass = new FieldBarriers(classes);
     classes.application.methods().forEach(pass::routeWrites);
     List<ClassNode> tracked = classes.all().stream().filter(type -> !classes.isFree(type)).toList();
     tracked.stream().filter(classes::isRoot).forEach(pass::giveMarkAndIdentity);
+    classes.application.methods().forEach(pass::guardReads);
     tracked.forEach(pass::defineUndo);
     classes.hierarchy.forgetAnswers();
+    return tracked.stream()
+        .filter(type -> type.fields.stream().anyMatch(pass.guarded::contains))
+        .collect(Collectors.toSet());
   }
 
   private void routeWrites(Method method) {
@@ -62,7 +94,36 @@ public final class FieldBarriers {
           && classes.includes(field.owner())
           && !classes.isFree(field.owner())
           && !isTooEarly) {
+        boolean initialises = flow != null && flow.operand(write, 1).isThis();
+        if (!initialises && !hierarchy.isEntity(field.owner().name)) {
+          guarded.add(field.node());
+        }
         method.node().instructions.set(write, callOfSetter(field));
+      }
+    }
+  }
+
+  /**
+   * The object may be a copy of one that its owner has changed since. A clone reads every field.
+   */
+  private void guardReads(Method method) {
+    for (AbstractInsnNode instruction : method.node().instructions.toArray()) {
+      boolean reads =
+          instruction instanceof FieldInsnNode access
+              ? access.getOpcode() == GETFIELD
+                  && hierarchy.resolve(access) instanceof Field field
+                  && guarded.contains(field.node())
+              : instruction instanceof MethodInsnNode call
+                  && call.getOpcode() == INVOKESPECIAL
+                  && call.name.equals("clone")
+                  && call.desc.startsWith("()");
+      if (reads) {
+        method
+            .node()
+            .instructions
+            .insertBefore(
+                instruction,
+                new Code().op(DUP).call(Barriers.class, "beforeReadingField").instructions());
       }
     }
   }
@@ -156,16 +217,17 @@ public final class FieldBarriers {
     }
   }
 
-  private static void defineSetter(ClassNode type, FieldNode field, int slot) {
+  private void defineSetter(ClassNode type, FieldNode field, int slot) {
+    String barrier = guarded.contains(field) ? "beforeGuarded" : "before";
     field.access &= ~ACC_FINAL;
     Type fieldType = Type.getType(field.desc);
     Code code = new Code().self().self().invoke(INVOKEVIRTUAL, type, "batonMark", "()J").push(slot);
     code.self().field(GETFIELD, type.name, field.name, fieldType);
     if (Types.isReference(fieldType)) {
-      code.load(fieldType, 1).call(Barriers.class, "beforeReference");
+      code.load(fieldType, 1).call(Barriers.class, barrier + "Reference");
     } else {
       toBits(toBits(code, fieldType).load(fieldType, 1), fieldType)
-          .call(Barriers.class, "beforeNumber");
+          .call(Barriers.class, barrier + "Number");
     }
     code.self().load(fieldType, 1).field(PUTFIELD, type.name, field.name, fieldType).op(RETURN);
     String descriptor = "(" + Types.of(type) + field.desc + ")V";

@@ -2,9 +2,11 @@ package baton.steps.calls;
 
 import baton.World;
 import baton.steps.bytes.ByteWriter;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,7 +19,11 @@ import java.util.Set;
  * starts on the first token of a value and ends on its last.
  */
 final class ArgumentEncoder {
-  private final JsonParser json;
+  /** An object whose "@type" comes late is read twice, so such objects may nest only this deep. */
+  private static final int MOST_REREADINGS = 4;
+
+  private JsonParser json;
+  private int rereadings;
   private final ByteWriter out = new ByteWriter(96);
 
   private ArgumentEncoder(JsonParser json) {
@@ -213,8 +219,76 @@ final class ArgumentEncoder {
     out.writeByte(CallBytes.END);
   }
 
+  private void variant(Shape sealed) throws IOException {
+    if (!Shape.TYPE_MEMBER.equals(json.nextFieldName())) {
+      rereadWithTypeFirst(sealed);
+      return;
+    }
+    json.nextToken();
+    Shape variant = sealed.variants().get(json.getText());
+    if (variant == null) {
+      throw untyped(sealed);
+    }
+    out.writeByte(CallBytes.OBJECT).writeByte(CallBytes.STRING).writeString(Shape.TYPE_MEMBER);
+    out.writeByte(CallBytes.STRING).writeString(json.getText());
+    byName(variant.members(), variant);
+  }
+
+  private void rereadWithTypeFirst(Shape sealed) throws IOException {
+    String type = null;
+    StringWriter others = new StringWriter();
+    try (JsonGenerator copy = Catalogue.JSON.createGenerator(others)) {
+      copy.writeStartObject();
+      copy.writeNullField("");
+      for (int depth = 1; depth > 0; ) {
+        JsonToken token = json.currentToken();
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        if (depth == 1
+            && token == JsonToken.FIELD_NAME
+            && type == null
+            && json.currentName().equals(Shape.TYPE_MEMBER)) {
+          type = json.nextTextValue();
+          if (type == null) {
+            throw untyped(sealed);
+          }
+        } else if (token.isNumeric()) {
+          copy.writeNumber(json.getText());
+        } else {
+          copy.copyCurrentEvent(json);
+        }
+        if (depth > 0) {
+          json.nextToken();
+        }
+      }
+    }
+    if (type == null || !sealed.variants().containsKey(type)) {
+      throw untyped(sealed);
+    }
+    if (++rereadings > MOST_REREADINGS) {
+      throw BadCall.malformed("\"@type\" must come first in an object that is nested so deep");
+    }
+    JsonParser outer = json;
+    String reordered =
+        "{\"@type\":\"" + type + '"' + others.toString().substring("{\"\":null".length());
+    try (JsonParser again = Catalogue.JSON.createParser(reordered)) {
+      json = again;
+      json.nextToken();
+      variant(sealed);
+    } finally {
+      json = outer;
+      rereadings--;
+    }
+  }
+
+  private static BadCall untyped(Shape sealed) {
+    return BadCall.malformed(
+        "expected " + sealed + ", with an \"@type\" that is one of " + sealed.variants().keySet());
+  }
+
   private void object(Shape shape) throws IOException {
-    if (shape.form == Form.RECORD || shape.form == Form.PLAIN) {
+    if (shape.form == Form.SEALED) {
+      variant(shape);
+    } else if (shape.form == Form.RECORD || shape.form == Form.PLAIN) {
       tag(CallBytes.OBJECT, !Modifier.isAbstract(shape.raw.getModifiers()), shape);
       byName(shape.members(), shape);
     } else {

@@ -4,12 +4,15 @@ import baton.Entity;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.UUID;
 
 /** How a Java class looks in JSON. */
 public enum Form {
@@ -34,6 +37,8 @@ public enum Form {
   MAP,
   RECORD,
   PLAIN,
+  /** A sealed interface of records. Each is an object whose "@type" is its simple name. */
+  SEALED,
   /** A concrete entity class, written as its key. */
   ENTITY,
   /** An abstract class or an interface that entities may have, written as "Class/key". */
@@ -79,6 +84,28 @@ public enum Form {
     } else if (!isApplicationClass) {
       return OTHER;
     }
+    if (!variantsOf(boxed).isEmpty()) {
+      return SEALED;
+    }
     return boxed.isInterface() ? SOME_ENTITY : boxed.isRecord() ? RECORD : PLAIN;
+  }
+
+  /**
+   * The records that a sealed interface permits, directly or not. Empty if it permits anything
+   * else.
+   */
+  static List<Class<?>> variantsOf(Class<?> type) {
+    if (!type.isInterface() || !type.isSealed()) {
+      return List.of();
+    }
+    List<Class<?>> variants = new ArrayList<>();
+    for (Class<?> permitted : type.getPermittedSubclasses()) {
+      List<Class<?>> own = permitted.isRecord() ? List.of(permitted) : variantsOf(permitted);
+      if (own.isEmpty()) {
+        return List.of();
+      }
+      own.stream().filter(each -> !variants.contains(each)).forEach(variants::add);
+    }
+    return variants;
   }
 }

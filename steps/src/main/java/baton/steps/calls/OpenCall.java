@@ -91,7 +91,8 @@ public final class OpenCall {
           case CallBytes.STRING -> text(in.readString(), shape, resolver);
           case CallBytes.LIST, CallBytes.SET -> elements(in, shape, resolver);
           case CallBytes.MAP -> map(in, shape, resolver);
-          case CallBytes.OBJECT -> object(in, shape, resolver);
+          case CallBytes.OBJECT ->
+              object(in, shape.form == Form.SEALED ? variant(in, shape) : shape, resolver);
           default -> null;
         };
     if (!shape.boxed.isInstance(value)) {
@@ -153,6 +154,17 @@ public final class OpenCall {
       map.put(value(in, shape.key(), resolver), value(in, shape.element(), resolver));
     }
     return map;
+  }
+
+  private static Shape variant(ByteReader in, Shape sealed) {
+    boolean isTyped =
+        in.readByte() == CallBytes.STRING
+            && in.readString().equals(Shape.TYPE_MEMBER)
+            && in.readByte() == CallBytes.STRING;
+    if (isTyped && sealed.variants().get(in.readString()) instanceof Shape variant) {
+      return variant;
+    }
+    throw stale(sealed);
   }
 
   private Object object(ByteReader in, Shape shape, Resolver resolver) {

@@ -3,6 +3,7 @@ package baton.steps.calls;
 import baton.Entity;
 import baton.steps.codec.Sizes;
 import baton.steps.jdk.Defaults;
+import baton.steps.journal.Barriers;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.net.URI;
@@ -27,7 +28,7 @@ import java.util.regex.Pattern;
 
 /**
  * Writes one result as JSON. A value's own class picks its form. The declared type only says
- * whether an entity needs its class name.
+ * whether an entity or a record needs its class name.
  */
 final class ResultWriter implements Components.Sink {
   /** Counted, so that a cycle fails alike on every worker, and before any stack overflows. */
@@ -97,10 +98,16 @@ final class ResultWriter implements Components.Sink {
       case ARRAY -> array(value, declared.element());
       case COLLECTION -> collection((Collection<?>) value, declared.element());
       case MAP -> map((Map<?, ?>) value, declared);
-      case RECORD, PLAIN -> object(value, actual.members());
-      case VOID, SOME_ENTITY, OTHER -> other(value, declared.shapes.of(Object.class));
+      case RECORD, PLAIN ->
+          object(value, membersOf(actual, declared), declared.form == Form.SEALED);
+      case VOID, SEALED, SOME_ENTITY, OTHER -> other(value, declared.shapes.of(Object.class));
     }
     depth--;
+  }
+
+  private static Member[] membersOf(Shape actual, Shape declared) {
+    return (declared.form == Form.SEALED ? declared.shapes.subtype(declared, actual.raw) : actual)
+        .members();
   }
 
   private static Shape shapeOf(Object value, Shape declared) {
@@ -183,8 +190,13 @@ final class ResultWriter implements Components.Sink {
     out.mark('}');
   }
 
-  private void object(Object value, Member[] members) {
+  private void object(Object value, Member[] members, boolean namesType) {
+    Barriers.beforeReadingField(value);
     out.mark('{');
+    if (namesType) {
+      out.string(Shape.TYPE_MEMBER).mark(':').string(value.getClass().getSimpleName());
+      separate(members.length);
+    }
     if (value instanceof Components compiled) {
       compiled.batonComponents(this, members);
     } else {

@@ -6,11 +6,13 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import sun.reflect.ReflectionFactory;
 
 /**
@@ -20,6 +22,9 @@ import sun.reflect.ReflectionFactory;
  * Threads that race to do so get equal answers. Nothing here initialises an application class.
  */
 public final class Shape {
+  /** The JSON member that says which record of a sealed interface an object is. */
+  public static final String TYPE_MEMBER = "@type";
+
   final Shapes shapes;
   final Class<?> raw;
   final Class<?> boxed;
@@ -33,6 +38,7 @@ public final class Shape {
   private volatile Shape key;
   private volatile Shape usualInstance;
   private volatile Member[] members;
+  private volatile Map<String, Shape> variants;
   private volatile int[] indexesByRank;
   private volatile List<String> constants;
   private volatile Map<String, Object> constantsByName;
@@ -100,6 +106,17 @@ public final class Shape {
   /** The fields of a record or plain class as declared, inherited ones first. */
   public List<Member> fields() {
     return List.of(members());
+  }
+
+  /** The records of a sealed interface, by their simple names. */
+  public Map<String, Shape> variants() {
+    if (variants == null) {
+      Map<String, Shape> found = new TreeMap<>();
+      Form.variantsOf(raw)
+          .forEach(each -> found.put(each.getSimpleName(), shapes.subtype(this, each)));
+      variants = Collections.unmodifiableMap(found);
+    }
+    return variants;
   }
 
   /** The names of an enum's constants. */

@@ -96,6 +96,26 @@ final class Shapes {
     return of(Object.class);
   }
 
+  /** Such as {@code Ok<String>} for {@code Result<String>}, if it hands its type variable on. */
+  Shape subtype(Shape parent, Class<?> raw) {
+    List<Type> variables = List.of(raw.getTypeParameters());
+    List<Shape> arguments =
+        new ArrayList<>(variables.stream().map(each -> of(erase(each))).toList());
+    for (Type implemented : raw.getGenericInterfaces()) {
+      if (implemented instanceof ParameterizedType applied
+          && parent.raw.isAssignableFrom(erase(applied))) {
+        Shape direct = erase(applied) == parent.raw ? parent : subtype(parent, erase(applied));
+        for (int i = 0; i < direct.arguments.size(); i++) {
+          int index = variables.indexOf(applied.getActualTypeArguments()[i]);
+          if (index >= 0) {
+            arguments.set(index, direct.arguments.get(i));
+          }
+        }
+      }
+    }
+    return arguments.isEmpty() ? of(raw) : intern(raw, arguments);
+  }
+
   private Shape resolveVariable(TypeVariable<?> variable, Shape owner) {
     Class<?> bound = erase(variable);
     if (variable.getGenericDeclaration() instanceof Class<?> declaring) {

@@ -23,4 +23,13 @@ public final class MethodTest extends ClassValue<Boolean> {
       throw new IllegalStateException(type + " has no " + methodName, e);
     }
   }
+
+  /**
+   * Whether it is Object's, or the synthetic one that the compiler gives a class without a
+   * hashCode. A bridge is synthetic too, but leads to a real one.
+   */
+  public static boolean isDefault(Method method) {
+    return method.getDeclaringClass() == Object.class
+        || (method.isSynthetic() && !method.isBridge());
+  }
 }

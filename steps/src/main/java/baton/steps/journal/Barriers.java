@@ -27,6 +27,37 @@ public final class Barriers {
     }
   }
 
+  /**
+   * Precedes a read of a field that is assigned after construction, or of all an object's fields.
+   */
+  public static void beforeReadingField(Object object) {
+    if (object instanceof Tracked tracked) {
+      beforeReading(tracked.batonMark());
+    }
+  }
+
+  /**
+   * Like {@link #beforeNumber}, for a field whose every read passes {@link #beforeReadingField}.
+   * Its owner may change it although it has shown the object.
+   */
+  public static void beforeGuardedNumber(Tracked object, long mark, int slot, long old, long next) {
+    beforeReading(mark);
+    beforeNumber(object, old != next ? takeBack(object, mark) : mark, slot, old, next);
+  }
+
+  public static void beforeGuardedReference(
+      Tracked object, long mark, int slot, Object old, Object next) {
+    beforeReference(object, takeBack(object, mark), slot, old, next);
+  }
+
+  private static long takeBack(Tracked object, long mark) {
+    if (Marks.isFrozen(mark) && Context.current() instanceof Context context) {
+      context.values.showings.takeBack(mark);
+      return object.batonMark();
+    }
+    return mark;
+  }
+
   /** Precedes a write to a primitive field, whose values are given as bits. */
   public static void beforeNumber(Tracked object, long mark, int slot, long old, long next) {
     Journal journal = Journal.current();

@@ -4,7 +4,6 @@ import baton.Entity;
 import baton.steps.jdk.Defaults;
 import baton.steps.jdk.MethodTest;
 import java.lang.reflect.Array;
-import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,8 +26,9 @@ public final class Nesting {
   private static final int TICKS_PER_ELEMENT = 8;
   private static final int TICKS_PER_OBJECT = Meter.TICKS_PER_TURN;
 
-  private static final MethodTest HASHES_IDENTITY = new MethodTest("hashCode", Nesting::isDefault);
-  private static final MethodTest PRINTS_HASH = new MethodTest("toString", Nesting::isDefault);
+  private static final MethodTest HASHES_IDENTITY =
+      new MethodTest("hashCode", MethodTest::isDefault);
+  private static final MethodTest PRINTS_HASH = new MethodTest("toString", MethodTest::isDefault);
 
   private final Meter meter;
   private final Purpose purpose;
@@ -172,10 +172,5 @@ public final class Nesting {
     if (purpose == Purpose.PRINT && value instanceof Class<?> type && Defaults.isStandIn(type)) {
       throw meter.unsupported("printing the Class of a collection. Print its getName()");
     }
-  }
-
-  /** The compiler gives a class without a hashCode a synthetic one, which only tables may see. */
-  private static boolean isDefault(Method method) {
-    return method.getDeclaringClass() == Object.class || method.isSynthetic();
   }
 }

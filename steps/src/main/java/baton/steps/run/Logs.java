@@ -1,5 +1,6 @@
 package baton.steps.run;
 
+import baton.steps.LogLine;
 import baton.steps.jar.Loading;
 import baton.steps.jdk.Defaults;
 import baton.steps.jdk.MethodTest;
@@ -14,7 +15,9 @@ public final class Logs {
   /** What a static initialiser logs is dropped, since every worker runs it at every start. */
   public static void add(String level, String logger, String text) {
     if (!Loading.isUnderWay()) {
-      // LINES
+      Execution execution = Execution.current();
+      execution.localInputs++;
+      execution.transaction.log.add(new LogLine(level, logger, text));
     }
   }
 

@@ -6,6 +6,7 @@ import baton.steps.Context;
 import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Host;
+import baton.steps.LogLine;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
@@ -13,6 +14,7 @@ import baton.steps.calls.StateJson;
 import baton.steps.codec.Unencodable;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -272,5 +274,10 @@ final class StepRunner implements Runner {
   @Override
   public long callCount() {
     return execution.callCount;
+  }
+
+  @Override
+  public List<LogLine> logLines() {
+    return execution.transaction.log.lines();
   }
 }

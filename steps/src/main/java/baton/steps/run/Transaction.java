@@ -12,6 +12,7 @@ final class Transaction {
   int endpoint;
   int calls;
   long lookups;
+  final LogBuffer log = new LogBuffer();
 
   /** The message that this visit came in, which starts with the encoded request ID; or null. */
   private byte[] received;
@@ -26,6 +27,7 @@ final class Transaction {
     received = null;
     endpoint = 0;
     calls = 0;
+    log.clear();
     lookups = 0;
     draws = 0;
     random = null;
@@ -50,7 +52,10 @@ final class Transaction {
     } else {
       out.writeRaw(received, 0, encodedIdBytes);
     }
-    out.writeUnsigned(endpoint);
+    out.writeUnsigned(endpoint << 1 | (log.isEmpty() ? 0 : 1));
+    if (!log.isEmpty()) {
+      log.write(out);
+    }
     out.writeUnsigned(calls).writeUnsigned(lookups).writeUnsigned(draws);
   }
 
@@ -58,7 +63,11 @@ final class Transaction {
     begin(facts, in.readString());
     received = in.array();
     encodedIdBytes = in.position();
-    endpoint = (int) in.readUnsigned();
+    int header = (int) in.readUnsigned();
+    endpoint = header >> 1;
+    if ((header & 1) != 0) {
+      log.read(in);
+    }
     calls = (int) in.readUnsigned();
     lookups = in.readUnsigned();
     draws = in.readUnsigned();

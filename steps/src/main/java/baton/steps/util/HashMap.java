@@ -1,5 +1,6 @@
 package baton.steps.util;
 
+import baton.steps.Context;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.jdk.Hashes;
@@ -158,12 +159,20 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
         return link;
       }
     }
-    // An original and its copies may be filed under different hashes.
-    if (Marks.isFrozen(Marks.of(key)) && (hasUnfrozenKeys || !TableKeys.isFiledByName(key))) {
+    // An original and its copies may be filed under different hashes. Meeting an outdated one
+    // aborts.
+    boolean mayBeOutdated =
+        Context.current() instanceof Context context && context.values.showings.hasOutdatedCopies();
+    if (mayBeOutdated
+        || (Marks.isFrozen(Marks.of(key)) && (hasUnfrozenKeys || !TableKeys.isFiledByName(key)))) {
       for (Link<K, V> link = table.ends.after; link != table.ends; link = link.after) {
         if (Identity.same(key, link.key)) {
           return link;
         }
+      }
+      // Only a miss is charged, since where a key is found depends on placement.
+      for (int i = 0; mayBeOutdated && i < table.count; i++) {
+        Work.collided();
       }
     }
     return null;

@@ -6,7 +6,6 @@ import baton.steps.jdk.Hashes;
 import baton.steps.jdk.MethodTest;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
-import java.lang.reflect.Method;
 import java.util.UUID;
 
 /** How a hash table files its keys. The application never sees these hashes. */
@@ -16,7 +15,7 @@ final class TableKeys {
    * key by its address, whatever its {@code equals} says.
    */
   private static final MethodTest HAS_DEFAULT_HASH =
-      new MethodTest("hashCode", Method::isSynthetic);
+      new MethodTest("hashCode", MethodTest::isDefault);
 
   private TableKeys() {}
 

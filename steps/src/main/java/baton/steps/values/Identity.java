@@ -7,8 +7,6 @@ import baton.steps.jdk.Equality;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
-import baton.steps.util.Sequence;
-import baton.steps.util.TrackedMap;
 import baton.steps.util.Views;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -53,7 +51,7 @@ public final class Identity {
     return first instanceof Tracked
         && second != null
         && (first == second
-            || (first instanceof Entity ? first.equals(second) : isCopy(first, second)));
+            || (first instanceof Entity ? first.equals(second) : haveOneName(first, second)));
   }
 
   /** {@code Objects.equals}, knowing that arrays and the JDK's exceptions may be copies. */
@@ -83,13 +81,16 @@ public final class Identity {
   }
 
   private static boolean isCopy(Object first, Object second) {
-    long mark = Marks.of(first);
-    boolean isCollection = first instanceof Sequence || first instanceof TrackedMap;
-    if (isCollection && first.getClass() == second.getClass()) {
+    if (first instanceof Tracked && first.getClass() == second.getClass()) {
       // An outdated copy no longer has its original's name.
-      Barriers.beforeReading(mark);
-      Barriers.beforeReading(Marks.of(second));
+      Barriers.beforeReadingField(first);
+      Barriers.beforeReadingField(second);
     }
+    return haveOneName(first, second);
+  }
+
+  private static boolean haveOneName(Object first, Object second) {
+    long mark = Marks.of(first);
     return Marks.isFrozen(mark) && mark == Marks.of(second);
   }
 

@@ -22,8 +22,8 @@ import java.util.function.Consumer;
  * <ul>
  *   <li>An entity stores a copy. The sharing then outlasts the transaction, so the original is
  *       <em>pinned</em>: frozen for good, just before the commit.
- *   <li>The owner changes a collection that it has shown. Its copies are then <em>outdated</em>,
- *       and reading one aborts.
+ *   <li>The owner changes a collection or a plain object that it has shown. Its copies are then
+ *       <em>outdated</em>, and reading one aborts.
  * </ul>
  *
  * Shown objects are numbered, and their names are consecutive, so a mark gives away its number.
@@ -173,14 +173,13 @@ public final class Showings {
   }
 
   /**
-   * Thaws the current entity's collection that has this mark, if its copies can be outdated. The
-   * fields of an application's subclass could be read unseen, so that must stay frozen.
+   * Thaws the current entity's object that has this mark, if its copies can be outdated. Every read
+   * of whatever is about to change in it must pass {@link #requireCurrent}.
    */
   public void takeBack(long mark) {
     long number = numberOf(mark);
     Object original = originalOf(mark);
     if (original != null
-        && original.getClass().getPackage() == Node.class.getPackage()
         && !pinned.contains(number)
         && outdated.runCount() < MOST_RUNS
         && (context.cell() == null || frozenNow.remove(original))) {
@@ -190,11 +189,15 @@ public final class Showings {
     }
   }
 
+  public boolean hasOutdatedCopies() {
+    return outdated.runCount() > 0;
+  }
+
   /** Aborts if the mark is that of an outdated copy. */
   public void requireCurrent(long mark) {
     if (isShown(mark) && outdated.contains(numberOf(mark)) && !isLookingAway) {
       throw context.meter.unsupported(
-          "a use of a collection that its entity has changed since passing it."
+          "a use of a collection or an object that its entity has changed since passing it."
               + " Ask for it again, or make a copy before the change");
     }
   }

@@ -1,6 +1,7 @@
 package baton.testkit.compiled;
 
 import baton.steps.Facts;
+import baton.steps.LogLine;
 import baton.steps.Outcome;
 import baton.steps.Program;
 import baton.steps.RunnerThread;
@@ -10,6 +11,7 @@ import baton.testkit.Testkit;
 import baton.testkit.state.StateText;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -91,5 +93,10 @@ public final class CompiledTestkit extends Testkit {
     }
     return CompletableFuture.supplyAsync(task, body -> new RunnerThread("testkit", body).start())
         .join();
+  }
+
+  /** What the last transaction logged, whether it committed or aborted. */
+  public List<LogLine> logLines() {
+    return cluster.logLines();
   }
 }

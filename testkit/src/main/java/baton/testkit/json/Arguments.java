@@ -111,6 +111,16 @@ public final class Arguments {
       return entity(raw.asSubclass(Entity.class), node.asText());
     } else if (raw == Object.class) {
       return untyped(node);
+    } else if (!Types.variantsOf(raw).isEmpty()) {
+      Class<?> variant =
+          Types.variantsOf(raw).stream()
+              .filter(each -> each.getSimpleName().equals(node.path("@type").asText()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          node + " has no @type that is a " + raw.getSimpleName()));
+      return record(node, types.subtype(type, variant));
     } else if (Entity.class.isAssignableFrom(raw) || raw.isInterface()) {
       String[] name = node.asText().split("/", 2);
       return entity(entityClasses.apply(name[0]), name[1]);

@@ -95,6 +95,10 @@ public final class Results {
 
   private JsonNode object(Object value, JavaType declared) {
     ObjectNode object = NODES.objectNode();
+    if (!Types.variantsOf(declared.getRawClass()).isEmpty()) {
+      object.put("@type", value.getClass().getSimpleName());
+      return object.setAll((ObjectNode) object(value, types.subtype(declared, value.getClass())));
+    }
     for (Field field : Fields.of(value.getClass())) {
       if (!field.isSynthetic()) {
         object.set(

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.LRUMap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Resolves declared types, with their type arguments. */
 final class Types {
@@ -27,5 +29,26 @@ final class Types {
     return declaring == null
         ? of(field.getGenericType())
         : factory.resolveMemberType(field.getGenericType(), declaring.getBindings());
+  }
+
+  /**
+   * The records that a sealed interface permits, directly or not. Empty if it permits anything
+   * else.
+   */
+  static List<Class<?>> variantsOf(Class<?> type) {
+    List<Class<?>> variants = new ArrayList<>();
+    for (Class<?> each :
+        type.isInterface() && type.isSealed() ? type.getPermittedSubclasses() : new Class<?>[0]) {
+      List<Class<?>> own = each.isRecord() ? List.of(each) : variantsOf(each);
+      if (own.isEmpty()) {
+        return List.of();
+      }
+      variants.addAll(own);
+    }
+    return variants;
+  }
+
+  JavaType subtype(JavaType declared, Class<?> subclass) {
+    return factory.constructSpecializedType(declared, subclass);
   }
 }

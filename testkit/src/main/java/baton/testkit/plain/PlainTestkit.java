@@ -34,6 +34,9 @@ final class PlainTestkit extends Testkit {
     World outer = world.enter();
     int entityCount = world.entities().size();
     Reply reply = null;
+    // A library finds its services by way of the thread.
+    ClassLoader outerLoader = Thread.currentThread().getContextClassLoader();
+    Thread.currentThread().setContextClassLoader(workflow.getDeclaringClass().getClassLoader());
     try (Rollback rollback = Rollback.begin()) {
       try {
         reply = invoke(workflow, call);
@@ -49,6 +52,7 @@ final class PlainTestkit extends Testkit {
       }
     } finally {
       outer.enter();
+      Thread.currentThread().setContextClassLoader(outerLoader);
     }
   }
 

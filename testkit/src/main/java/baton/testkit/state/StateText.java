@@ -72,6 +72,7 @@ public final class StateText {
           text.append(constant.getDeclaringClass().getSimpleName())
               .append('.')
               .append(constant.name());
+      case Object bare when bare.getClass() == Object.class -> text.append("object");
       case Lock _, ReadWriteLock _ -> text.append("lock");
       case Object logger
           when logger

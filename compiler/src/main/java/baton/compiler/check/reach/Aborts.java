@@ -1,7 +1,12 @@
 package baton.compiler.check.reach;
 
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Locations;
@@ -11,6 +16,7 @@ import baton.compiler.diagnostics.Rule;
 import baton.compiler.diagnostics.Warning;
 import baton.steps.run.Refusals;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,8 +24,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -49,8 +59,12 @@ public final class Aborts {
     pending.forEach(
         (site, refusal) -> {
           MethodNode method = site.method().node();
-          if (site.instruction() != null) {
-            String message = refusal.what + ", in " + site.method();
+          String message = refusal.what + ", in " + site.method();
+          if (site.instruction() instanceof InvokeDynamicInsnNode reference
+              && isToTheJdk(reference)) {
+            MethodNode target = redirect(reference, site.method().owner(), message);
+            inserted.put(target.instructions.getFirst(), refusal);
+          } else if (site.instruction() != null) {
             Code code =
                 refusal.allowsLoading
                     ? new Code().constant(message).call(Refusals.class, "requireLoading")
@@ -70,6 +84,36 @@ public final class Aborts {
         });
     changed.forEach(DeadCode::remove);
     pending.clear();
+  }
+
+  private static boolean isToTheJdk(InvokeDynamicInsnNode reference) {
+    return Call.of(reference) instanceof Call call
+        && call.owner().startsWith("java/")
+        && Type.getReturnType(reference.desc).getInternalName().startsWith("java/");
+  }
+
+  /** A method reference may be made and never called, so it is the call that aborts. */
+  private static MethodNode redirect(
+      InvokeDynamicInsnNode reference, ClassNode host, String message) {
+    Type called = (Type) reference.bsmArgs[2];
+    Type[] parameters =
+        Stream.of(Type.getArgumentTypes(reference.desc), called.getArgumentTypes())
+            .flatMap(Arrays::stream)
+            .toArray(Type[]::new);
+    String descriptor = Type.getMethodDescriptor(called.getReturnType(), parameters);
+    MethodNode target =
+        new MethodNode(
+            ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC,
+            "lambda$refused$" + host.methods.size(),
+            descriptor,
+            null,
+            null);
+    replaceBody(target, message);
+    host.methods.add(target);
+    reference.bsmArgs[1] =
+        new Handle(
+            H_INVOKESTATIC, host.name, target.name, descriptor, (host.access & ACC_INTERFACE) != 0);
+    return target;
   }
 
   static void replaceBody(MethodNode method, String message) {

@@ -1,5 +1,7 @@
 package baton.compiler.check.sharing;
 
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
 import baton.compiler.application.Field;
 import baton.compiler.check.reach.Site;
 import baton.compiler.check.sharing.Origin.Made;
@@ -44,7 +46,13 @@ final class Changes {
       return;
     }
     Origin other = actor == null || ownership.isSelf(actor) ? null : actor;
-    if (other != null && ownership.isSurelyOther(other)) {
+    // Only reading the very field would show that, which is for StaleReads to find.
+    boolean setsOwnField =
+        path.getFirst().instruction().getOpcode() == PUTFIELD
+            && ownership.entityField(target) instanceof Member field
+            && other != null
+            && field.parent().isFrom(other);
+    if (other != null && ownership.isSurelyOther(other) && !setsOwnField) {
       state.changedElsewhere.put(target, path);
     }
     boolean judged = recording && refuse(state, target, other, path);

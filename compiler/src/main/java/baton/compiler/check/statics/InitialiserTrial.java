@@ -108,8 +108,10 @@ public final class InitialiserTrial {
     }
   }
 
+  /** Where one failure has led to another, only the first is told. */
   private static String reasonOf(Throwable thrown) {
-    return thrown instanceof Abort ? thrown.getMessage() : thrown.toString();
+    String whole = thrown instanceof Abort ? thrown.getMessage() : thrown.toString();
+    return whole.replaceFirst("^.* cannot be initialised: (.*?(, in [^,]*)?)(, in [^,]*)*$", "$1");
   }
 
   /** The error is at the innermost of the user's lines. */

@@ -10,6 +10,7 @@ import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** Turns declared types into JSON Schema. Records and plain classes become named components. */
 final class Schemas {
@@ -73,10 +74,49 @@ final class Schemas {
       case ARRAY, COLLECTION -> typed("array").set("items", of(shape.element()));
       case MAP -> typed("object").set("additionalProperties", of(shape.element()));
       case RECORD, PLAIN -> isAbstract(shape) ? node() : component(shape);
+      case SEALED -> variants(shape);
       case ENTITY -> typed("string").put("description", "The key of an entity of class " + shape);
       case SOME_ENTITY -> node().put("description", "Some " + shape + "; an entity is Class/key");
       case OTHER -> node();
     };
+  }
+
+  private ObjectNode variants(Shape sealed) {
+    if (!names.containsKey(sealed) && nesting < MAX_NESTING) {
+      ArrayNode options = components.putObject(newName(sealed)).putArray("oneOf");
+      nesting++;
+      sealed
+          .variants()
+          .forEach(
+              (name, variant) -> {
+                ObjectNode schema = fields(variant);
+                schema
+                    .withObjectProperty("properties")
+                    .set(Shape.TYPE_MEMBER, choice(List.of(name)));
+                schema.withArrayProperty("required").add(Shape.TYPE_MEMBER);
+                options.add(schema);
+              });
+      nesting--;
+    }
+    return names.containsKey(sealed) ? reference(names.get(sealed)) : node();
+  }
+
+  private String newName(Shape shape) {
+    String wanted = shape.toString().replaceAll("\\W+", "_").replaceFirst("_$", "");
+    String name = wanted;
+    for (int suffix = 2; components.has(name); suffix++) {
+      name = wanted + suffix;
+    }
+    names.put(shape, name);
+    return name;
+  }
+
+  private ObjectNode fields(Shape shape) {
+    List<Member> required =
+        shape.fields().stream()
+            .filter(field -> shape.form() == Form.RECORD && field.shape().raw().isPrimitive())
+            .toList();
+    return object(shape.fields(), required);
   }
 
   private static boolean isAbstract(Shape shape) {
@@ -85,19 +125,9 @@ final class Schemas {
 
   private ObjectNode component(Shape shape) {
     if (!names.containsKey(shape) && nesting < MAX_NESTING) {
-      String wanted = shape.toString().replaceAll("\\W+", "_").replaceFirst("_$", "");
-      String name = wanted;
-      for (int suffix = 2; components.has(name); suffix++) {
-        name = wanted + suffix;
-      }
-      names.put(shape, name);
-      ObjectNode schema = components.putObject(name);
-      List<Member> required =
-          shape.fields().stream()
-              .filter(field -> shape.form() == Form.RECORD && field.shape().raw().isPrimitive())
-              .toList();
+      ObjectNode schema = components.putObject(newName(shape));
       nesting++;
-      schema.setAll(object(shape.fields(), required));
+      schema.setAll(fields(shape));
       nesting--;
     }
     return names.containsKey(shape) ? reference(names.get(shape)) : node();

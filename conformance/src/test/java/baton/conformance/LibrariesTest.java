@@ -1,0 +1,159 @@
+package baton.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.compiler.Compiler;
+import baton.compiler.application.Application;
+import baton.compiler.application.ApplicationReader;
+import baton.conformance.corpus.Draft;
+import baton.conformance.corpus.Expectation;
+import baton.conformance.corpus.Subject;
+import baton.conformance.corpus.Trial;
+import baton.conformance.differ.Campaign;
+import baton.conformance.differ.Effort;
+import baton.steps.LogLine;
+import baton.testkit.Call;
+import baton.testkit.Testkit;
+import baton.testkit.compiled.CompiledTestkit;
+import baton.testkit.compiled.Mode;
+import com.google.common.collect.ImmutableList;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.LoggerFactory;
+
+/** Applications with dependencies, against their plain runs. */
+class LibrariesTest {
+  private static final Path SOURCES = Path.of("src/test/resources/libraries");
+
+  @TempDir static Path library;
+
+  @BeforeAll
+  static void buildTheLibrary() throws IOException {
+    write("tools/table.txt", "NamedRates\nsecond".getBytes(StandardCharsets.UTF_8));
+    write(
+        "META-INF/services/tools.Library$Rates",
+        "tools.Library$ServedRates".getBytes(StandardCharsets.UTF_8));
+    for (var type :
+        ApplicationReader.read(SOURCES.resolve("Library.java")).originalBytes().entrySet()) {
+      write(type.getKey() + ".class", type.getValue());
+    }
+  }
+
+  @Test
+  void aLibraryWorksUntilItDoesWhatARequestMayNot() {
+    List<Trial> trials = new ArrayList<>();
+    trials.add(trial("UsesLibrary.open []", Expectation.COMMITS));
+    for (String what :
+        List.of("print", "seed", "clock", "dice", "count", "host", "resource", "plugin")) {
+      trials.add(trial("UsesLibrary.run [\"" + what + "\"]", Expectation.FORBIDDEN));
+    }
+    for (String what : List.of("change", "count", "request", "entity")) {
+      trials.add(trial("UsesLibrary.cached [\"s\", \"" + what + "\"]", Expectation.FORBIDDEN));
+    }
+    trials.add(trial("UsesLibrary.run [\"harmless\"]", Expectation.COMMITS));
+    trials.add(trial("UsesLibrary.cached [\"s\", \"harmless\"]", Expectation.COMMITS));
+    compare(read("UsesLibrary.java", library), trials);
+  }
+
+  @Test
+  void aWarningNamesTheUsersLine() {
+    assertThat(Compiler.compileAndExplain(read("UsesLibrary.java", library)).warnings())
+        .anyMatch(warning -> warning.location().text().contains("return Library.run(what)"))
+        .allMatch(warning -> warning.location().sourcePath().equals("UsesLibrary.java"));
+  }
+
+  @Test
+  void aClassThatCannotBeInitialisedIsOneErrorInTheUsersCode(@TempDir Path folder)
+      throws IOException {
+    Path source =
+        Files.writeString(
+            folder.resolve("Main.java"),
+            """
+        public class Main {
+          @baton.Workflow public static String home() { return tools.Library.Host.HOME; }
+        }
+        """);
+    assertThatThrownBy(() -> Compiler.compile(Path.of(source + File.pathSeparator + library)))
+        .hasMessageStartingWith(
+            "Main.java:2: error[B010]: Library.Host cannot be initialised: System.getenv")
+        .hasMessageEndingWith("1 error");
+  }
+
+  @Test
+  void guavaAndTheConcurrentClassesAreStoredPassedAndUndone() throws URISyntaxException {
+    compare(
+        read("UsesGuava.java", jarOf(ImmutableList.class)),
+        List.of(
+            trial("UsesGuava.open []", Expectation.COMMITS),
+            trial("UsesGuava.sell [\"a\", \"b\", 1]", Expectation.COMMITS),
+            trial("UsesGuava.sell [\"a\", \"b\", 50]", Expectation.ABORTS),
+            trial("UsesGuava.sell [\"a\", \"b\", 2]", Expectation.COMMITS)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void linesTravelWithTheirTransactionAndAreBounded(Mode mode) throws URISyntaxException {
+    CompiledTestkit testkit =
+        new CompiledTestkit(Testkit.compile(read("Logs.java", jarOf(LoggerFactory.class))), mode);
+
+    testkit.run(Call.parse("Logs.pay [2]"));
+    assertThat(testkit.logLines())
+        .containsExactly(
+            new LogLine("INFO", "Logs", "paying 2 times with java.lang.Object"),
+            new LogLine("WARN", "till", "request-1 rings 0"),
+            new LogLine("WARN", "till", "request-1 rings 1"));
+
+    testkit.run(Call.parse("Logs.pay [0]"));
+    assertThat(testkit.logLines())
+        .hasSize(2)
+        .last()
+        .isEqualTo(
+            new LogLine("ERROR", "Logs", "failed early: java.lang.IllegalStateException: nothing"));
+
+    testkit.run(Call.parse("Logs.pay [100]"));
+    assertThat(testkit.logLines())
+        .hasSize(65)
+        .last()
+        .extracting(LogLine::text)
+        .asString()
+        .startsWith("37 more lines");
+  }
+
+  private static void compare(Application application, List<Trial> trials) {
+    Subject subject =
+        new Subject(new Draft("libraries", Map.of(), trials, false), application.classPath());
+    assertThat(Campaign.run(subject, Effort.QUICK, Duration.ofMinutes(10)).differences()).isEmpty();
+  }
+
+  private static Application read(String source, Path dependency) {
+    return ApplicationReader.read(
+        Path.of(SOURCES.resolve(source) + File.pathSeparator + dependency));
+  }
+
+  private static Trial trial(String call, Expectation expectation) {
+    return new Trial(Call.parse(call), expectation);
+  }
+
+  private static Path jarOf(Class<?> type) throws URISyntaxException {
+    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+  }
+
+  private static void write(String name, byte[] content) throws IOException {
+    Files.createDirectories(library.resolve(name).getParent());
+    Files.write(library.resolve(name), content);
+  }
+}

@@ -1,0 +1,118 @@
+package tools;
+
+import java.io.*;
+import java.util.*;
+import java.util.function.*;
+
+/** Does in small what real libraries do. */
+public class Library {
+  static final int SEED = (int) System.nanoTime();
+  static final LongSupplier CLOCK = System::currentTimeMillis;
+  static final List<Random> DICE = List.of(new Random(1));
+  static int uses;
+
+  public interface Rates {
+    int rate();
+  }
+
+  public static class ServedRates implements Rates {
+    @Override
+    public int rate() {
+      return 7;
+    }
+  }
+
+  public static class NamedRates implements Rates {
+    @Override
+    public int rate() {
+      return 9;
+    }
+  }
+
+  public static class Tables {
+    public static final List<String> LINES = new ArrayList<>();
+    public static final Rates SERVED = ServiceLoader.load(Rates.class).iterator().next();
+    public static final Rates NAMED;
+
+    static {
+      try (var in = new BufferedReader(new InputStreamReader(Tables.class.getResourceAsStream("table.txt")))) {
+        in.lines().forEach(LINES::add);
+        String name = System.getProperty("tools.rates", "tools.Library$" + LINES.getFirst());
+        NAMED = (Rates) Class.forName(name).getConstructor().newInstance();
+      } catch (IOException | ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  public static class Host {
+    public static final String HOME = Objects.requireNonNullElse(System.getenv("HOME"), fallback());
+
+    static String fallback() {
+      return "";
+    }
+  }
+
+  public static class Registry {
+    public static final List<String> ALL = new ArrayList<>();
+  }
+
+  static class Plugin {
+    static {
+      Registry.ALL.add("plugin");
+    }
+
+    static void use() {}
+  }
+
+  public static final class Text {
+    private final Supplier<String> source;
+    private String text;
+    private List<String> notes;
+    private int count;
+
+    public Text(Supplier<String> source) {
+      this.source = source;
+    }
+
+    public String text() {
+      if (text == null) {
+        text = source.get();
+      }
+      return text;
+    }
+
+    public List<String> notes() {
+      List<String> known = notes;
+      return known != null ? known : (notes = new ArrayList<>());
+    }
+
+    public int next() {
+      return ++count;
+    }
+  }
+
+  public static synchronized String run(String what) {
+    try {
+      return switch (what) {
+        case "print" -> {
+          System.out.println();
+          yield "";
+        }
+        case "seed" -> "" + SEED;
+        case "clock" -> "" + CLOCK.getAsLong();
+        case "dice" -> "" + DICE.getFirst().nextInt();
+        case "count" -> "" + ++uses;
+        case "host" -> Host.HOME;
+        case "resource" -> "" + Library.class.getResourceAsStream("table.txt").read();
+        case "plugin" -> {
+          Plugin.use();
+          yield "" + Registry.ALL;
+        }
+        default -> what + Registry.ALL;
+      };
+    } catch (Throwable swallowed) {
+      return "swallowed";
+    }
+  }
+}

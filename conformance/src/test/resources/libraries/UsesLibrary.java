@@ -1,0 +1,53 @@
+import baton.*;
+import java.util.*;
+import tools.Library;
+import tools.Library.*;
+
+public class UsesLibrary {
+  static final Text CONSTANT = new Text(() -> "constant");
+  static final Text OF_THE_REQUEST = new Text(Request::id);
+
+  static class Shelf extends Entity {
+    int reads;
+    final Text own = new Text(() -> "own");
+    final Text counting = new Text(() -> "" + ++reads);
+
+    Shelf(String key) {
+      super(key);
+    }
+  }
+
+  enum Unused {
+    REGION;
+    final String name = System.getenv("REGION");
+  }
+
+  static class Tool implements Runnable {
+    @Override
+    public void run() {
+      System.out.println(Unused.REGION.name);
+    }
+  }
+
+  @Workflow
+  public static String open() {
+    new Shelf("s");
+    return Tables.LINES + " " + Tables.SERVED.rate() + Tables.NAMED.rate();
+  }
+
+  @Workflow
+  public static String run(String what) {
+    return Library.run(what);
+  }
+
+  @Workflow
+  public static String cached(Shelf shelf, String what) {
+    return switch (what) {
+      case "change" -> "" + Optional.of(CONSTANT).get().notes().add("lost");
+      case "count" -> "" + CONSTANT.next();
+      case "request" -> OF_THE_REQUEST.text();
+      case "entity" -> shelf.counting.text();
+      default -> CONSTANT.text() + shelf.own.text() + (CONSTANT.notes() == CONSTANT.notes());
+    };
+  }
+}
