@@ -72,15 +72,56 @@ nearer end, which bounds the real moves by the triangle inequality, and a linked
 | endless removals from the middle of an `ArrayList` of 2 million, until the abort | not run | 2.3 s |
 | remove and put a random key in a `TreeMap` of 1,000 (`bin/baton measure Collection`) | 275 ns | 445 ns |
 
-The last line is what it costs, together with the new charge for a search, and we did not find where the time goes. Charging once for each search and
-not for each comparison, and clearing slots in bulk, brought it from about 550 ns. Finding a slot without branches changed nothing, and was dropped.
+The last line was the price of moving the spare room at every edit. The old array moved 250 references on average, in one call. The
+gap buffer moved as many, then cleared as many again, and left the gap in the middle, where each probe of the next search met a branch that
+cannot be predicted. We had suspected the new charge for a search, which has stayed. Now only an iterator's later edits take the gap along, and
+any other edit shifts the shorter side by one place. We did not measure the clearing and the branch separately. `CollectionBenchmark`, in turn, on a busy machine:
+
+| before the gap buffer | gap moved by every edit | gap moved by iterators only |
+| --- | --- | --- |
+| 310, 292 ns | 431, 463 ns | 328, 321 ns |
+
+## Whole requests
+
+The survey times single calls, and so missed everything below. `bin/baton survey --runaways` runs the worst requests that we could write until
+200,000 turns, 4,096 calls or 2 MB stop them. These are milliseconds for the first run, before the JIT has compiled it, on one worker:
+
+| request | before | after | what changed |
+| --- | --- | --- | --- |
+| a loop body of 500 statements | 337 | 15 | code beyond 128 instructions a turn, or 48 a call, pays by the basic block |
+| 500 divisions; 100 remainders of huge doubles | 475; 2,503 | 12; 34 | those weigh 8 and 96 instructions |
+| 200 look-ups in a map | 827 | 44 | such a call weighs 32 |
+| 200 calls of a short method | 329 | 45 | a call weighs 8 |
+| a predicate negated 900 times | 396 | 19 | Baton's own composed functions pay for each link |
+| the same for an `IntPredicate`; a stream of 900 stages | 399; 728 | 11; 17 | the JDK's links cannot pay, so the longest chain raises the price of a turn |
+| `f.andThen(f)` 13 times over | 2,179 | 15 | a chain is measured by its size too. Doubling it 60 times had no bound at all |
+| 198 stacked list views | 10,967 | 12 | each view that passes a call on pays |
+| `countTokens` on one long token | 405 | 14 | `StringTokenizer` is a plain class, compiled with the application |
+| catching at depth 900; making exceptions there | 38; 195 | 6; 8 | both pay for the depth, and a catch for the frames that it may have unwound |
+| `containsAll` over nested lists | 5,617 | 5 | each comparison pays for the nested elements |
+| passing a list of 20,000; of 1,000 zoned dates | 1,248; 3,637 | 27; 35 | a copy pays by its size, and by the text that is parsed |
+| returning a stored list of 500,000 | 51,080 | 17 | the same, and the copy stops when it cannot be paid for |
+| returning 4,096 stored arrays of that entity | 25,031 | 27 | the search of the state for the array is charged |
+
+Passing values was the one part that nobody had surveyed, and it was by far the worst. `sort` was on our list for nested collections, but no collection is `Comparable`, and
+a comparator pays for itself.
+
+A turn is not charged by the size of the whole body, since an interpreter's `switch` would then pay for all its cases each time. Dates pay where they are kept, and
+not where they are made: at 48 bytes each, a request could otherwise take only 1.4 million steps through a calendar.
+
+Our first charge for copies made the answer depend on placement, and `baton differ` caught it under a limit of four turns. Only a remote look-up copies its `NotFound`. So a small
+exception now crosses free.
 
 ## What is still charged too little
 
-- A turn costs one however long the loop's body is, so a body of a thousand cheap operations is a thousand times slower than an empty one.
-- Hundreds of the JDK's own functions or views stacked on each other run for the price of one call: 3 µs for a predicate negated 900 times.
-- `StringTokenizer.countTokens` pays for its tokens and not for their length: 160 µs for one of a million characters.
-- An exception that the JDK throws records up to 1,024 frames. Throwing and catching at a depth of 900 took 8.6 s to reach the limit.
-- `removeAll`, `containsAll` and `sort` pay for the length of the texts and numbers that they compare, but not for nested collections.
-- Dates and boxes count as no bytes, so a list of them holds several times the memory that is counted.
-- The survey covers the JDK, and not Baton's own work in passing a large value between entities.
+A charge may not depend on where entities live or on what a worker has cached, so this work is not counted, and none of it has been timed:
+
+- Decoding an entity when it is first used, and measuring one whose bound on its size has passed 16 MB. Each takes time in proportion to that entity.
+- Searching the sender's state for an array that turns out not to be there. It is skipped for the last few arrays that a visit made.
+- Walking a large value each time that it is stored again into the same entity, with a call between.
+
+These could be counted, and are not:
+
+- Each loop's first turn is free if it never jumps back, so hundreds of such loops in a row run for the price of one turn.
+- A date or a box in a field or an array that is declared `Object` counts as a reference.
+- Stacked views of maps and sets pass calls on for free.

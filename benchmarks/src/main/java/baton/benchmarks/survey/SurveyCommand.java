@@ -71,8 +71,15 @@ public final class SurveyCommand implements Callable<Integer> {
   @Option(names = "--show", description = "How many of the worst methods to list.")
   private int shown = 30;
 
+  @Option(names = "--runaways", description = "Times the slowest known endless requests instead.")
+  private boolean runaways;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (runaways) {
+      Runaways.print(wanted);
+      return 0;
+    }
     List<Result> results = new ArrayList<>();
     int withoutSample = 0;
     try (ExecutorService pool =

@@ -42,7 +42,7 @@ public final class Substitutes {
   private static final String INTRINSICS = "kotlin/jvm/internal/Intrinsics";
   private static final Pattern REPLACED =
       Pattern.compile(
-          "java/util/(logging/Logger|concurrent/(atomic/Atomic(Integer|Long|Boolean|Reference)"
+          "java/util/(logging/Logger|StringTokenizer|concurrent/(atomic/Atomic(Integer|Long|Boolean|Reference)"
               + "|locks/Reentrant(ReadWrite)?Lock(\\$(Read|Write)Lock)?|CopyOnWriteArrayList"
               + "|ConcurrentHashMap(\\$KeySetView)?|ConcurrentSkipListMap))");
   private static final Remapper NAMES =

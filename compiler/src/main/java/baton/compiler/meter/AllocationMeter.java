@@ -13,6 +13,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.meter.Site.Scratch;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
@@ -26,6 +27,13 @@ final class AllocationMeter {
   private static final int HEADER_BYTES = 12;
   private static final int LIBRARY_OBJECT_BYTES = 24;
   private static final int STACK_TRACE_BYTES = 200;
+
+  /** These are free to make, so a field or an array that can hold one pays for it. */
+  private static final Pattern BOXES = Pattern.compile("Ljava/lang/(Integer|Long|Float|Double);");
+
+  private static final Pattern DATES =
+      Pattern.compile(
+          "Ljava/(util/UUID|time/(Instant|Duration|Period|YearMonth|\\w*(Date|Time)));");
 
   /** The element types of NEWARRAY, from T_BOOLEAN up. */
   private static final String PRIMITIVES = "ZCFDBSIJ";
@@ -43,9 +51,10 @@ final class AllocationMeter {
   void meter(Site site, AbstractInsnNode instruction) {
     switch (instruction) {
       case TypeInsnNode type when type.getOpcode() == NEW -> object(site, type.desc);
-      case TypeInsnNode type when type.getOpcode() == ANEWARRAY -> array(site, 'L');
+      case TypeInsnNode type when type.getOpcode() == ANEWARRAY ->
+          array(site, bytesOf(Type.getObjectType(type.desc).getDescriptor()));
       case IntInsnNode type when type.getOpcode() == NEWARRAY ->
-          array(site, PRIMITIVES.charAt(type.operand - T_BOOLEAN));
+          array(site, bytesOf(PRIMITIVES.substring(type.operand - T_BOOLEAN)));
       case MultiANewArrayInsnNode arrays -> dimensions(site, arrays);
       default -> {}
     }
@@ -57,7 +66,7 @@ final class AllocationMeter {
             .filter(each -> !isLibrary(each.name))
             .flatMap(each -> each.fields.stream())
             .filter(field -> (field.access & ACC_STATIC) == 0)
-            .mapToInt(field -> bytesOf(field.desc.charAt(0)))
+            .mapToInt(field -> bytesOf(field.desc))
             .sum();
     boolean isConstantLambda = fieldBytes == 0 && hierarchy.isSubtype(type, "baton/steps/Lambda");
     if (!isConstantLambda) {
@@ -68,9 +77,9 @@ final class AllocationMeter {
     }
   }
 
-  private static void array(Site site, char elementType) {
+  private static void array(Site site, int elementBytes) {
     site.before(new InsnNode(DUP));
-    site.before(new LdcInsnNode(bytesOf(elementType)));
+    site.before(new LdcInsnNode(elementBytes));
     site.before(ARRAY.call());
   }
 
@@ -79,7 +88,7 @@ final class AllocationMeter {
     site.before(new InsnNode(LCONST_1));
     for (int level = 0; level < arrays.dims; level++) {
       site.before(lengths.get(level).load());
-      site.before(new LdcInsnNode(bytesOf(arrays.desc.charAt(level + 1))));
+      site.before(new LdcInsnNode(bytesOf(arrays.desc.substring(level + 1))));
       site.before(DIMENSION.call());
     }
     site.before(new InsnNode(POP2));
@@ -90,8 +99,10 @@ final class AllocationMeter {
     return type.startsWith("java/") || type.startsWith("baton/");
   }
 
-  private static int bytesOf(char descriptor) {
-    return switch (descriptor) {
+  private static int bytesOf(String descriptor) {
+    return switch (descriptor.charAt(0)) {
+      case 'L' ->
+          BOXES.matcher(descriptor).matches() ? 16 : DATES.matcher(descriptor).matches() ? 52 : 4;
       case 'Z', 'B' -> 1;
       case 'C', 'S' -> 2;
       case 'J', 'D' -> 8;

@@ -45,6 +45,7 @@ public final class Meters {
   private void meter(Method method) {
     MethodNode code = method.node();
     boolean paysOnEntry = paysOnEntry(method);
+    LengthMeter.insert(code);
     LoopTails.copy(code);
     LoopMeter.insert(code);
     // An initialiser that spells out a table may be too near the JVM's limit to take the charges.

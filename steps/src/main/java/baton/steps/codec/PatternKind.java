@@ -18,7 +18,7 @@ final class PatternKind extends Kind {
     if (LATE_FLAGS.matcher(pattern.pattern()).lookingAt()) {
       out.refuse(pattern, "pattern that changes its flags after its start");
     }
-    out.writeString(pattern.pattern());
+    out.writeParsedText(pattern.pattern());
     out.writeInt(pattern.flags());
   }
 

@@ -180,7 +180,10 @@ final class ScalarKinds {
   private static void addText(
       BuiltIns kinds, int tag, Class<?> type, Function<String, Object> parse) {
     kinds.add(
-        tag, type, (out, value) -> out.writeString(value.toString()), in -> parse.apply(in.read()));
+        tag,
+        type,
+        (out, value) -> out.writeParsedText(value.toString()),
+        in -> parse.apply(in.read()));
   }
 
   /** {@code Locale.of} takes any text, so an empty tag says that its three arguments follow. */

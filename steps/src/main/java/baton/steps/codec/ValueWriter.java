@@ -48,6 +48,7 @@ public final class ValueWriter {
   private int depth;
   private long sizeBytes;
   private long limitBytes;
+  private long parsedCharacters;
 
   public ValueWriter(KindTable kinds) {
     this.kinds = kinds;
@@ -65,6 +66,7 @@ public final class ValueWriter {
     lastStringNumber = Seen.NEW;
     depth = 0;
     sizeBytes = 0;
+    parsedCharacters = 0;
     seen.clear();
 
     if (!waiting.isEmpty()) {
@@ -220,6 +222,16 @@ public final class ValueWriter {
       note(numbered);
     }
     writeString(type.getName());
+  }
+
+  /** A text from which the reader makes an object, which takes far longer than copying it. */
+  void writeParsedText(String text) {
+    parsedCharacters += text.length();
+    writeString(text);
+  }
+
+  public long parsedCharacters() {
+    return parsedCharacters;
   }
 
   void writeString(String text) {

@@ -42,6 +42,18 @@ public final class Allocation {
     meter.allocate(ELEMENT_BYTES);
   }
 
+  public static void element(Object element, Meter meter) {
+    meter.allocate(ELEMENT_BYTES + LibrarySizes.dateBytes(element));
+  }
+
+  /** A key or a value that a set or a map was given, and holds if it has grown. */
+  public static void held(Object collection, long sizeBefore, Object value, Meter meter) {
+    int bytes = LibrarySizes.dateBytes(value);
+    if (bytes > 0 && count(collection) > sizeBefore) {
+      meter.allocate(bytes);
+    }
+  }
+
   /** A list or an array with the same elements. */
   public static void copy(Object source, Meter meter) {
     boolean isArray = source != null && source.getClass().isArray();

@@ -24,43 +24,52 @@ public final class Chains {
         }
       };
 
+  /** The links on the longest way through a chain, and how many of them one use may run. */
+  private record Extent(int length, int size) {}
+
+  private static final Extent NONE = new Extent(0, 0);
+
   /** The keys are the JDK's own objects, which are equal only to themselves. */
-  private final Map<Object, Integer> lengths = new WeakHashMap<>();
+  private final Map<Object, Extent> extents = new WeakHashMap<>();
 
   /** The newest link is mostly the next to be extended, and then never enters the table. */
   private Object newest;
 
-  private int newestLength;
+  private Extent newestExtent;
 
   Chains() {}
 
   /** Notes that using {@code whole} uses {@code part}. */
   public static void link(Object whole, Object part, Meter meter) {
     if (isOfTheJdk(whole) && HAS_FIELDS.get(whole.getClass())) {
-      meter.noteChain(meter.chains.extend(whole, part));
+      Extent extent = meter.chains.extend(whole, part);
+      meter.noteChain(extent.length);
+      meter.noteChainSize(extent.size);
     }
   }
 
-  private int extend(Object whole, Object part) {
-    int length = lengthOf(part) + 1;
-    if (whole == newest) {
-      newestLength = Math.max(newestLength, length);
-      return newestLength;
-    }
+  private Extent extend(Object whole, Object part) {
+    Extent added = extentOf(part);
+    Extent before = whole == newest ? newestExtent : NONE;
     // A stream can be extended only once, so nobody will ask about it again.
-    if (newest != null && !(newest == part && part instanceof BaseStream)) {
-      lengths.put(newest, newestLength);
+    if (whole != newest && newest != null && !(newest == part && part instanceof BaseStream)) {
+      extents.put(newest, newestExtent);
     }
+    // An element passes through only one of the streams that were joined.
+    int size =
+        part instanceof BaseStream
+            ? Math.max(before.size, added.size + 1)
+            : Math.max(before.size, 1) + added.size;
     newest = whole;
-    newestLength = length;
-    return length;
+    newestExtent = new Extent(Math.max(before.length, added.length + 1), size);
+    return newestExtent;
   }
 
-  private int lengthOf(Object part) {
+  private Extent extentOf(Object part) {
     if (!isOfTheJdk(part)) {
-      return 0;
+      return NONE;
     }
-    return part == newest ? newestLength : lengths.getOrDefault(part, 0);
+    return part == newest ? newestExtent : extents.getOrDefault(part, NONE);
   }
 
   public static boolean isOfTheJdk(Object value) {

@@ -2,6 +2,7 @@ package baton.steps.meter;
 
 import baton.Abort;
 import baton.steps.Context;
+import baton.steps.run.Execution;
 
 /** What compiled code calls at its loops, method entries and exception handlers. */
 public final class Flow {
@@ -12,6 +13,11 @@ public final class Flow {
 
   /** An exception leaves a loop's last turns unpaid, and takes long itself. */
   private static final int TICKS_PER_CATCH = 256 * Meter.TICKS_PER_TURN;
+
+  /** The JVM takes about a microsecond to leave a compiled frame by an exception. */
+  private static final int TICKS_PER_UNWOUND_CALL = 16 * Meter.TICKS_PER_TURN;
+
+  private static final int INSTRUCTIONS_PER_TICK = 8;
 
   private Flow() {}
 
@@ -25,12 +31,26 @@ public final class Flow {
   }
 
   public static void leaveLoop(int unpaidTurns, Meter meter) {
-    meter.spendTicks((long) unpaidTurns * Meter.TICKS_PER_TURN);
+    meter.spendTicks((long) unpaidTurns * (Meter.TICKS_PER_TURN + meter.chainTicks()));
   }
 
   /** Bounds a tree of calls that is wide but not deep, and has no loop. */
   public static void enterMethod(Meter meter) {
-    meter.spendTicks(TICKS_PER_CALL);
+    meter.spendTicks(TICKS_PER_CALL + meter.chainTicks());
+  }
+
+  /** Code beyond what the price of its loop turn or call covers. */
+  public static void instructions(int count, Meter meter) {
+    meter.spendTicks(count / INSTRUCTIONS_PER_TICK);
+  }
+
+  /** The JDK's exceptions record every frame beneath them. */
+  public static void stackTrace(Meter meter) {
+    meter.spendTicks((long) depth() * Meter.TICKS_PER_TURN);
+  }
+
+  private static int depth() {
+    return Context.current() instanceof Execution execution ? execution.depth : 0;
   }
 
   /** Runs before every catch and finally block, and throws if that block must not run. */
@@ -42,6 +62,12 @@ public final class Flow {
     if (abort != null) {
       throw abort;
     }
-    meter.spendTicks(TICKS_PER_CATCH);
+    // Only the greatest depth since the last catch is known, and not that of the throw.
+    int depth = depth();
+    int unwound = meter.takeDeepest(depth) - depth;
+    meter.spendTicks(
+        TICKS_PER_CATCH
+            + (long) depth * Meter.TICKS_PER_TURN
+            + (long) unwound * TICKS_PER_UNWOUND_CALL);
   }
 }

@@ -1,9 +1,12 @@
 package baton.steps.meter;
 
 import java.lang.reflect.Array;
+import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAmount;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
+import java.util.UUID;
 
 /** How large the JDK's objects are, found without running any of the application's code. */
 final class LibrarySizes {
@@ -17,7 +20,20 @@ final class LibrarySizes {
   /** A node of a set or a map. */
   static final int ENTRY_BYTES = 40;
 
+  /** An Instant takes 24 bytes, and a ZonedDateTime with its parts 96. */
+  private static final int DATE_BYTES = 48;
+
   private LibrarySizes() {}
+
+  /**
+   * The JDK's dates and UUIDs are paid for where they are kept, and not where they are made. Most
+   * are garbage at once, and would otherwise limit a request to a million steps through a calendar.
+   */
+  static int dateBytes(Object value) {
+    return value instanceof Temporal || value instanceof TemporalAmount || value instanceof UUID
+        ? DATE_BYTES
+        : 0;
+  }
 
   /** The number of elements, characters or words. The application's own classes have none. */
   static long count(Object value) {

@@ -21,6 +21,11 @@ public final class Meter {
    */
   private static final int LINKS_PER_LEVEL = 100;
 
+  private static final int FREE_FUNCTIONS = 16;
+
+  /** A loop pays only now and then, so this bounds how long it can run before it does. */
+  private static final int MOST_FUNCTIONS = 10_000;
+
   final Chains chains = new Chains();
   final Distinct distinct = new Distinct();
 
@@ -29,6 +34,12 @@ public final class Meter {
   private long bytesLeft;
   private int depthLimit;
   private Abort pending;
+
+  /** The greatest call depth since an exception was last caught. */
+  private int deepest;
+
+  /** What each turn and call costs extra, since it may run the transaction's largest chain. */
+  private int chainTicks;
 
   public Meter() {
     begin(Limits.DEFAULT);
@@ -40,20 +51,27 @@ public final class Meter {
     bytesLeft = byteLimit();
     depthLimit = limits.depth();
     pending = null;
+    deepest = 0;
+    chainTicks = 0;
   }
 
   /** Writes what has been used, for the next worker to carry on from. */
   public void save(ByteWriter out) {
     out.writeUnsigned(tickLimit() - ticksLeft);
     out.writeUnsigned(byteLimit() - bytesLeft);
-    out.writeUnsigned(limits.depth() - depthLimit);
+    // These share one number, which nearly always takes one byte.
+    long lowered = limits.depth() - depthLimit;
+    out.writeUnsigned((long) chainTicks << 2 * Short.SIZE | lowered << Short.SIZE | deepest);
   }
 
   public void restore(Limits limits, ByteReader in) {
     begin(limits);
     ticksLeft -= in.readUnsigned();
     bytesLeft -= in.readUnsigned();
-    depthLimit -= (int) in.readUnsigned();
+    long packed = in.readUnsigned();
+    deepest = (char) packed;
+    depthLimit -= (char) (packed >> Short.SIZE);
+    chainTicks = (int) (packed >> 2 * Short.SIZE);
   }
 
   public Limits limits() {
@@ -62,6 +80,34 @@ public final class Meter {
 
   public int depthLimit() {
     return depthLimit;
+  }
+
+  /** Aborts unless a method at this depth may call another. */
+  public void descendFrom(int depth) {
+    if (depth >= depthLimit) {
+      throw tooDeep();
+    } else if (depth >= deepest) {
+      deepest = depth + 1;
+    }
+  }
+
+  /** Returns the greatest depth since the last time, and starts again from the present one. */
+  int takeDeepest(int depth) {
+    int greatest = Math.max(deepest, depth);
+    deepest = depth;
+    return greatest;
+  }
+
+  /** Notes that one use of a chain may run this many of the JDK's functions, none of which pays. */
+  void noteChainSize(int functions) {
+    if (functions > MOST_FUNCTIONS) {
+      throw limitExceeded("a function composed of over " + MOST_FUNCTIONS + " others");
+    }
+    chainTicks = Math.max(chainTicks, functions - FREE_FUNCTIONS);
+  }
+
+  int chainTicks() {
+    return chainTicks;
   }
 
   /** Notes that the JDK may recurse this many times with no call of the application's between. */
@@ -75,6 +121,10 @@ public final class Meter {
 
   public void limitDepth(int levels) {
     depthLimit = Math.min(depthLimit, levels);
+  }
+
+  public long ticksLeft() {
+    return ticksLeft;
   }
 
   /** The amount is from 0 to {@link #HUGE}. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  */
 public final class MeteredStreams {
   private static final int BUFFERED_BYTES = 8;
+  private static final int BOX_BYTES = 8;
   private static final int COMPARISONS_PER_ELEMENT = 4;
 
   private MeteredStreams() {}
@@ -62,16 +63,20 @@ public final class MeteredStreams {
   }
 
   private static void turn(Object element) {
-    Context.current().meter.spendTicks(Meter.TICKS_PER_TURN + Work.extraTicks(element));
+    Meter meter = Context.current().meter;
+    meter.spendTicks(Meter.TICKS_PER_TURN + meter.chainTicks() + Work.extraTicks(element));
   }
 
   private static void turn() {
-    Context.current().meter.spendTicks(Meter.TICKS_PER_TURN);
+    turn(null);
   }
 
   /** The stream may go on to compare it, as in sorting. */
   private static boolean keep(Object element) {
     Context.current().meter.spendTicks(Work.extraTicks(element) * COMPARISONS_PER_ELEMENT);
+    Context.current()
+        .meter
+        .allocate(element instanceof Number ? BOX_BYTES : LibrarySizes.dateBytes(element));
     return keep();
   }
 

@@ -8,8 +8,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Charges for the loops inside the JDK. A tick is about one element looked at. */
@@ -18,6 +20,8 @@ public final class Work {
   private static final int BLOCK_ELEMENTS_PER_TICK = 16;
 
   private static final int TICKS_PER_COMPARISON = 4;
+
+  private static final int TICKS_PER_LINK = 4;
 
   private static final int MOVED_ENTRIES_PER_TICK = 32;
 
@@ -52,13 +56,35 @@ public final class Work {
 
   private static long extraTicksOfAll(Object container) {
     long ticks = 0;
-    for (Object element :
-        container instanceof Object[] array
-            ? Arrays.asList(array)
-            : container == null ? List.of() : Nesting.parts(container)) {
+    for (Object element : elementsOf(container)) {
       ticks += extraTicks(element);
     }
     return ticks;
+  }
+
+  /** The same for {@code equals}, which unlike {@code compareTo} enters nested collections. */
+  private static long extraTicksOfAllNested(Object container, Meter meter) {
+    long ticks = 0;
+    for (Object element : elementsOf(container)) {
+      boolean isNested =
+          element instanceof Collection
+              || element instanceof Map
+              || element instanceof Map.Entry
+              || element instanceof Optional;
+      ticks += isNested ? Nesting.extraTicks(element, meter) : extraTicks(element);
+    }
+    return ticks;
+  }
+
+  private static Iterable<?> elementsOf(Object container) {
+    return container instanceof Object[] array
+        ? Arrays.asList(array)
+        : container == null ? List.of() : Nesting.parts(container);
+  }
+
+  /** A composed function or a view is passing a call on to another such. */
+  public static void link(Meter meter) {
+    meter.spendTicks(TICKS_PER_LINK);
   }
 
   /** One comparison of this value with another, if it is a long text or number. */
@@ -203,7 +229,7 @@ public final class Work {
             ? Meter.TICKS_PER_TURN / TICKS_PER_COMPARISON
             : Math.max(count(searched), 1);
     meter.spendTicks(times(count(elements), comparisons * TICKS_PER_COMPARISON));
-    meter.spendTicks(times(extraTicksOfAll(elements), comparisons));
+    meter.spendTicks(times(extraTicksOfAllNested(elements, meter), comparisons));
   }
 
   /** A set that is the larger of the two is searched instead of walked. */

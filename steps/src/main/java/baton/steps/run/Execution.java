@@ -95,9 +95,7 @@ public final class Execution extends Context {
 
   /** Enters a method, and returns its depth. */
   public int descend() {
-    if (depth >= meter.depthLimit()) {
-      throw meter.tooDeep();
-    }
+    meter.descendFrom(depth);
     return ++depth;
   }
 

@@ -102,6 +102,7 @@ public abstract class Composed implements Tracked, Coded {
    */
   final int descend() {
     if ((isChain(first) || isChain(second)) && Context.current() instanceof Execution execution) {
+      Work.link(execution.meter);
       return execution.descend();
     }
     return 0;

@@ -4,6 +4,7 @@ import baton.steps.Context;
 import baton.steps.codec.ValueReader;
 import baton.steps.codec.ValueWriter;
 import baton.steps.journal.Journal;
+import baton.steps.meter.Work;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Objects;
@@ -82,12 +83,21 @@ public final class ListView<E> extends TrackedList<E> implements RandomAccess {
 
   @Override
   int count() {
+    payIfStacked();
     if (length == WHOLE) {
       return backing.size();
     } else if (expectedChanges != changes()) {
       throw new ConcurrentModificationException();
     }
     return length;
+  }
+
+  private void payIfStacked() {
+    if (backing instanceof ListView<E> view
+        && view.backing instanceof ListView
+        && Context.current() != null) {
+      Work.link(Context.current().meter);
+    }
   }
 
   @Override
@@ -111,6 +121,7 @@ public final class ListView<E> extends TrackedList<E> implements RandomAccess {
 
   @Override
   E at(int index) {
+    payIfStacked();
     return backing.get(backwards ? count() - 1 - index : offset + index);
   }
 

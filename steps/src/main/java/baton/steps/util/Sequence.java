@@ -12,8 +12,9 @@ import java.util.NoSuchElementException;
 import java.util.Spliterator;
 
 /**
- * A journalled circular gap buffer: its spare room lies where it was last edited, and its two ends
- * are neighbours. So an edit is quick at either end, or near the one before.
+ * A journalled circular gap buffer, so an edit is quick at either end. An iterator takes the spare
+ * room along, so that its edits are quick too. Other edits leave that room between the ends: moving
+ * it means clearing it, and costs every later search a branch that cannot be predicted.
  *
  * <p>Where the gap is differs between workers, so an edit is charged by its distance from the
  * nearer end. Any series of edits moves at most twice what it is charged for.
@@ -111,16 +112,24 @@ public class Sequence<E> extends TrackedList<E> {
   @Override
   void insert(int index, E element) {
     Work.moved(Math.min(index, count - index));
-    insertNearLastEdit(index, element);
+    insert(index, element, false);
   }
 
   @Override
   void insertNearLastEdit(int index, E element) {
+    insert(index, element, true);
+  }
+
+  private void insert(int index, E element, boolean movesGap) {
     Journal journal = Journal.current();
     if (needsEntry(journal, 1)) {
       record(journal, INSERT, index, null);
     }
-    open(index, 1);
+    if (movesGap) {
+      open(index, 1);
+    } else {
+      openByShifting(index);
+    }
     slots[slotOf(index)] = element;
     changes++;
     added(journal, element);
@@ -129,17 +138,25 @@ public class Sequence<E> extends TrackedList<E> {
   @Override
   void delete(int index) {
     Work.moved(Math.min(index, count - index));
-    deleteNearLastEdit(index);
+    delete(index, false);
   }
 
   @Override
   void deleteNearLastEdit(int index) {
+    delete(index, true);
+  }
+
+  private void delete(int index, boolean movesGap) {
     Journal journal = Journal.current();
     if (needsEntry(journal, 1)) {
       record(journal, DELETE, index, at(index));
     }
     removing(journal, index, index + 1);
-    close(index, 1);
+    if (movesGap) {
+      close(index, 1);
+    } else {
+      closeByShifting(index);
+    }
     changes++;
   }
 
@@ -254,9 +271,37 @@ public class Sequence<E> extends TrackedList<E> {
     count -= width;
   }
 
+  /** Moves the shorter side by one place, and leaves the spare room after the last element. */
+  private void openByShifting(int index) {
+    open(count, 1);
+    int after = count - 1 - index;
+    if (index < after) {
+      head = wrap(head + slots.length - 1);
+      copyDown(head, index, 1);
+    } else {
+      copyUp(head + index, after, 1);
+    }
+  }
+
+  private void closeByShifting(int index) {
+    moveGap(count);
+    int after = count - 1 - index;
+    if (index < after) {
+      copyUp(head, index, 1);
+      slots[head] = null;
+      head = wrap(head + 1);
+    } else {
+      copyDown(head + index, after, 1);
+      slots[wrap(head + count - 1)] = null;
+    }
+    gap = --count;
+  }
+
   /** Goes past the ends if that way is shorter. */
   private void moveGap(int to) {
-    if (2L * Math.abs(to - gap) > count) {
+    if (to == gap) {
+      return;
+    } else if (2L * Math.abs(to - gap) > count) {
       boolean goesUp = to < gap;
       slideGap(goesUp ? count : 0);
       head = wrap(head + (goesUp ? count : spare()));
@@ -269,19 +314,10 @@ public class Sequence<E> extends TrackedList<E> {
     int spare = spare();
     int vacated = Math.min(spare, Math.abs(to - gap));
     int firstVacated = head + to + (to < gap ? 0 : spare - vacated);
-    while (spare > 0 && gap > to) {
-      int sourceEnd = wrap(head + gap - 1) + 1;
-      int targetEnd = wrap(head + gap + spare - 1) + 1;
-      int length = Math.min(gap - to, Math.min(sourceEnd, targetEnd));
-      System.arraycopy(slots, sourceEnd - length, slots, targetEnd - length, length);
-      gap -= length;
-    }
-    while (spare > 0 && gap < to) {
-      int source = wrap(head + gap + spare);
-      int target = wrap(head + gap);
-      int length = Math.min(to - gap, slots.length - Math.max(source, target));
-      System.arraycopy(slots, source, slots, target, length);
-      gap += length;
+    if (spare > 0 && to < gap) {
+      copyUp(head + to, gap - to, spare);
+    } else if (spare > 0) {
+      copyDown(head + gap, to - gap, spare);
     }
     gap = to;
     for (int cleared = 0; cleared < vacated; ) {
@@ -289,6 +325,28 @@ public class Sequence<E> extends TrackedList<E> {
       int length = Math.min(Math.min(vacated - cleared, slots.length - start), NULLS.length);
       System.arraycopy(NULLS, 0, slots, start, length);
       cleared += length;
+    }
+  }
+
+  /** Copies that many slots from {@code source} on to the slots {@code distance} higher. */
+  private void copyUp(int source, int length, int distance) {
+    for (int left = length; left > 0; ) {
+      int sourceEnd = wrap(source + left - 1) + 1;
+      int targetEnd = wrap(source + left - 1 + distance) + 1;
+      int run = Math.min(left, Math.min(sourceEnd, targetEnd));
+      System.arraycopy(slots, sourceEnd - run, slots, targetEnd - run, run);
+      left -= run;
+    }
+  }
+
+  /** Fills that many slots from {@code target} on from the slots {@code distance} higher. */
+  private void copyDown(int target, int length, int distance) {
+    for (int done = 0; done < length; ) {
+      int from = wrap(target + done + distance);
+      int to = wrap(target + done);
+      int run = Math.min(length - done, slots.length - Math.max(from, to));
+      System.arraycopy(slots, from, slots, to, run);
+      done += run;
     }
   }
 

@@ -13,6 +13,7 @@ import baton.steps.codec.Walk;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import baton.steps.journal.Tracked;
+import baton.steps.meter.Work;
 import baton.steps.util.Node;
 import baton.steps.util.TrackedMap;
 import java.util.Set;
@@ -25,6 +26,14 @@ import java.util.Set;
  * from the kept marks. A result's frames are gone, and the compiler speaks for an argument's.
  */
 final class Crossing implements Walk {
+  private static final int TICKS_PER_BYTE = 2;
+
+  /**
+   * These cross free, since a charge would depend on placement: only a remote look-up crosses its
+   * NotFound, and only a local call crosses the JVM's own wording of a null pointer.
+   */
+  private static final int SMALL_EXCEPTION_BYTES = 4_096;
+
   private final Context context;
   private final Journal journal;
   private final Keeper keeper;
@@ -53,12 +62,19 @@ final class Crossing implements Walk {
     this.sender = sender;
 
     try {
-      writer.begin(scratch.clear(), this, context.meter.limits().valueBytes());
+      // The copy stops as soon as it cannot be paid for.
+      long affordableBytes =
+          Math.max(context.meter.ticksLeft() / TICKS_PER_BYTE, SMALL_EXCEPTION_BYTES);
+      writer.begin(
+          scratch.clear(), this, Math.min(context.meter.limits().valueBytes(), affordableBytes));
       for (Object value : values) {
         framesLetGo = isResult || moves.isWhollyOffered(value);
         writer.writeValue(value);
       }
       writer.requireWithinLimit();
+    } catch (Unencodable problem) {
+      pay(values);
+      throw problem;
     } finally {
       moves.clear();
       if (!movedMaps.isEmpty()) {
@@ -67,10 +83,21 @@ final class Crossing implements Walk {
       heldArrays.forget();
       this.sender = null;
     }
+    pay(values);
     reader.begin(new ByteReader(scratch.array(), 0, scratch.size()), journal.epoch());
     for (int i = 0; i < values.length; i++) {
       values[i] = reader.readValue();
     }
+  }
+
+  private void pay(Object[] values) {
+    if (values.length == 1
+        && values[0] instanceof Throwable
+        && writer.sizeBytes() <= SMALL_EXCEPTION_BYTES) {
+      return;
+    }
+    context.meter.spendTicks(writer.sizeBytes() * TICKS_PER_BYTE);
+    Work.turns(writer.parsedCharacters(), context.meter);
   }
 
   /** Whether nothing that can change is reached from the exception, apart from itself. */

@@ -15,12 +15,19 @@ import java.util.Set;
  * by their mark. An array must be searched for, so that is put off until one is met.
  */
 final class HeldArrays implements Walk {
+  private static final int BYTES_PER_TICK = 2;
+
   private final Context context;
   private final Journal journal;
   private final ValueWriter writer;
   private final ByteWriter scratch = new ByteWriter();
+  private Set<Object> inRemoved;
+  private Set<Object> inState;
+
+  /** Whichever of the two is being filled. */
   private Set<Object> reached;
-  private boolean stateSearched;
+
+  private long unpaidBytes;
 
   HeldArrays(Context context, KindTable kinds) {
     this.context = context;
@@ -28,23 +35,36 @@ final class HeldArrays implements Walk {
     writer = new ValueWriter(kinds);
   }
 
+  /**
+   * The search of the state is charged only if the array is held. Whether a new array needs one
+   * depends on where the entities live, and a charge may not.
+   */
   boolean isHeld(Object array, Entity sender, long limitBytes) {
-    if (reached == null) {
-      reached = Showings.newIdentitySet();
+    if (inRemoved == null) {
+      inRemoved = Showings.newIdentitySet();
+      reached = inRemoved;
       Set<Object> removed = journal.removals().ofThisTransaction();
       context.values.showings.lookingAway(
           () -> removed.forEach(value -> search(value, limitBytes)));
     }
-    if (!stateSearched && sender != null && !journal.arrays().isNewborn(array)) {
-      stateSearched = true;
+    if (inState == null && sender != null && !journal.arrays().isNewborn(array)) {
+      inState = Showings.newIdentitySet();
+      reached = inState;
       writer.begin(scratch.clear(), this, limitBytes).writeState(sender);
+      unpaidBytes = writer.sizeBytes();
     }
-    return reached.contains(array);
+    if (inState != null && inState.contains(array)) {
+      context.meter.spendTicks(unpaidBytes / BYTES_PER_TICK);
+      unpaidBytes = 0;
+      return true;
+    }
+    return inRemoved.contains(array);
   }
 
   void forget() {
+    inRemoved = null;
+    inState = null;
     reached = null;
-    stateSearched = false;
   }
 
   private void search(Object value, long limitBytes) {

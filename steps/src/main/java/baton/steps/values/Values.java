@@ -24,6 +24,14 @@ import java.util.function.Consumer;
  * is local or remote, so placement cannot change an answer.
  */
 public final class Values {
+  /**
+   * No box, enum or entity reference is larger. A local call does not cross such a result, and a
+   * remote call does, so it must cost nothing.
+   */
+  private static final int LARGEST_UNCHARGED_BOUND = 4 * Entity.MAX_KEY_LENGTH;
+
+  private static final int BOUND_BYTES_PER_TICK = 4;
+
   public final Showings showings;
 
   final Moves moves = new Moves();
@@ -194,8 +202,12 @@ public final class Values {
     stateReader.readState(shell, state);
   }
 
+  /** A large value pays even if it needs no copy, since it may have to go into a message. */
   private boolean passesFree(Object value) {
     long sizeBound = Sizes.ofFree(value, 0);
+    if (sizeBound > LARGEST_UNCHARGED_BOUND && sizeBound < Sizes.UNKNOWN) {
+      context.meter.spendTicks(sizeBound / BOUND_BYTES_PER_TICK);
+    }
     return sizeBound < Sizes.UNKNOWN && sizeBound <= context.meter.limits().valueBytes();
   }
 
