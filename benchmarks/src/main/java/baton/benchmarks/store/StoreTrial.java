@@ -1,217 +1,234 @@
 package baton.benchmarks.store;
 
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.storage.Chunk;
 import baton.engine.state.Change;
-import baton.server.disk.hash.HashDisk;
+import baton.engine.state.Overlay;
+import baton.engine.state.Partitions;
+import baton.engine.state.StateKey;
+import baton.server.disk.Disks;
 import com.sun.management.OperatingSystemMXBean;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
+import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.Set;
-import java.util.SplittableRandom;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionType;
-import org.rocksdb.DataBlockIndexType;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/**
- * One worker's traffic to its store: for each sale two hits, two misses and eight writes (its own
- * and those it follows as a standby), half of them new keys.
- *
- * <p>Arguments: an empty folder, then any of sorted, ingest, leveled, lz4, nobloom, multiget, mmap;
- * or hash, which is not RocksDB.
- */
-public final class StoreTrial {
-  private static final int LOADED_KEYS = 8_000_000;
-  private static final int DELTAS = 60;
-  private static final int SALES_PER_DELTA = 12_500;
+/** Takes sales through an overlay, a delta and two stores on one thread, and times each stage. */
+@Command(name = "benchmarks/store.sh", showDefaultValues = true, mixinStandardHelpOptions = true)
+public final class StoreTrial implements Callable<Integer> {
+  private static final int SALES_IN_A_BATCH = 2_000;
+  private static final int BUYERS_IN_A_LOADING_DELTA = 50_000;
 
-  private final Set<String> choices;
-  private final Path folder;
-  private final Options options;
-  private final RocksDB rocks;
-  private final HashDisk hash;
-  private final SplittableRandom random = new SplittableRandom(1);
-  private int keyCount;
-
-  private StoreTrial(Path folder, Set<String> choices) throws RocksDBException, IOException {
-    this.folder = folder;
-    this.choices = choices;
-    options = options();
-    rocks = RocksDB.open(options, folder.toString());
-    hash = HashDisk.open(folder.resolve("hash"), 1 << 30);
+  private enum Stage {
+    READ,
+    WRITE,
+    PACK,
+    OWNER,
+    STANDBY
   }
 
-  public static void main(String[] arguments) throws Exception {
-    RocksDB.loadLibrary();
-    List<String> choices = List.of(arguments).subList(1, arguments.length);
-    new StoreTrial(Path.of(arguments[0]), Set.copyOf(choices)).run();
+  @Parameters(description = "An empty folder.")
+  private Path folder;
+
+  @Option(names = "--buyers", description = "Each has two or three wallets.")
+  private int buyerCount = 4_000_000;
+
+  @Option(names = "--deltas", description = "How many to time, after a fifth as many.")
+  private int deltaCount = 50;
+
+  @Option(names = "--batches", description = "Batches of 2,000 sales in a delta.")
+  private int batchCount = 20;
+
+  @Option(names = "--group", description = "Keys in one read.")
+  private int groupSize = 64;
+
+  @Option(names = "--no-standby", description = "Write only the owner's store.")
+  private boolean isAlone;
+
+  @Option(names = "--after-loading", hidden = true, description = "A shell command.")
+  private String afterLoading = "true";
+
+  @Option(names = "--no-base", description = "Do not time a base at the end.")
+  private boolean skipsBase;
+
+  @Option(names = "--store")
+  private Disks kind = Disks.HASH;
+
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final Map<Stage, Long> cpuNanos = new EnumMap<>(Stage.class);
+  private final Map<Stage, Long> wallNanos = new EnumMap<>(Stage.class);
+  private final ArrayDeque<Runnable> unapplied = new ArrayDeque<>();
+  private Sales sales;
+  private Disk owner;
+  private Disk standby;
+  private Overlay overlay;
+  private long deltaBytes;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new StoreTrial()).execute(arguments));
   }
 
-  private Options options() {
-    boolean mapped = choices.contains("mmap");
-    var table =
-        new BlockBasedTableConfig()
-            .setFilterPolicy(choices.contains("nobloom") ? null : new BloomFilter(10))
-            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
-    return new Options()
-        .setCreateIfMissing(true)
-        .setTableFormatConfig(
-            mapped ? table.setNoBlockCache(true) : table.setBlockCache(new LRUCache(64 << 20, 2)))
-        .setAllowMmapReads(mapped)
-        .setCompressionType(
-            choices.contains("lz4")
-                ? CompressionType.LZ4_COMPRESSION
-                : CompressionType.NO_COMPRESSION)
-        .setCompactionStyle(
-            choices.contains("leveled") ? CompactionStyle.LEVEL : CompactionStyle.UNIVERSAL)
-        .setMaxWriteBufferNumber(3)
-        .setMemtablePrefixBloomSizeRatio(0.02)
-        .setMemtableWholeKeyFiltering(true)
-        .setAllowConcurrentMemtableWrite(false);
-  }
-
-  private void run() throws Exception {
-    while (keyCount < LOADED_KEYS) {
-      write(delta(500_000, 0));
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long memoryBytes = Runtime.getRuntime().maxMemory() / 4;
+    owner = kind.open(folder.resolve("owner"), memoryBytes);
+    standby = isAlone ? null : kind.open(folder.resolve("standby"), memoryBytes);
+    overlay = new Overlay(owner);
+    sales = new Sales(buyerCount, false);
+    long start = System.nanoTime();
+    load();
+    System.out.printf("loaded in %.0f s%n", (System.nanoTime() - start) / 1e9);
+    if (new ProcessBuilder("sh", "-c", afterLoading).inheritIO().start().waitFor() != 0) {
+      return 1;
     }
-    awaitCompactions();
-    var threads = ManagementFactory.getThreadMXBean();
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    long readNanos = 0;
-    long writeNanos = 0;
-    long othersBefore = system.getProcessCpuTime() - threads.getCurrentThreadCpuTime();
-    for (int i = 0; i < DELTAS; i++) {
-      List<byte[]> keys = keysToRead();
-      List<Change> delta = delta(4 * SALES_PER_DELTA, 4 * SALES_PER_DELTA);
-      long start = threads.getCurrentThreadCpuTime();
-      read(keys);
-      long middle = threads.getCurrentThreadCpuTime();
-      write(delta);
-      readNanos += middle - start;
-      writeNanos += threads.getCurrentThreadCpuTime() - middle;
-    }
-    awaitCompactions();
-    long others = system.getProcessCpuTime() - threads.getCurrentThreadCpuTime() - othersBefore;
-    double divisor = 1e3 * DELTAS * SALES_PER_DELTA;
+    sell(deltaCount / 5);
+    cpuNanos.clear();
+    wallNanos.clear();
+    deltaBytes = 0;
+    long bytesBefore = folderBytes();
+    long othersBefore = otherThreadsNanos();
+    sell(deltaCount);
+    double saleCount = (double) deltaCount * batchCount * SALES_IN_A_BATCH;
+    print("CPU", cpuNanos, saleCount);
+    print("elapsed", wallNanos, saleCount);
     System.out.printf(
-        "%-28s us a sale: read %.1f, write %.1f, background %.1f; %d MB%n",
-        choices,
-        readNanos / divisor,
-        writeNanos / divisor,
-        others / divisor,
-        rocks.getLongProperty("rocksdb.live-sst-files-size") >> 20);
-  }
-
-  private List<byte[]> keysToRead() {
-    List<byte[]> keys = new ArrayList<>();
-    for (int i = 0; i < 2 * SALES_PER_DELTA; i++) {
-      keys.add(key(random.nextInt(LOADED_KEYS)));
-      keys.add(key(-1 - random.nextInt(LOADED_KEYS)));
+        "other threads %.2f us; bytes a sale: delta %.0f, stores %.0f; %d MB in all%n",
+        (otherThreadsNanos() - othersBefore) / saleCount / 1e3,
+        deltaBytes / saleCount,
+        (folderBytes() - bytesBefore) / saleCount,
+        folderBytes() >> 20);
+    if (!skipsBase) {
+      timeBase();
     }
-    return keys;
+    return 0;
   }
 
-  private void read(List<byte[]> keys) throws RocksDBException {
-    int hits = 0;
-    for (int from = 0; from < keys.size(); from += 200) {
-      List<byte[]> some = keys.subList(from, from + 200);
-      if (choices.contains("hash")) {
-        hits += (int) hash.readAll(some).stream().filter(value -> value != null).count();
-      } else if (choices.contains("multiget")) {
-        hits += (int) rocks.multiGetAsList(some).stream().filter(value -> value != null).count();
-      } else {
-        for (byte[] key : some) {
-          hits += rocks.get(key) == null ? 0 : 1;
-        }
+  private void load() {
+    for (int buyer = 0; buyer < buyerCount; buyer++) {
+      write(sales.opening(buyer));
+      if ((buyer + 1) % BUYERS_IN_A_LOADING_DELTA == 0) {
+        cut();
       }
     }
-    if (hits != keys.size() / 2) {
-      throw new IllegalStateException(hits + " hits");
-    }
   }
 
-  private List<Change> delta(int created, int changed) {
-    List<Change> changes = new ArrayList<>();
-    int firstChanged = random.nextInt(LOADED_KEYS - changed);
-    for (int i = 0; i < changed; i++) {
-      changes.add(new Change(key(firstChanged + i), value(16)));
-    }
-    for (int i = 0; i < created; i++) {
-      changes.add(new Change(key(keyCount), value(keyCount++ < LOADED_KEYS ? 16 : 120)));
-    }
-    return changes;
-  }
-
-  private void write(List<Change> changes) throws RocksDBException {
-    if (choices.contains("hash")) {
-      hash.write(changes);
-      return;
-    }
-    if (choices.contains("sorted") || choices.contains("ingest")) {
-      changes.sort(Comparator.comparing(Change::key, Arrays::compareUnsigned));
-    }
-    if (choices.contains("ingest")) {
-      ingest(changes);
-      return;
-    }
-    try (WriteBatch batch = new WriteBatch();
-        WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
-      for (Change change : changes) {
-        batch.put(change.key(), change.value());
+  private void sell(int count) {
+    for (int delta = 0; delta < count; delta++) {
+      for (int batch = 0; batch < batchCount; batch++) {
+        Sales.Group group = sales.next(SALES_IN_A_BATCH);
+        time(Stage.READ, () -> read(group.keys()));
+        time(Stage.WRITE, () -> write(group));
       }
-      rocks.write(unlogged, batch);
+      cut();
     }
   }
 
-  private void ingest(List<Change> sorted) throws RocksDBException {
-    String file = folder.resolve("delta.tmp").toString();
-    try (EnvOptions environment = new EnvOptions();
-        SstFileWriter writer = new SstFileWriter(environment, options);
-        IngestExternalFileOptions move = new IngestExternalFileOptions().setMoveFiles(true)) {
-      writer.open(file);
-      for (Change change : sorted) {
-        writer.put(change.key(), change.value());
+  private void read(List<StateKey> keys) {
+    int found = 0;
+    for (int from = 0; from < keys.size(); from += groupSize) {
+      if (groupSize == 1) {
+        found += overlay.read(keys.get(from)) == null ? 0 : 1;
+        continue;
       }
-      writer.finish();
-      rocks.ingestExternalFile(List.of(file), move);
+      int to = Math.min(keys.size(), from + groupSize);
+      for (byte[] value : overlay.readAll(keys.subList(from, to))) {
+        found += value == null ? 0 : 1;
+      }
+    }
+    if (found != 2 * SALES_IN_A_BATCH) {
+      throw new IllegalStateException(found + " keys were found");
     }
   }
 
-  private void awaitCompactions() throws RocksDBException, InterruptedException {
-    do {
-      Thread.sleep(500);
-    } while (rocks.getLongProperty("rocksdb.num-running-compactions")
-            + rocks.getLongProperty("rocksdb.num-running-flushes")
-        > 0);
+  private void write(Sales.Group group) {
+    for (int i = 0; i < group.keys().size(); i++) {
+      overlay.write(group.keys().get(i), group.values().get(i));
+    }
   }
 
-  private static byte[] key(int number) {
-    byte[] name = ("Wallet/w" + number).getBytes(StandardCharsets.UTF_8);
-    short partition = (short) (HashCommon.murmurHash3(number) & 511);
-    return ByteBuffer.allocate(2 + name.length).putShort(partition).put(name).array();
+  /** A cut stays in the overlay until the next, as it does while its snapshot is under way. */
+  private void cut() {
+    List<Change> changes = overlay.cut();
+    List<Chunk> chunks = new ArrayList<>();
+    time(
+        Stage.PACK,
+        () -> {
+          Chunk.Packer packer = new Chunk.Packer();
+          changes.forEach(packer::add);
+          chunks.addAll(packer.take());
+        });
+    chunks.forEach(chunk -> deltaBytes += chunk.bytes().length);
+    unapplied.add(
+        () -> {
+          time(Stage.OWNER, () -> owner.write(changes));
+          if (standby != null) {
+            time(
+                Stage.STANDBY, () -> chunks.forEach(it -> standby.write(Chunk.decode(it.bytes()))));
+          }
+          overlay.dropOldestCut();
+        });
+    if (unapplied.size() > 1) {
+      unapplied.remove().run();
+    }
   }
 
-  /** Half of it is random. */
-  private byte[] value(int length) {
-    byte[] half = new byte[length / 2];
-    random.nextBytes(half);
-    return Arrays.copyOf(half, length);
+  private void timeBase() {
+    long startCpu = threads.getCurrentThreadCpuTime();
+    long start = System.nanoTime();
+    long bytes = 0;
+    Chunk.Packer packer = new Chunk.Packer();
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      owner.scan(partition, packer::add);
+      if (packer.fullChunks() > 3 || partition == Partitions.COUNT - 1) {
+        bytes += packer.take().stream().mapToLong(chunk -> chunk.bytes().length).sum();
+      }
+    }
+    System.out.printf(
+        "a base of %d MB: CPU %.1f s, elapsed %.1f s%n",
+        bytes >> 20,
+        (threads.getCurrentThreadCpuTime() - startCpu) / 1e9,
+        (System.nanoTime() - start) / 1e9);
+  }
+
+  private void time(Stage stage, Runnable work) {
+    long startCpu = threads.getCurrentThreadCpuTime();
+    long start = System.nanoTime();
+    work.run();
+    wallNanos.merge(stage, System.nanoTime() - start, Long::sum);
+    cpuNanos.merge(stage, threads.getCurrentThreadCpuTime() - startCpu, Long::sum);
+  }
+
+  private static void print(String what, Map<Stage, Long> nanos, double saleCount) {
+    System.out.printf("%-7s us a sale:", what);
+    nanos.forEach(
+        (stage, sum) ->
+            System.out.printf(
+                " %s %.2f,", stage.name().toLowerCase(Locale.ROOT), sum / saleCount / 1e3));
+    long all = nanos.values().stream().mapToLong(Long::longValue).sum();
+    System.out.printf(" all %.2f%n", all / saleCount / 1e3);
+  }
+
+  private long otherThreadsNanos() {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return system.getProcessCpuTime() - threads.getCurrentThreadCpuTime();
+  }
+
+  /** Files may be sparse, which Java cannot see. */
+  private long folderBytes() throws IOException {
+    Process du = new ProcessBuilder("du", "-sk", folder.toString()).start();
+    String answer = new String(du.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    return Long.parseLong(answer.split("\\s", 2)[0]) << 10;
   }
 }

@@ -1,2 +1,2 @@
-/** The ways of using RocksDB that were compared; journal/state-store.md has the results. */
+/** What storage costs a sale, without the rest of a worker. {@code benchmarks/store.sh} runs it. */
 package baton.benchmarks.store;
