@@ -99,8 +99,7 @@ class ModuleRulesTest {
         "java.nio.file..",
         "java.util.concurrent..",
         "io.netty..",
-        "org.apache.kafka..",
-        "org.rocksdb..");
+        "org.apache.kafka..");
     noClasses()
         .that()
         .resideInAPackage("baton.engine..")

@@ -37,7 +37,7 @@ class ClusterTest {
   @Test
   void survivesFaultsAndComesBackLargerFromTrimmedLogsAlone() throws Exception {
     Path application = Bank.writeSource(folder.resolve("app"), "one");
-    up(application, 4, "rocksdb");
+    up(application, 4);
     Thread load = Thread.ofPlatform().daemon().start(this::load);
     for (String name : List.of("worker-0", "log-1")) {
       bank.moveSome();
@@ -54,7 +54,7 @@ class ClusterTest {
       empty("worker-" + worker);
     }
     bank.useWorkers(port, 7);
-    up(Bank.writeSource(application, "two"), 7, "hash");
+    up(Bank.writeSource(application, "two"), 7);
     assertThat(bank.version()).as("a start deploys nothing").isEqualTo("one");
     assertThat(folder.resolve("cluster/output/worker-0.log"))
         .content()
@@ -76,7 +76,7 @@ class ClusterTest {
     }
   }
 
-  private void up(Path application, int workerCount, String store) {
+  private void up(Path application, int workerCount) {
     Commands.Outcome outcome =
         cluster(
             "up",
@@ -88,8 +88,6 @@ class ClusterTest {
             "--worker-memory",
             300,
             "--",
-            "--store",
-            store,
             "--set",
             "minBytesBetweenBases=10000",
             "--set",

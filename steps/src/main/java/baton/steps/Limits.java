@@ -6,6 +6,6 @@ public record Limits(
     @Range(min = 10, max = 2_000) int depth,
     @Range(min = 1_000, max = 1L << 40) long loopTurns,
     @Range(min = 1 << 16, max = 1L << 40) long allocatedBytes,
-    @Range(min = 1 << 10, max = 64 << 20) int valueBytes) {
+    @Range(min = 1 << 10, max = 60 << 20) int valueBytes) {
   public static final Limits DEFAULT = new Limits(100_000, 1_000, 100_000_000, 64 << 20, 16 << 20);
 }

@@ -54,7 +54,8 @@ public final class ClusterOptions {
   @Option(
       names = "--worker-flag",
       paramLabel = "FLAG",
-      description = "Hand this to every worker, as in --worker-flag=--store=rocksdb. Repeatable.")
+      description =
+          "Hand this to every worker, as in --worker-flag=--set=snapshotMillis=500. Repeatable.")
   List<String> workerFlags = List.of();
 
   public boolean isLocalCluster() {

@@ -1,12 +1,14 @@
 package baton.benchmarks.store;
 
 import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.storage.BaseReader;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.state.Change;
+import baton.engine.state.ColdChanges;
 import baton.engine.state.Overlay;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
-import baton.server.disk.Disks;
+import baton.server.disk.HashDisk;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -15,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -63,13 +66,20 @@ public final class StoreTrial implements Callable<Integer> {
   @Option(names = "--no-base", description = "Do not time a base at the end.")
   private boolean skipsBase;
 
-  @Option(names = "--store")
-  private Disks kind = Disks.HASH;
+  @Option(
+      names = "--keep-seconds",
+      description =
+          "Make no orders, date the IDs as at 100,000 a second, and expire them this much later.")
+  private int keepSeconds;
+
+  @Option(names = "--rounds", description = "Time the deltas and report this many times over.")
+  private int roundCount = 1;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Map<Stage, Long> cpuNanos = new EnumMap<>(Stage.class);
   private final Map<Stage, Long> wallNanos = new EnumMap<>(Stage.class);
   private final ArrayDeque<Runnable> unapplied = new ArrayDeque<>();
+  private final BitSet all = new BitSet();
   private Sales sales;
   private Disk owner;
   private Disk standby;
@@ -83,10 +93,11 @@ public final class StoreTrial implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long memoryBytes = Runtime.getRuntime().maxMemory() / 4;
-    owner = kind.open(folder.resolve("owner"), memoryBytes);
-    standby = isAlone ? null : kind.open(folder.resolve("standby"), memoryBytes);
+    owner = HashDisk.open(folder.resolve("owner"), memoryBytes);
+    standby = isAlone ? null : HashDisk.open(folder.resolve("standby"), memoryBytes);
     overlay = new Overlay(owner);
-    sales = new Sales(buyerCount, false);
+    sales = new Sales(buyerCount, keepSeconds > 0);
+    all.set(0, Partitions.COUNT);
     long start = System.nanoTime();
     load();
     System.out.printf("loaded in %.0f s%n", (System.nanoTime() - start) / 1e9);
@@ -94,6 +105,16 @@ public final class StoreTrial implements Callable<Integer> {
       return 1;
     }
     sell(deltaCount / 5);
+    for (int round = 0; round < roundCount; round++) {
+      timeSales();
+    }
+    if (!skipsBase) {
+      timeBase();
+    }
+    return 0;
+  }
+
+  private void timeSales() throws IOException {
     cpuNanos.clear();
     wallNanos.clear();
     deltaBytes = 0;
@@ -109,10 +130,6 @@ public final class StoreTrial implements Callable<Integer> {
         deltaBytes / saleCount,
         (folderBytes() - bytesBefore) / saleCount,
         folderBytes() >> 20);
-    if (!skipsBase) {
-      timeBase();
-    }
-    return 0;
   }
 
   private void load() {
@@ -161,21 +178,21 @@ public final class StoreTrial implements Callable<Integer> {
   /** A cut stays in the overlay until the next, as it does while its snapshot is under way. */
   private void cut() {
     List<Change> changes = overlay.cut();
-    List<Chunk> chunks = new ArrayList<>();
+    List<byte[]> chunks = new ArrayList<>();
     time(
         Stage.PACK,
         () -> {
           Chunk.Packer packer = new Chunk.Packer();
-          changes.forEach(packer::add);
-          chunks.addAll(packer.take());
+          ColdChanges.separate(changes, owner.hashSeed(), packer::addHot, packer::addCold);
+          packer.take().forEach(chunk -> chunks.add(chunk.bytes()));
         });
-    chunks.forEach(chunk -> deltaBytes += chunk.bytes().length);
+    chunks.forEach(chunk -> deltaBytes += chunk.length);
+    long horizonMillis = horizonMillis();
     unapplied.add(
         () -> {
-          time(Stage.OWNER, () -> owner.write(changes));
+          time(Stage.OWNER, () -> apply(chunks, horizonMillis, owner));
           if (standby != null) {
-            time(
-                Stage.STANDBY, () -> chunks.forEach(it -> standby.write(Chunk.decode(it.bytes()))));
+            time(Stage.STANDBY, () -> apply(chunks, horizonMillis, standby));
           }
           overlay.dropOldestCut();
         });
@@ -184,16 +201,24 @@ public final class StoreTrial implements Callable<Integer> {
     }
   }
 
+  private void apply(List<byte[]> chunks, long horizonMillis, Disk disk) {
+    disk.expireBefore(horizonMillis);
+    Chunk.writeAll(chunks, all, disk);
+  }
+
+  private long horizonMillis() {
+    return keepSeconds == 0 ? 0 : sales.millis() - 1_000L * keepSeconds;
+  }
+
   private void timeBase() {
     long startCpu = threads.getCurrentThreadCpuTime();
     long start = System.nanoTime();
     long bytes = 0;
-    Chunk.Packer packer = new Chunk.Packer();
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
-      owner.scan(partition, packer::add);
-      if (packer.fullChunks() > 3 || partition == Partitions.COUNT - 1) {
-        bytes += packer.take().stream().mapToLong(chunk -> chunk.bytes().length).sum();
-      }
+    BaseReader reader = new BaseReader(owner, all, horizonMillis(), 8 << 20);
+    for (boolean isOver = false; !isOver; ) {
+      BaseReader.Step step = reader.next();
+      bytes += step.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum();
+      isOver = step.isLast();
     }
     System.out.printf(
         "a base of %d MB: CPU %.1f s, elapsed %.1f s%n",
@@ -216,8 +241,8 @@ public final class StoreTrial implements Callable<Integer> {
         (stage, sum) ->
             System.out.printf(
                 " %s %.2f,", stage.name().toLowerCase(Locale.ROOT), sum / saleCount / 1e3));
-    long all = nanos.values().stream().mapToLong(Long::longValue).sum();
-    System.out.printf(" all %.2f%n", all / saleCount / 1e3);
+    long total = nanos.values().stream().mapToLong(Long::longValue).sum();
+    System.out.printf(" all %.2f%n", total / saleCount / 1e3);
   }
 
   private long otherThreadsNanos() {

@@ -8,6 +8,7 @@ import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
+import baton.server.disk.HashDisk;
 import baton.server.filelog.FileLog;
 import baton.server.files.FolderLock;
 import baton.server.http.HttpSettings;
@@ -58,7 +59,7 @@ public final class DevCommand implements Callable<Integer> {
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);
-      Disk disk = tuning.store.open(folder, Sizes.diskBytes());
+      Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
       byte[] code = codeOf(compiled);
       RunningWorker worker =
           RunningWorker.alone("dev", new RunningWorker.Parts(settings, code, log, disk));

@@ -4,7 +4,6 @@ import baton.cli.Mistake;
 import baton.engine.cluster.port.Settings;
 import baton.engine.settings.InvalidSetting;
 import baton.engine.settings.SettingsTable;
-import baton.server.disk.Disks;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -16,12 +15,6 @@ final class TuningOptions {
       paramLabel = "NAME=VALUE",
       description = "Change a bound, timeout or limit, such as maxBatchSize or silenceMillis.")
   Map<String, String> values = new LinkedHashMap<>();
-
-  @Option(
-      names = "--store",
-      paramLabel = "KIND",
-      description = "How the state is kept on disk: hash (the default) or rocksdb.")
-  Disks store = Disks.HASH;
 
   Settings applyTo(Settings settings) {
     long heapBytes = Runtime.getRuntime().maxMemory();

@@ -6,6 +6,7 @@ import baton.cli.compile.CompiledApplication;
 import baton.cli.log.TopicOptions;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
+import baton.server.disk.HashDisk;
 import baton.server.files.FolderLock;
 import baton.server.http.HttpServer;
 import baton.server.http.HttpSettings;
@@ -121,7 +122,7 @@ public final class WorkerCommand implements Callable<Integer> {
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
     try (Closeable _ = FolderLock.take(folder)) {
       byte[] code = application == null ? null : CompiledApplication.compile(application);
-      Disk disk = tuning.store.open(folder, Sizes.diskBytes());
+      Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
       Identity identity = new Identity(address, Topic.prepare(kafka), tls);
       KafkaLog log = new KafkaLog(kafka);
       log.warmUp();

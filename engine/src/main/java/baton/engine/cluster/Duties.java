@@ -109,6 +109,7 @@ final class Duties {
       household.library().keepLessons(channel.roster().code(), scheduler.lessons());
     }
     scheduler().ifPresent(Scheduler::discard);
+    baseWriter.close();
   }
 
   void flush() {

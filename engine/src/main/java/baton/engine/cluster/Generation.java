@@ -10,7 +10,6 @@ import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Founding.Charter;
 import baton.engine.cluster.membership.Succession;
 import baton.engine.cluster.port.Notice;
-import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
@@ -260,11 +259,7 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   private static HeldDelta hold(Frame.Copy copy) {
-    return new HeldDelta(
-        copy.generation(),
-        copy.number(),
-        copy.partitions(),
-        () -> copy.chunks().stream().flatMap(bytes -> Chunk.decode(bytes).stream()));
+    return new HeldDelta(copy.generation(), copy.number(), copy.partitions(), copy.chunks());
   }
 
   private void asLeader(Consumer<Leadership> action) {

@@ -1,15 +1,169 @@
 package baton.engine.state;
 
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.MalformedBytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
- * The new value of one stored key. Nothing is ever deleted. A key begins with its partition, in two
- * bytes with the high one first, so a partition is one range of a sorted store.
+ * The new value of one stored key, or its deletion. A key begins with its partition, in two bytes
+ * with the high one first.
+ *
+ * <p>It is a view of bytes that are encoded once, and then copied unchanged into deltas, stores and
+ * bases: the key's length above two flags, the value's length, the key and the value.
  */
-public record Change(byte[] key, byte[] value) {
+public final class Change {
+  private static final int DELETION = 1;
+  private static final int COLD = 2;
+  private static final int FLAG_BITS = 2;
+
+  /**
+   * The most that a change takes beyond its key and value, with the room that a writer asks for.
+   */
+  static final int MOST_EXTRA_BYTES = 16;
+
+  private final byte[] bytes;
+  private final int start;
+  private final int keyStart;
+  private final int valueStart;
+  private final int end;
+
+  /** A null value deletes the key. */
+  public Change(byte[] key, byte[] value) {
+    this(new ByteReader(encode(key, value)));
+  }
+
+  /** Reads one, and keeps the reader's array. */
+  public Change(ByteReader in) {
+    bytes = in.array();
+    start = in.position();
+    long keyLength = in.readUnsigned() >>> FLAG_BITS;
+    long valueLength = in.readUnsigned();
+    keyStart = in.skip(keyLength);
+    valueStart = in.skip(valueLength);
+    end = in.position();
+  }
+
+  /** Views of the changes that fill the start of an array. Each must have a partition. */
+  public static List<Change> allIn(byte[] bytes, int length) {
+    List<Change> changes = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes, 0, length); in.hasMore(); ) {
+      Change change = new Change(in);
+      if (change.keyLength() < 2) {
+        throw new MalformedBytes("a key has no partition");
+      }
+      changes.add(change);
+    }
+    return changes;
+  }
+
+  /** The key is the start of its array. A null value deletes it. */
+  static void write(ByteWriter out, byte[] key, int keyLength, byte[] value) {
+    out.writeUnsigned(keyLength << FLAG_BITS | (value == null ? DELETION : 0));
+    out.writeUnsigned(value == null ? 0 : value.length).writeRaw(key, 0, keyLength);
+    if (value != null) {
+      out.writeRaw(value, 0, value.length);
+    }
+  }
+
+  /** The size of the change whose first eight bytes these are, lowest first, or else -1. */
+  public static long sizeFrom(long firstBytes) {
+    long lastBytes = ~firstBytes & 0x8080808080808080L;
+    int keyBits = Long.numberOfTrailingZeros(lastBytes) + 1;
+    int allBits = Long.numberOfTrailingZeros(lastBytes & (lastBytes - 1)) + 1;
+    if (allBits > Long.SIZE) {
+      return -1;
+    }
+    return allBits / Byte.SIZE
+        + (numberIn(firstBytes, keyBits) >>> FLAG_BITS)
+        + numberIn(firstBytes >>> keyBits, allBits - keyBits);
+  }
+
   public static int partitionOf(byte[] key) {
     return (key[0] & 0xFF) << 8 | (key[1] & 0xFF);
   }
 
   public int partition() {
-    return partitionOf(key);
+    return (bytes[keyStart] & 0xFF) << 8 | (bytes[keyStart + 1] & 0xFF);
+  }
+
+  public byte[] key() {
+    return Arrays.copyOfRange(bytes, keyStart, valueStart);
+  }
+
+  public int keyLength() {
+    return valueStart - keyStart;
+  }
+
+  /** Null for a deletion. */
+  public byte[] value() {
+    return isDeletion() ? null : Arrays.copyOfRange(bytes, valueStart, end);
+  }
+
+  public boolean isDeletion() {
+    return (bytes[start] & DELETION) != 0;
+  }
+
+  /** Whether it is unlikely to be read, and so is kept in a compressed {@link Block}. */
+  public boolean isCold() {
+    return (bytes[start] & COLD) != 0;
+  }
+
+  public int sizeBytes() {
+    return end - start;
+  }
+
+  public boolean hasKey(byte[] key) {
+    return Arrays.equals(bytes, keyStart, valueStart, key, 0, key.length);
+  }
+
+  public long keyHash(long seed) {
+    return HashedKey.hash(bytes, keyStart, valueStart, seed);
+  }
+
+  /** For the record of a request, the date of its ID. Otherwise {@link DatedIds#UNDATED}. */
+  public long dateMillis() {
+    return StateKey.dateMillisOf(bytes, keyStart, valueStart);
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.writeRaw(bytes, start, end - start);
+  }
+
+  boolean hasKeyOf(Change other) {
+    return Arrays.equals(
+        bytes, keyStart, valueStart, other.bytes, other.keyStart, other.valueStart);
+  }
+
+  boolean isRequest() {
+    return StateKey.isRequest(bytes, keyStart, valueStart);
+  }
+
+  /** The same for a request's record and for the entities whose key is that request's ID. */
+  long nameHash(long seed) {
+    return HashedKey.hash(bytes, StateKey.nameStart(bytes, keyStart, valueStart), valueStart, seed);
+  }
+
+  void writeAsCold(ByteWriter out) {
+    int at = out.size();
+    writeTo(out);
+    out.array()[at] |= COLD;
+  }
+
+  private static byte[] encode(byte[] key, byte[] value) {
+    ByteWriter out =
+        new ByteWriter(MOST_EXTRA_BYTES + key.length + (value == null ? 0 : value.length));
+    write(out, key, key.length, value);
+    return out.array();
+  }
+
+  private static long numberIn(long word, int bits) {
+    long number = word & 0x7F;
+    for (int at = Byte.SIZE; at < bits; at += Byte.SIZE) {
+      number |= (word >>> at & 0x7F) << (at / Byte.SIZE * 7);
+    }
+    return number;
   }
 }

@@ -5,45 +5,121 @@ import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
 
 /**
- * The latest value of each key written between two cuts, in the order of their first writes. Once
- * nothing more is put, any thread may read it.
+ * The latest change to each key between two cuts, in the order of their first changes. Once nothing
+ * more is put, any thread may read it.
  *
  * <p>It lives for a second or two, which is just long enough for the collector to copy it, and
  * every worker waits for each one's pauses. So it is a few large arrays, with no object for a key.
  */
 final class Layer extends AbstractList<Change> implements RandomAccess {
-  private static final int FIRST_BLOCK_BYTES = 1 << 10;
-  private static final int BLOCK_BYTES = 128 << 10;
+  private static final int FIRST_PAGE_BYTES = 1 << 10;
+  private static final int PAGE_BYTES = 128 << 10;
+  private static final int MOST_WAITING = 64;
 
-  /** Two lengths, and the room that the writer wants for the second. */
-  private static final int MOST_HEADER_BYTES = 16;
+  private final List<byte[]> pages = new ArrayList<>();
 
-  private final List<byte[]> blocks = new ArrayList<>();
-
-  /** For each entry, the number of its block above its offset there. */
+  /** For each change, the number of its page above its offset there. */
   private final LongArrayList addresses;
 
-  /** A key's hash above one more than the number of its entry, or zero. */
+  /** Half of a key's hash above one more than the number of its change, or zero. */
   private long[] slots;
 
-  private ByteWriter lastBlock = new ByteWriter(0);
+  private ByteWriter lastPage = new ByteWriter(0);
+
+  // The changes that have been put, but have no slots yet.
+  private final long[] waitingAddresses = new long[MOST_WAITING];
+  private final int[] waitingHashes = new int[MOST_WAITING];
+  private int waitingCount;
+
+  /** Keeps the compiler from dropping the prefetches. */
+  @SuppressWarnings("unused")
+  private long prefetched;
 
   Layer(int expectedCount) {
     addresses = new LongArrayList(expectedCount);
     slots = new long[Integer.highestOneBit(Math.max(4, expectedCount)) * 4];
   }
 
-  void put(byte[] key, int hash, byte[] value) {
-    long address = append(key, value);
-    int at = slotOf(key, hash);
-    if (slots[at] != 0) {
-      addresses.set(entryIn(slots[at]), address);
-      return;
+  /**
+   * The key is the start of its array. A null value deletes it. Only {@link #index} makes the
+   * change visible.
+   */
+  void put(byte[] key, int keyLength, long hash, byte[] value) {
+    waitingAddresses[waitingCount] = append(key, keyLength, value);
+    waitingHashes[waitingCount++] = (int) hash;
+    if (waitingCount == MOST_WAITING) {
+      index();
+    }
+  }
+
+  /** Gives slots to the latest changes, in one go so that their cache misses overlap. */
+  void index() {
+    long sum = 0;
+    for (int i = 0; i < waitingCount; i++) {
+      sum += slots[waitingHashes[i] & (slots.length - 1)];
+    }
+    prefetched = sum;
+    for (int i = 0; i < waitingCount; i++) {
+      index(waitingAddresses[i], waitingHashes[i]);
+    }
+    waitingCount = 0;
+  }
+
+  /** Returns null if the key did not change. */
+  Change changeTo(HashedKey key) {
+    int hash = (int) key.hash();
+    int mask = slots.length - 1;
+    for (int at = hash & mask; slots[at] != 0; at = (at + 1) & mask) {
+      if (hashIn(slots[at]) == hash) {
+        Change change = get(numberIn(slots[at]));
+        if (change.hasKey(key.bytes())) {
+          return change;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Brings the key's slot into the processor's cache. The result is of no other use. */
+  long prefetch(HashedKey key) {
+    return slots[(int) key.hash() & (slots.length - 1)];
+  }
+
+  @Override
+  public Change get(int index) {
+    return changeAt(addresses.getLong(index));
+  }
+
+  @Override
+  public int size() {
+    return addresses.size();
+  }
+
+  private long append(byte[] key, int keyLength, byte[] value) {
+    int bytes = Change.MOST_EXTRA_BYTES + keyLength + (value == null ? 0 : value.length);
+    int capacity = lastPage.array().length;
+    if (capacity - lastPage.size() < bytes) {
+      int usualBytes = Math.clamp(2L * capacity, FIRST_PAGE_BYTES, PAGE_BYTES);
+      lastPage = new ByteWriter(bytes > PAGE_BYTES / 8 ? bytes : Math.max(bytes, usualBytes));
+      pages.add(lastPage.array());
+    }
+    long address = (long) (pages.size() - 1) << Integer.SIZE | lastPage.size();
+    Change.write(lastPage, key, keyLength, value);
+    return address;
+  }
+
+  private void index(long address, int hash) {
+    int mask = slots.length - 1;
+    int at = hash & mask;
+    for (; slots[at] != 0; at = (at + 1) & mask) {
+      if (hashIn(slots[at]) == hash && get(numberIn(slots[at])).hasKeyOf(changeAt(address))) {
+        addresses.set(numberIn(slots[at]), address);
+        return;
+      }
     }
     addresses.add(address);
     slots[at] = (long) hash << Integer.SIZE | addresses.size();
@@ -52,61 +128,9 @@ final class Layer extends AbstractList<Change> implements RandomAccess {
     }
   }
 
-  /** Returns null if there is no such key. */
-  byte[] valueOf(byte[] key, int hash) {
-    long slot = slots[slotOf(key, hash)];
-    if (slot == 0) {
-      return null;
-    }
-    ByteReader entry = open(entryIn(slot));
-    entry.skip(entry.readUnsigned());
-    return entry.readBytes();
-  }
-
-  @Override
-  public Change get(int index) {
-    ByteReader entry = open(index);
-    return new Change(entry.readBytes(), entry.readBytes());
-  }
-
-  @Override
-  public int size() {
-    return addresses.size();
-  }
-
-  private long append(byte[] key, byte[] value) {
-    int bytes = MOST_HEADER_BYTES + key.length + value.length;
-    int capacity = lastBlock.array().length;
-    if (capacity - lastBlock.size() < bytes) {
-      int usualBytes = Math.clamp(2L * capacity, FIRST_BLOCK_BYTES, BLOCK_BYTES);
-      lastBlock = new ByteWriter(bytes > BLOCK_BYTES / 8 ? bytes : Math.max(bytes, usualBytes));
-      blocks.add(lastBlock.array());
-    }
-    long address = (long) (blocks.size() - 1) << Integer.SIZE | lastBlock.size();
-    lastBlock.writeBytes(key).writeBytes(value);
-    return address;
-  }
-
-  /** The slot that holds the key, or else the empty one where it belongs. */
-  private int slotOf(byte[] key, int hash) {
-    int mask = slots.length - 1;
-    int at = hash & mask;
-    while (slots[at] != 0 && (hashIn(slots[at]) != hash || !hasKey(entryIn(slots[at]), key))) {
-      at = (at + 1) & mask;
-    }
-    return at;
-  }
-
-  private boolean hasKey(int index, byte[] key) {
-    ByteReader entry = open(index);
-    int start = entry.skip(entry.readUnsigned());
-    return Arrays.equals(entry.array(), start, entry.position(), key, 0, key.length);
-  }
-
-  private ByteReader open(int index) {
-    long address = addresses.getLong(index);
-    byte[] block = blocks.get((int) (address >>> Integer.SIZE));
-    return new ByteReader(block, (int) address, block.length - (int) address);
+  private Change changeAt(long address) {
+    byte[] page = pages.get((int) (address >>> Integer.SIZE));
+    return new Change(new ByteReader(page, (int) address, page.length - (int) address));
   }
 
   private void grow() {
@@ -128,7 +152,7 @@ final class Layer extends AbstractList<Change> implements RandomAccess {
     return (int) (slot >>> Integer.SIZE);
   }
 
-  private static int entryIn(long slot) {
+  private static int numberIn(long slot) {
     return (int) slot - 1;
   }
 }

@@ -1,30 +1,38 @@
 package baton.engine.state;
 
-import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
-/** Settled values that the store does not have yet, in one layer for each snapshot under way. */
+/** Settled changes that the store does not have yet, in one layer for each snapshot under way. */
 public final class Overlay {
+  /** More would push the first ones' slots out of the processor's cache again. */
+  private static final int KEYS_IN_A_GROUP = 64;
+
   private final Store store;
-  private final List<Layer> layersNewestFirst = new ArrayList<>(List.of(new Layer(0)));
+  private final long seed;
   private final ByteWriter scratch = new ByteWriter();
-
-  /** Clients choose keys, and must not know which collide. No result or order depends on it. */
-  private final long seed = HashCommon.murmurHash3((long) System.identityHashCode(scratch));
-
+  private Layer[] layersNewestFirst = {new Layer(0)};
   private long openBytes;
+
+  /** Keeps the compiler from dropping the prefetches. */
+  @SuppressWarnings("unused")
+  private long prefetched;
 
   public Overlay(Store store) {
     this.store = store;
+    seed = store.hashSeed();
   }
 
   public void write(StateKey key, byte[] value) {
-    byte[] storedKey = key.encode(scratch);
-    layersNewestFirst.getFirst().put(storedKey, hashOf(storedKey), value);
-    openBytes += storedKey.length + value.length;
+    put(key, Objects.requireNonNull(value));
+    openBytes += value.length;
+  }
+
+  /** The key reads as absent from now on, here and on every disk that applies the next cut. */
+  public void delete(StateKey key) {
+    put(key, null);
   }
 
   /** Roughly how much has been written since the last cut. */
@@ -34,67 +42,88 @@ public final class Overlay {
 
   /** Returns null if there is no such key. */
   public byte[] read(StateKey key) {
-    return readAll(List.of(key))[0];
+    layersNewestFirst[0].index();
+    HashedKey hashed = hash(key);
+    Change change = latestChangeTo(hashed);
+    return change == null ? store.read(hashed) : change.value();
   }
 
-  /** Works in short passes, so that the processor can wait for several cache misses at once. */
+  /** Much quicker for each key than {@link #read}, since the cache misses of a group overlap. */
   public byte[][] readAll(List<StateKey> keys) {
-    byte[][] storedKeys = new byte[keys.size()][];
-    int[] hashes = new int[storedKeys.length];
-    for (int i = 0; i < storedKeys.length; i++) {
-      storedKeys[i] = keys.get(i).encode(scratch);
-      hashes[i] = hashOf(storedKeys[i]);
-    }
-    byte[][] values = new byte[storedKeys.length][];
-    for (Layer layer : layersNewestFirst) {
-      for (int i = 0; i < values.length; i++) {
-        if (values[i] == null) {
-          values[i] = layer.valueOf(storedKeys[i], hashes[i]);
-        }
+    layersNewestFirst[0].index();
+    byte[][] values = new byte[keys.size()][];
+    for (int from = 0; from < values.length; from += KEYS_IN_A_GROUP) {
+      HashedKey[] group = new HashedKey[Math.min(KEYS_IN_A_GROUP, values.length - from)];
+      for (int i = 0; i < group.length; i++) {
+        group[i] = hash(keys.get(from + i));
       }
+      readGroup(group, values, from);
     }
-    readMissing(storedKeys, values);
     return values;
   }
 
   /** Closes the open layer, and returns it in a form that another thread may read. */
   public List<Change> cut() {
-    Layer layer = layersNewestFirst.getFirst();
-    layersNewestFirst.addFirst(new Layer(layer.size()));
+    Layer closed = layersNewestFirst[0];
+    closed.index();
+    Layer[] layers = new Layer[layersNewestFirst.length + 1];
+    layers[0] = new Layer(closed.size());
+    System.arraycopy(layersNewestFirst, 0, layers, 1, layersNewestFirst.length);
+    layersNewestFirst = layers;
     openBytes = 0;
-    return layer;
+    return closed;
   }
 
   public void dropOldestCut() {
-    if (layersNewestFirst.size() == 1) {
+    if (layersNewestFirst.length == 1) {
       throw new IllegalStateException("there is no cut to drop");
     }
-    layersNewestFirst.removeLast();
+    layersNewestFirst = Arrays.copyOf(layersNewestFirst, layersNewestFirst.length - 1);
   }
 
-  private void readMissing(byte[][] storedKeys, byte[][] values) {
-    List<byte[]> missingKeys = new ArrayList<>(values.length);
-    for (int i = 0; i < values.length; i++) {
-      if (values[i] == null) {
-        missingKeys.add(storedKeys[i]);
+  private void put(StateKey key, byte[] value) {
+    byte[] bytes = key.encode(scratch).array();
+    int length = scratch.size();
+    layersNewestFirst[0].put(bytes, length, HashedKey.hash(bytes, 0, length, seed), value);
+    openBytes += length;
+  }
+
+  private HashedKey hash(StateKey key) {
+    return HashedKey.of(key.encode(scratch).toByteArray(), seed);
+  }
+
+  private void readGroup(HashedKey[] keys, byte[][] values, int firstValue) {
+    long sum = 0;
+    for (Layer layer : layersNewestFirst) {
+      for (HashedKey key : keys) {
+        sum += layer.prefetch(key);
       }
     }
-    if (!missingKeys.isEmpty()) {
-      List<byte[]> storedValues = store.readAll(missingKeys);
-      for (int i = 0, next = 0; i < values.length; i++) {
-        if (values[i] == null) {
-          values[i] = storedValues.get(next++);
-        }
+    prefetched = sum;
+    int[] places = new int[keys.length];
+    int unchangedCount = 0;
+    for (int i = 0; i < keys.length; i++) {
+      Change change = latestChangeTo(keys[i]);
+      if (change == null) {
+        keys[unchangedCount] = keys[i];
+        places[unchangedCount++] = firstValue + i;
+      } else {
+        values[firstValue + i] = change.value();
       }
+    }
+    byte[][] stored = store.readAll(Arrays.copyOf(keys, unchangedCount));
+    for (int i = 0; i < unchangedCount; i++) {
+      values[places[i]] = stored[i];
     }
   }
 
-  private int hashOf(byte[] storedKey) {
-    long hash = seed;
-    for (ByteReader in = new ByteReader(storedKey); in.hasMore(); ) {
-      long word = in.remaining() >= Long.BYTES ? in.readLong() : in.readByte();
-      hash = HashCommon.murmurHash3(hash ^ word);
+  private Change latestChangeTo(HashedKey key) {
+    for (Layer layer : layersNewestFirst) {
+      Change change = layer.changeTo(key);
+      if (change != null) {
+        return change;
+      }
     }
-    return (int) hash;
+    return null;
   }
 }

@@ -1,5 +1,7 @@
 package baton.engine.state;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 
@@ -11,6 +13,8 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
   /** No class has an empty name. */
   private static final String REQUEST_RECORDS = "";
 
+  private static final int PARTITION_BYTES = 2;
+
   public static StateKey ofRequest(String requestId) {
     return new StateKey(REQUEST_RECORDS, requestId);
   }
@@ -21,19 +25,47 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
 
   /** The key of a {@link Change}. */
   public byte[] encode() {
-    return encode(new ByteWriter(typeName.length() + key.length() + 16));
+    return encode(new ByteWriter(typeName.length() + key.length() + 16)).toByteArray();
   }
 
-  byte[] encode(ByteWriter scratch) {
+  ByteWriter encode(ByteWriter scratch) {
     int partition = Partitions.of(key);
     scratch.clear().writeByte(partition >> 8).writeByte(partition);
-    return scratch.writeString(typeName).writeString(key).toByteArray();
+    return scratch.writeString(typeName).writeString(key);
   }
 
   public static StateKey decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    in.skip(2);
+    in.skip(PARTITION_BYTES);
     return new StateKey(in.readString(), in.readString());
+  }
+
+  // These look into an encoded key, and accept any bytes, since a store may hold other keys too.
+
+  static boolean isRequest(byte[] bytes, int from, int to) {
+    return to - from > PARTITION_BYTES + 1 && bytes[from + PARTITION_BYTES] == 0;
+  }
+
+  /** Where the part after the type's name begins. */
+  static int nameStart(byte[] bytes, int from, int to) {
+    int at = from + PARTITION_BYTES;
+    long header = 0;
+    for (int shift = 0, next = -1; next < 0 && at < to && shift < Integer.SIZE; shift += 7) {
+      next = bytes[at++];
+      header |= (next & 0x7FL) << shift;
+    }
+    return (int) Math.min(to, at + ((header & 1) == 0 ? header >>> 1 : header - 1));
+  }
+
+  static long dateMillisOf(byte[] bytes, int from, int to) {
+    int idStart = to - DatedIds.LENGTH;
+    boolean fits =
+        idStart == from + PARTITION_BYTES + 2
+            && isRequest(bytes, from, to)
+            && bytes[idStart - 1] == DatedIds.LENGTH << 1;
+    return fits
+        ? DatedIds.millisOf(new String(bytes, idStart, DatedIds.LENGTH, ISO_8859_1))
+        : DatedIds.UNDATED;
   }
 
   @Override

@@ -67,6 +67,7 @@ class ControlLogTest {
             5,
             0,
             0,
+            0,
             List.of(),
             first.marks(),
             first.base(),
@@ -131,7 +132,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("7032fecd", "d9d605be", "64147854");
+        .containsExactly("47b4e0da", "cd3f2bbf", "25788bf4");
   }
 
   private long link(long previous, Entry... entries) {

@@ -111,8 +111,9 @@ class DecoderFuzzTest {
   @Test
   void chunks() throws Exception {
     Chunk.Packer packer = new Chunk.Packer();
-    packer.add(new Change(new byte[] {0, 5, 1, 2}, new byte[14]));
-    packer.add(new Change(new byte[] {1, 0, 3}, new byte[3]));
+    packer.addHot(new Change(new byte[] {0, 5, 1, 2}, new byte[14]));
+    packer.addHot(new Change(new byte[] {0, 7, 3}, null));
+    packer.addCold(new Change(new byte[] {1, 0, 3}, new byte[3]));
     fuzz(
         List.of(packer.take().getFirst().bytes()),
         bytes -> Chunk.decode(bytes).forEach(Change::partition));

@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,7 +114,7 @@ class RestoreTest {
       byte[] value = new byte[VALUE_BYTES];
       random.nextBytes(value);
       byte name = (byte) random.nextInt(VALUES / 2);
-      packer.add(new Change(new byte[] {0, 0, name}, value));
+      packer.addHot(new Change(new byte[] {0, 0, name}, value));
       latest.put(name, value);
     }
     List<Part> parts = Chunk.appendAll(log, STATE, packer.take());
@@ -123,7 +122,7 @@ class RestoreTest {
         Blobs.write(log, Streams.CATALOG, Index.CODEC.encode(new Index(1, List.of(), parts)));
     Snapshot.Base none = Snapshot.Base.EMPTY;
     return new Snapshot(
-        7, 1, 0, 1, 0, 0, List.of(index), none.marks(), none, none, 0, KindSet.EMPTY);
+        7, 1, 0, 1, 0, 0, 0, List.of(index), none.marks(), none, none, 0, KindSet.EMPTY);
   }
 
   private Effects effects() {
@@ -162,7 +161,12 @@ class RestoreTest {
     }
 
     @Override
-    public void scan(int partition, Consumer<Change> visitor) {}
+    public Scan scan(BitSet partitions) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void expireBefore(long horizonMillis) {}
 
     @Override
     public void erase(int fromPartition, int toPartition) {}

@@ -15,12 +15,18 @@ class LayerTest {
     Map<Integer, byte[]> expected = new LinkedHashMap<>();
     for (int i = 0; i < 20_000; i++) {
       int number = random.nextInt(3_000);
-      assertThat(layer.valueOf(keyOf(number), hashOf(number))).isEqualTo(expected.get(number));
+      if (random.nextInt(i < 10_000 ? 1 : 100) == 0) {
+        layer.index();
+        Change found = layer.changeTo(new HashedKey(keyOf(number), hashOf(number)));
+        assertThat(found != null).isEqualTo(expected.containsKey(number));
+        assertThat(found == null ? null : found.value()).isEqualTo(expected.get(number));
+      }
       byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 300_000 : 40)];
       random.nextBytes(value);
-      layer.put(keyOf(number), hashOf(number), value);
-      expected.put(number, value);
+      expected.put(number, random.nextInt(10) == 0 ? null : value);
+      layer.put(keyOf(number), keyOf(number).length, hashOf(number), expected.get(number));
     }
+    layer.index();
     assertThat(layer.stream().map(Change::key))
         .containsExactlyElementsOf(expected.keySet().stream().map(LayerTest::keyOf).toList());
     assertThat(layer.stream().map(Change::value)).containsExactlyElementsOf(expected.values());

@@ -9,17 +9,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A disk's folder, and what happens when it fails: nothing in it is worth repairing. */
-public record CacheFolder(Path path) {
+record CacheFolder(Path path) {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
   private static final String DAMAGE_MARK = "DAMAGED";
 
   /** Opens a disk in the folder. */
-  public interface Opener<T> {
+  interface Opener<T> {
     T open() throws IOException;
   }
 
   /** Empties the folder first if it is known to be damaged, or cannot be opened as it is. */
-  public <T> T openOrEmpty(Opener<T> opener) throws IOException {
+  <T> T openOrEmpty(Opener<T> opener) throws IOException {
     Path mark = Files.createDirectories(path).resolve(DAMAGE_MARK);
     if (!Files.exists(mark)) {
       try {
@@ -46,11 +46,11 @@ public record CacheFolder(Path path) {
   }
 
   /** For a full disk, say. The other workers take over this one's partitions. */
-  public Halt unusable(Exception failure) {
+  Halt unusable(Exception failure) {
     return halt("Cannot use the state in %s (%s); this worker steps aside.", failure);
   }
 
-  public Halt damaged(Exception failure) {
+  Halt damaged(Exception failure) {
     try {
       Files.writeString(path.resolve(DAMAGE_MARK), "");
       return halt("The state in %s is damaged (%s); start again, and it will rebuild.", failure);

@@ -9,6 +9,8 @@ import java.lang.invoke.MethodHandle;
 
 /** The kinds of {@code madvise} that we use. None changes what the memory holds. */
 enum Advice {
+  RANDOM(1),
+  WILL_NEED(3),
   HUGE_PAGES(14),
   NO_MORE_HUGE_PAGES(15),
   POPULATE_FOR_READING(22),

@@ -89,7 +89,9 @@ final class SimulatedWorker implements Scheduler.Effects {
     if (unappliedCuts.isEmpty()) {
       return false;
     }
-    unappliedCuts.remove().forEach(change -> stored.put(own(change.key()), change.value()));
+    unappliedCuts
+        .remove()
+        .forEach(change -> stored.compute(own(change.key()), (_, _) -> change.value()));
     scheduler.stored();
     return true;
   }

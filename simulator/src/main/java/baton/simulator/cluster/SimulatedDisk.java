@@ -2,9 +2,13 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,6 +17,8 @@ import java.util.function.Consumer;
 final class SimulatedDisk implements Disk {
   /** What a full disk throws. */
   static final class Full extends RuntimeException {}
+
+  private static final int KEYS_IN_A_SCAN_STEP = 32;
 
   private final TreeMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -29,16 +35,49 @@ final class SimulatedDisk implements Disk {
   @Override
   public void write(List<Change> changes) {
     for (Change change : changes) {
-      replaced.add(new Change(change.key(), contents.put(change.key(), change.value())));
+      replaced.add(new Change(change.key(), contents.get(change.key())));
+      contents.compute(change.key(), (_, _) -> change.value());
       if (full) {
         throw new Full();
       }
     }
   }
 
+  /** A few keys at a time, and like a real one it leaves out whatever has changed meanwhile. */
   @Override
-  public void scan(int partition, Consumer<Change> visitor) {
-    scan(partition, partition + 1, visitor);
+  public Scan scan(BitSet partitions) {
+    Queue<Map.Entry<byte[], byte[]>> left = new ArrayDeque<>();
+    contents.forEach(
+        (key, value) -> {
+          if (partitions.get(Change.partitionOf(key))) {
+            left.add(Map.entry(key, value));
+          }
+        });
+    return new Scan() {
+      @Override
+      public boolean advance(Consumer<Change> visitor) {
+        for (int i = 0; i < KEYS_IN_A_SCAN_STEP && !left.isEmpty(); i++) {
+          Map.Entry<byte[], byte[]> next = left.remove();
+          if (Arrays.equals(contents.get(next.getKey()), next.getValue())) {
+            visitor.accept(new Change(next.getKey(), next.getValue()));
+          }
+        }
+        return !left.isEmpty();
+      }
+
+      @Override
+      public void cancel() {
+        left.clear();
+      }
+    };
+  }
+
+  /** As early as it may. */
+  @Override
+  public void expireBefore(long horizonMillis) {
+    if (horizonMillis > 0) {
+      contents.keySet().removeIf(key -> new Change(key, null).dateMillis() < horizonMillis);
+    }
   }
 
   void scan(int fromPartition, int toPartition, Consumer<Change> visitor) {

@@ -9,6 +9,8 @@ import java.util.List;
  * The state of every partition at one position: a base, and the deltas numbered after it.
  *
  * @param generation the one that cut its delta
+ * @param horizonMillis no request after this position will read the record of an ID that is dated
+ *     before it, so stores and bases may drop those
  * @param recentIndexes the indexes of the last few deltas, newest first; each leads further back
  * @param marks for each stream, an offset that everything written after this cut lies beyond
  * @param spare the base before. Deltas after it are kept, for restores that are still reading them.
@@ -21,6 +23,7 @@ public record Snapshot(
     long generation,
     long position,
     long timeMillis,
+    long horizonMillis,
     long digest,
     List<Receipt> recentIndexes,
     List<Long> marks,
@@ -45,6 +48,7 @@ public record Snapshot(
         clusterId,
         0,
         generation,
+        0,
         0,
         0,
         0,

@@ -1,7 +1,10 @@
 package baton.engine.cluster.port;
 
+import baton.engine.state.Block;
 import baton.engine.state.Change;
+import baton.engine.state.DatedIds;
 import baton.engine.state.Store;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -13,12 +16,35 @@ import java.util.function.Consumer;
  * <p>The worker keeps its own stamps here too, under the partition number 65535.
  */
 public interface Disk extends Store {
+  /**
+   * Visits each key that is not written or deleted meanwhile once, in any order. It may visit the
+   * others too, with any value that they had meanwhile.
+   */
+  interface Scan {
+    /** Blocks while it visits a few more keys, and returns whether any may be left. */
+    boolean advance(Consumer<Change> visitor);
+
+    /** Gives up, without blocking. An unfinished scan may keep the disk from reclaiming space. */
+    void cancel();
+  }
+
   /** Applies the changes in order. The same key may come twice. */
   void write(List<Change> changes);
 
-  /** Visits each key that begins with that partition number. Writes may go on meanwhile. */
-  void scan(int partition, Consumer<Change> visitor);
+  /** Like {@link #write}, but the disk may keep their compressed bytes. */
+  default void writeBlocks(List<Block> blocks) {
+    blocks.forEach(block -> write(block.changes()));
+  }
+
+  /** Does not block. The scan before it must have ended or been cancelled. */
+  Scan scan(BitSet partitions);
 
   /** Removes every key of the partitions from the first up to, but without, the second. */
   void erase(int fromPartition, int toPartition);
+
+  /**
+   * Does not block. From now on, the record of a request whose ID is {@linkplain DatedIds dated}
+   * before the horizon may or may not be found.
+   */
+  void expireBefore(long horizonMillis);
 }

@@ -166,6 +166,7 @@ public final class Archivist {
         channel.roster().generation(),
         done.position,
         done.timeMillis,
+        latest.horizonMillis(),
         done.digest,
         Stream.concat(Stream.of(done.index), latest.recentIndexes().stream())
             .limit(Index.REACH)

@@ -2,8 +2,8 @@ package baton.engine.cluster.snapshot;
 
 import static baton.engine.cluster.support.Environment.NEVER;
 
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.storage.BaseReader;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.Part;
 import baton.engine.cluster.storage.Shelf;
@@ -18,13 +18,10 @@ import java.util.List;
 
 /** Copies this worker's partitions from its disk to the log, a few megabytes at a time. */
 public final class BaseWriter {
-  private static final int CHUNKS_IN_A_STEP = 4;
+  private static final int MOST_STEP_BYTES = 8 << 20;
 
-  /** A step copies whole partitions, and those grow without end. */
-  private static final int MOST_CHUNKS_IN_MEMORY = 2 * CHUNKS_IN_A_STEP;
-
-  /** {@code nextPartition} is negative after the last. */
-  private record Step(List<Part> parts, int nextPartition) {}
+  /** A step's worth is always in memory, so a worker with little room for changes takes less. */
+  private static final int STEPS_IN_THE_UNCUT_BYTES = 4;
 
   private final Environment environment;
   private final Jobs jobs;
@@ -33,10 +30,13 @@ public final class BaseWriter {
   private final int self;
   private final int workerCount;
   private final BitSet owned;
+  private final long stepBytes;
   private final List<Part> parts = new ArrayList<>();
   private long number;
-  private int nextPartition;
   private long nextStepAt = NEVER;
+
+  /** Null until the first step of a base. */
+  private BaseReader reader;
 
   public BaseWriter(
       Environment environment, Jobs jobs, Channel channel, Shelf shelf, Reports reports) {
@@ -47,13 +47,14 @@ public final class BaseWriter {
     self = channel.self();
     workerCount = channel.roster().size();
     owned = channel.roster().shares().get(self).owned();
+    stepBytes =
+        Math.clamp(
+            environment.settings.maxUncutBytes / STEPS_IN_THE_UNCUT_BYTES, 1, MOST_STEP_BYTES);
   }
 
   /** The workers take their first steps one after another. */
   public void write(long snapshotNumber) {
     number = snapshotNumber;
-    nextPartition = owned.nextSetBit(0);
-    long stepBytes = (long) CHUNKS_IN_A_STEP * Log.MAX_RECORD_BYTES;
     nextStepAt = environment.now() + millisFor(self * stepBytes);
   }
 
@@ -62,45 +63,37 @@ public final class BaseWriter {
       return;
     }
     nextStepAt = NEVER;
+    if (reader == null) {
+      reader = new BaseReader(environment.disk, owned, shelf.horizonMillis(), stepBytes);
+    }
+    BaseReader running = reader;
     long startedAt = environment.now();
-    int partition = nextPartition;
+    jobs.insist(_ -> running.next(), step -> append(step, startedAt));
+  }
+
+  /** Call it when the generation ends. */
+  public void close() {
+    if (reader != null) {
+      reader.cancel();
+    }
+  }
+
+  private void append(BaseReader.Step step, long startedAt) {
     jobs.insist(
-        failures -> copy(partition, Streams.state(self + failures)),
-        step -> {
-          parts.addAll(step.parts());
-          nextPartition = step.nextPartition();
-          if (nextPartition < 0) {
+        failures -> Chunk.appendAll(environment.log, Streams.state(self + failures), step.chunks()),
+        written -> {
+          parts.addAll(written);
+          if (step.isLast()) {
             reports.add(self, new Report(Task.BASE, number, List.copyOf(parts)));
             parts.clear();
+            reader = null;
           } else {
-            long bytes = step.parts().stream().mapToLong(Part::plainBytes).sum();
-            nextStepAt = startedAt + millisFor(workerCount * bytes);
+            nextStepAt = startedAt + millisFor(workerCount * stepBytes);
           }
         });
   }
 
   private long millisFor(long bytes) {
     return 1_000 * bytes / environment.settings.baseBytesPerSecond;
-  }
-
-  /** Runs in a job. */
-  private Step copy(int firstPartition, int stream) {
-    Chunk.Packer packer = new Chunk.Packer();
-    List<Part> written = new ArrayList<>();
-    Runnable append = () -> written.addAll(Chunk.appendAll(environment.log, stream, packer.take()));
-    int partition = firstPartition;
-    while (partition >= 0 && written.size() + packer.fullChunks() < CHUNKS_IN_A_STEP) {
-      environment.disk.scan(
-          partition,
-          change -> {
-            packer.add(change);
-            if (packer.fullChunks() == MOST_CHUNKS_IN_MEMORY) {
-              append.run();
-            }
-          });
-      partition = owned.nextSetBit(partition + 1);
-    }
-    append.run();
-    return new Step(written, partition);
   }
 }

@@ -16,6 +16,9 @@ import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import baton.engine.schedule.Scheduler;
 import baton.engine.state.Change;
+import baton.engine.state.ColdChanges;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -86,7 +89,6 @@ public final class DeltaWriter {
     scheduler = from;
     cutNumber = number;
     List<Change> changes = scheduler.cut();
-    shelf.hold(new HeldDelta(generation, number, owned, changes::stream));
     jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
   }
 
@@ -121,6 +123,8 @@ public final class DeltaWriter {
             (standby, frame) ->
                 environment.effects.send(channel.roster().member(standby).address(), frame));
     List<Chunk> chunks = packed.chunks();
+    shelf.hold(
+        new HeldDelta(generation, number, owned, chunks.stream().map(Chunk::bytes).toList()));
     long bytes = bytesOf(chunks);
     environment.count("delta_bytes", bytes);
     turn = new Turn(environment.realMillis() + waitMillis(bytes), number, chunks);
@@ -151,9 +155,15 @@ public final class DeltaWriter {
 
   /** Runs in a job. */
   private Packed pack(long number, List<Change> changes) {
-    Map<Integer, Chunk.Packer> packers = new TreeMap<>();
-    partitionsByStandby.keySet().forEach(standby -> packers.put(standby, new Chunk.Packer()));
-    changes.forEach(change -> packers.get(standbys[change.partition()]).add(change));
+    Int2ObjectMap<Chunk.Packer> packers = new Int2ObjectLinkedOpenHashMap<>();
+    partitionsByStandby
+        .keySet()
+        .forEach(standby -> packers.put(standby.intValue(), new Chunk.Packer()));
+    ColdChanges.separate(
+        changes,
+        environment.disk.hashSeed(),
+        hot -> packers.get(standbys[hot.partition()]).addHot(hot),
+        cold -> packers.get(standbys[cold.partition()]).addCold(cold));
     Packed packed = new Packed(new ArrayList<>(), new TreeMap<>());
     packers.forEach(
         (standby, packer) -> {

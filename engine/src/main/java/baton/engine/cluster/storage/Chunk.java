@@ -2,42 +2,47 @@ package baton.engine.cluster.storage;
 
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
+import baton.engine.state.Block;
 import baton.engine.state.Change;
+import baton.engine.state.Compressor;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.bytes.MalformedBytes;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Changes that belong to a few partitions, compressed once for both the log and the standby.
+ * Changes to distinct keys of a few partitions, compressed once for the log and for both stores.
  *
- * @param bytes the plain size, and then a Zstandard frame
+ * @param bytes the hot changes compressed together, and then the cold ones in {@link Block}s, each
+ *     after its length
  */
 public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
-  private static final int COMPRESSION_LEVEL = 1;
-
   /** Leaves room for the last change, so that most chunks are one record of the log. */
   private static final int FULL_BYTES = Log.MAX_RECORD_BYTES - 200_000;
 
+  private record Contents(List<Change> hot, List<Block> cold) {}
+
   public static List<Change> decode(byte[] bytes) {
-    List<Change> changes = new ArrayList<>();
-    for (ByteReader in = new ByteReader(decompress(bytes)); in.hasMore(); ) {
-      Change change = new Change(in.readBytes(), in.readBytes());
-      if (change.key().length < 2) {
-        throw new MalformedBytes("a key has no partition");
-      }
-      changes.add(change);
+    try (Compressor compressor = new Compressor()) {
+      Contents contents = decode(bytes, compressor);
+      contents.cold().forEach(block -> contents.hot().addAll(block.changes()));
+      return contents.hot();
     }
-    return changes;
+  }
+
+  /** Blocks while it writes the changes that some chunks have for the wanted partitions. */
+  public static void writeAll(List<byte[]> chunks, BitSet wanted, Disk disk) {
+    try (Compressor compressor = new Compressor()) {
+      for (byte[] bytes : chunks) {
+        Contents contents = decode(bytes, compressor);
+        disk.write(only(wanted, contents.hot()));
+        disk.writeBlocks(only(wanted, contents.cold(), compressor));
+      }
+    }
   }
 
   /** Blocks. Appends a few megabytes at a time, so that each append is quick. */
@@ -52,66 +57,100 @@ public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
         .toList();
   }
 
-  private static byte[] compress(ByteWriter plain) {
-    byte[] room = new byte[Integer.BYTES + (int) Zstd.compressBound(plain.size())];
-    ByteBuffer.wrap(room).order(ByteOrder.LITTLE_ENDIAN).putInt(plain.size());
-    int frameRoom = room.length - Integer.BYTES;
-    long frameBytes =
-        Zstd.compressByteArray(
-            room, Integer.BYTES, frameRoom, plain.array(), 0, plain.size(), COMPRESSION_LEVEL);
-    return Arrays.copyOf(room, Integer.BYTES + (int) frameBytes);
+  private static Contents decode(byte[] bytes, Compressor compressor) {
+    ByteReader in = new ByteReader(bytes);
+    Contents contents = new Contents(compressor.decompress(in.readBytes()), new ArrayList<>());
+    while (in.hasMore()) {
+      contents.cold().add(Block.decode(in.readBytes(), compressor));
+    }
+    return contents;
   }
 
-  private static byte[] decompress(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    int size = in.readInt();
-    int start = in.position();
-    if (size <= 0
-        || !in.hasMore()
-        || size != Zstd.getFrameContentSize(bytes, start, in.remaining())) {
-      throw new MalformedBytes("a chunk's two sizes differ");
+  private static List<Change> only(BitSet wanted, List<Change> changes) {
+    List<Change> kept = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      if (wanted.get(change.partition())) {
+        kept.add(change);
+      }
     }
-    try {
-      byte[] plain = new byte[size];
-      Zstd.decompressByteArray(plain, 0, size, bytes, start, in.remaining());
-      return plain;
-    } catch (ZstdException damaged) {
-      throw new MalformedBytes("a chunk cannot be decompressed: " + damaged.getMessage());
+    return kept;
+  }
+
+  /** Only the blocks that also hold other partitions are compressed anew. */
+  private static List<Block> only(BitSet wanted, List<Block> blocks, Compressor compressor) {
+    List<Block> kept = new ArrayList<>();
+    List<Change> loose = new ArrayList<>();
+    for (Block block : blocks) {
+      List<Change> changes = only(wanted, block.changes());
+      if (changes.size() == block.changes().size()) {
+        kept.add(block);
+      } else {
+        loose.addAll(changes);
+      }
     }
+    kept.addAll(Block.pack(loose, compressor));
+    return kept;
   }
 
   /** Packs changes into chunks. */
   public static final class Packer {
+    private final int fullBytes;
     private final List<Chunk> chunks = new ArrayList<>();
-    private final ByteWriter out = new ByteWriter();
+    private final ByteWriter hot = new ByteWriter();
+    private final ByteWriter cold = new ByteWriter();
     private BitSet partitions = new BitSet();
 
-    public void add(Change change) {
-      out.writeBytes(change.key()).writeBytes(change.value());
-      partitions.set(change.partition());
-      if (out.size() >= FULL_BYTES) {
-        seal();
-      }
+    public Packer() {
+      this(FULL_BYTES);
     }
 
-    public int fullChunks() {
-      return chunks.size();
+    Packer(int fullBytes) {
+      this.fullBytes = fullBytes;
+    }
+
+    public void addHot(Change change) {
+      add(change, hot);
+    }
+
+    public void addCold(Change change) {
+      add(change, cold);
     }
 
     /** Hands over everything so far. */
     public List<Chunk> take() {
-      if (out.size() > 0) {
+      if (!partitions.isEmpty()) {
         seal();
       }
+      return takeFull();
+    }
+
+    List<Chunk> takeFull() {
       List<Chunk> taken = List.copyOf(chunks);
       chunks.clear();
       return taken;
     }
 
+    private void add(Change change, ByteWriter out) {
+      change.writeTo(out);
+      partitions.set(change.partition());
+      if (hot.size() + cold.size() >= fullBytes) {
+        seal();
+      }
+    }
+
     private void seal() {
-      chunks.add(new Chunk(partitions, compress(out), out.size()));
+      int plainBytes = hot.size() + cold.size();
+      ByteWriter out = new ByteWriter(plainBytes / 2);
+      try (Compressor compressor = new Compressor()) {
+        out.writeBytes(compressor.compress(hot));
+        for (Block block : Block.pack(Change.allIn(cold.array(), cold.size()), compressor)) {
+          out.writeBytes(block.compressed());
+        }
+      }
+      chunks.add(new Chunk(partitions, out.toByteArray(), plainBytes));
       partitions = new BitSet();
-      out.clear();
+      hot.clear();
+      cold.clear();
     }
   }
 }

@@ -2,10 +2,10 @@ package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Ranges;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
-import baton.engine.state.Change;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,7 +35,10 @@ final class Restore {
     startNumbers = stamps.clone();
     for (int partition : partitions.stream().toArray()) {
       long stamp = stamps[partition];
-      if (stamp < target.spare().number() || (stamp == 0 && target.base().number() > 0)) {
+      if (stamp > 0 && stamp < target.spare().number()) {
+        throw new IllegalStateException("a partition is too old for deltas, but has a stamp");
+      }
+      if (stamp == 0 && target.base().number() > 0) {
         fromBase.set(partition);
         startNumbers[partition] = target.base().number();
       }
@@ -59,6 +62,9 @@ final class Restore {
   boolean step(Log log, Disk disk) {
     if (groupsLeft == null) {
       groupsLeft = new ArrayDeque<>(Groups.of(allNeeds(log), need -> need.receipt().length()));
+      // A base has no deletions, so it would leave in place whatever an interrupted restore or
+      // erasure left behind.
+      Ranges.forEach(fromBase, disk::erase);
     }
     if (!groupsLeft.isEmpty()) {
       apply(groupsLeft.getFirst(), log, disk);
@@ -70,10 +76,7 @@ final class Restore {
   private void apply(List<Need> group, Log log, Disk disk) {
     List<byte[]> chunks = Blobs.read(log, group.stream().map(Need::receipt).toList());
     for (int i = 0; i < chunks.size(); i++) {
-      BitSet wanted = group.get(i).partitions();
-      List<Change> changes = Chunk.decode(chunks.get(i));
-      changes.removeIf(change -> !wanted.get(change.partition()));
-      disk.write(changes);
+      Chunk.writeAll(List.of(chunks.get(i)), group.get(i).partitions(), disk);
       readBytes += chunks.get(i).length;
     }
   }

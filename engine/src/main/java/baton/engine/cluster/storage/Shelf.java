@@ -93,8 +93,14 @@ public final class Shelf {
       target = snapshot;
       targetSince = environment.now();
       held.snapshotCounted(snapshot);
+      environment.disk.expireBefore(snapshot.horizonMillis());
     }
     advance();
+  }
+
+  /** That of the latest snapshot that is known to have counted. */
+  public long horizonMillis() {
+    return target.horizonMillis();
   }
 
   public void hold(HeldDelta delta) {
@@ -155,7 +161,7 @@ public final class Shelf {
       applyHeld();
     }
     restoreTheRest();
-    if (stampsChanged && !isStamping) {
+    if (!isStamping && (stampsChanged || !tooOld().isEmpty())) {
       stampAndTidy();
     }
   }
@@ -164,6 +170,7 @@ public final class Shelf {
   private void restoreTheRest() {
     BitSet behind = free(stamps.between(0, target.number()));
     mayHaveWork = !behind.isEmpty();
+    behind.andNot(tooOld());
     held.counted().forEach(delta -> behind.andNot(readyFor(delta)));
     BitSet others = without(behind, owned);
     restore(restoringOwned, without(behind, others));
@@ -201,7 +208,8 @@ public final class Shelf {
     isApplying = true;
     jobs.insist(
         _ -> {
-          applications.forEach(each -> each.delta().writeTo(environment.disk, each.partitions()));
+          applications.forEach(
+              each -> Chunk.writeAll(each.delta().chunks(), each.partitions(), environment.disk));
           return applications;
         },
         applied -> {
@@ -245,11 +253,17 @@ public final class Shelf {
     finished();
   }
 
-  /** A partition that is no longer wanted stays for as long as deltas could bring it back. */
+  /** The idle partitions that hold something, but that the log's deltas no longer reach. */
+  private BitSet tooOld() {
+    return without(stamps.between(1, target.spare().number()), inUse);
+  }
+
+  /**
+   * A partition stays, wanted or not, for as long as deltas could bring it up to date. After that
+   * nothing can tell it what was deleted, so it loses first its stamp and then its keys.
+   */
   private void stampAndTidy() {
-    BitSet useless = stamps.between(1, target.spare().number());
-    useless.andNot(wanted);
-    useless.andNot(inUse);
+    BitSet useless = tooOld();
     stamps.set(useless, 0);
     inUse.or(useless);
     Label label = stamps.toLabel();

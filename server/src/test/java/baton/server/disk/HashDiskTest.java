@@ -1,10 +1,15 @@
-package baton.server.disk.hash;
+package baton.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Halt;
+import baton.engine.state.Block;
 import baton.engine.state.Change;
+import baton.engine.state.Compressor;
+import baton.engine.state.HashedKey;
+import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -12,14 +17,19 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,15 +45,14 @@ class HashDiskTest {
   @TempDir Path folder;
 
   @Test
-  void agreesWithAMapThroughErasuresReclaimingAndRestarts() throws IOException {
+  void agreesWithAMapThroughDeletionsErasuresReclaimingAndRestarts() throws IOException {
     for (int run = 0; run < 6; run++) {
       try (HashDisk disk = HashDisk.open(folder, run % 2 * 1_000_000, FILE_BITS)) {
         assertThat(contents(disk)).isEqualTo(model);
         for (int step = 0; step < 100; step++) {
           act(disk, 100);
           byte[] key = key(random.nextInt(PARTITIONS), random.nextInt(1_000));
-          ByteBuffer expected = model.get(ByteBuffer.wrap(key));
-          assertThat(disk.read(key)).isEqualTo(expected == null ? null : expected.array());
+          assertThat(disk.read(key)).isEqualTo(expected(key));
         }
       }
     }
@@ -51,7 +60,7 @@ class HashDiskTest {
   }
 
   @Test
-  void valuesThatResembleEachOtherTakeLittleRoomAndComeBackWhole() throws IOException {
+  void coldValuesThatResembleEachOtherTakeLittleRoomAndComeBackWhole() throws IOException {
     byte[] phrases = new byte[300];
     random.nextBytes(phrases);
     List<Change> changes = new ArrayList<>();
@@ -65,12 +74,86 @@ class HashDiskTest {
     values.addAll(Collections.nCopies(2, null));
     for (List<Change> written : List.of(changes, List.<Change>of())) {
       try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
-        disk.write(written);
-        assertThat(disk.readAll(keys)).containsExactlyElementsOf(values);
+        writeCold(disk, written);
+        assertThat(readAll(disk, keys)).containsExactlyElementsOf(values);
       }
     }
     long valueBytes = changes.stream().mapToLong(change -> change.value().length).sum();
     assertThat((long) files().size() << FILE_BITS).isLessThan(valueBytes / 2);
+  }
+
+  /** Both keys then have the very same slot, and the block goes on holding an outdated value. */
+  @Test
+  void twoKeysWithOneTagInOneBlockKeepTheirOwnValues() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      List<byte[]> twins = twoKeysWithOneTag(disk);
+      for (int step = 0; step < 600; step++) {
+        List<Change> changes = new ArrayList<>();
+        for (byte[] key : twins) {
+          if (random.nextInt(3) > 0) {
+            changes.add(new Change(key, random.nextInt(4) == 0 ? null : key(0, step)));
+          }
+        }
+        random
+            .ints(random.nextInt(200), -2_000, 0)
+            .distinct()
+            .forEach(other -> changes.add(new Change(key(0, other), new byte[9])));
+        write(disk, changes);
+        twins.forEach(key -> assertThat(disk.read(key)).isEqualTo(expected(key)));
+      }
+      assertThat(contents(disk)).isEqualTo(model);
+      assertThat(files()).doesNotContain(folder.resolve("0.entries"));
+    }
+  }
+
+  @Test
+  void keysThatComeAndGoLeaveNothingBehind() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      for (int from = 0; from < 60_000; from += 100) {
+        List<Change> changes = new ArrayList<>();
+        for (int i = from; i < from + 100; i++) {
+          changes.add(new Change(key(0, i), key(0, i)));
+          changes.add(new Change(key(0, i - 500), null));
+        }
+        write(disk, changes);
+        assertThat(files()).hasSizeLessThan(6);
+      }
+    }
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      assertThat(contents(disk)).hasSize(500).isEqualTo(model);
+    }
+  }
+
+  @Test
+  void recordsDatedBeforeTheHorizonGoAndAllOthersStay() throws IOException {
+    int keptMillis = 2_000;
+    int endMillis = 60_000;
+    Map<Long, byte[]> dated = new HashMap<>();
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      for (long now = 0; now < endMillis; now += 100) {
+        List<Change> records = new ArrayList<>();
+        for (long millis = now; millis < now + 100; millis++) {
+          dated.put(millis, StateKey.ofRequest(datedId(millis)).encode());
+          records.add(new Change(dated.get(millis), key(0, (int) millis)));
+        }
+        writeCold(disk, records);
+        write(
+            disk,
+            Stream.of(
+                    StateKey.ofRequest("undated" + now),
+                    StateKey.ofRequest(datedId(now + (1L << 47))),
+                    new StateKey("Order", datedId(now)))
+                .map(key -> new Change(key.encode(), new byte[1]))
+                .toList());
+        disk.expireBefore(now - keptMillis);
+        assertThat(files()).hasSizeLessThan(16);
+      }
+      assertThat(Files.exists(folder.resolve("16.entries"))).isFalse();
+      model.forEach((key, value) -> assertThat(disk.read(key.array())).isEqualTo(value.array()));
+      for (long millis = endMillis - 100 - keptMillis; millis < endMillis; millis++) {
+        assertThat(disk.read(dated.get(millis))).isEqualTo(key(0, (int) millis));
+      }
+    }
   }
 
   /** Damage anywhere may cost everything, but what is left must be a state that once was. */
@@ -113,19 +196,44 @@ class HashDiskTest {
     }
   }
 
+  /** A scan owes only the keys that are not written meanwhile. Compaction moves those all along. */
   @Test
   void readersAndScansMissNothingWhileFilesAreReclaimed() throws IOException {
     List<Change> all =
-        IntStream.range(0, 2_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+        IntStream.range(0, 14_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+    List<Change> rewritten = all.subList(0, 2_000);
+    List<Change> untouched = all.subList(2_000, all.size());
     try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
-      disk.write(all);
+      disk.write(all.subList(0, 10_000));
+      writeCold(disk, all.subList(10_000, all.size()));
       CompletableFuture<Void> writer =
-          CompletableFuture.runAsync(() -> IntStream.range(0, 100).forEach(_ -> disk.write(all)));
+          CompletableFuture.runAsync(
+              () -> IntStream.range(0, 100).forEach(_ -> disk.write(rewritten)));
       while (!writer.isDone()) {
-        assertThat(contents(disk)).hasSize(all.size());
+        Map<ByteBuffer, ByteBuffer> scanned = contents(disk);
+        assertThat(untouched).allMatch(it -> scanned.containsKey(ByteBuffer.wrap(it.key())));
+        assertThat(scanned).allSatisfy((key, value) -> assertThat(value).isEqualTo(key));
         all.forEach(change -> assertThat(disk.read(change.key())).isEqualTo(change.value()));
       }
       writer.join();
+      assertThat(contents(disk)).hasSize(all.size());
+      assertThat(files()).doesNotContain(folder.resolve("0.entries"));
+    }
+  }
+
+  @Test
+  void compactionWaitsForAScanUntilThatIsCancelled() throws IOException {
+    List<Change> all =
+        IntStream.range(0, 10_000).mapToObj(i -> new Change(key(0, i), key(0, i))).toList();
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      disk.write(all);
+      Disk.Scan scan = disk.scan(BitSet.valueOf(new long[] {1}));
+      assertThat(scan.advance(_ -> {})).isTrue();
+      IntStream.range(0, 10).forEach(_ -> disk.write(all));
+      assertThat(files()).contains(folder.resolve("1.entries"));
+      scan.cancel();
+      IntStream.range(0, 5).forEach(_ -> disk.write(all));
+      assertThat(files()).hasSizeLessThan(16);
     }
   }
 
@@ -150,7 +258,7 @@ class HashDiskTest {
         int end = writtenCount.get();
         int[] writes = IntStream.range(Math.max(0, end - 200), end).toArray();
         List<byte[]> values =
-            disk.readAll(IntStream.of(writes).mapToObj(i -> key(0, i % keyCount)).toList());
+            readAll(disk, IntStream.of(writes).mapToObj(i -> key(0, i % keyCount)).toList());
         for (int i = 0; i < writes.length; i++) {
           assertThat(ByteBuffer.wrap(values.get(i)).getInt(2)).isGreaterThanOrEqualTo(writes[i]);
         }
@@ -185,10 +293,58 @@ class HashDiskTest {
       byte[] key = key(random.nextInt(PARTITIONS), random.nextInt(10 * changeCount));
       byte[] value = new byte[random.nextInt(40)];
       random.nextBytes(value);
-      changes.add(new Change(key, value));
-      model.put(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
+      changes.add(new Change(key, random.nextInt(8) == 0 ? null : value));
     }
-    disk.write(changes);
+    write(disk, changes);
+  }
+
+  /** To the disk, hot or cold, and to the model. */
+  private void write(HashDisk disk, List<Change> changes) {
+    Map<ByteBuffer, Change> latest = new LinkedHashMap<>();
+    for (Change change : changes) {
+      ByteBuffer key = ByteBuffer.wrap(change.key());
+      latest.put(key, change);
+      model.compute(key, (_, _) -> change.isDeletion() ? null : ByteBuffer.wrap(change.value()));
+    }
+    if (random.nextBoolean()) {
+      disk.write(changes);
+    } else {
+      writeCold(disk, List.copyOf(latest.values()));
+    }
+  }
+
+  private byte[] expected(byte[] key) {
+    ByteBuffer value = model.get(ByteBuffer.wrap(key));
+    return value == null ? null : value.array();
+  }
+
+  private String datedId(long millis) {
+    return new UUID(millis << 16 | 0x7000, random.nextLong() >>> 2 | Long.MIN_VALUE).toString();
+  }
+
+  private static void writeCold(HashDisk disk, List<Change> changes) {
+    try (Compressor compressor = new Compressor()) {
+      disk.writeBlocks(Block.pack(changes, compressor));
+    }
+  }
+
+  private static List<byte[]> readAll(HashDisk disk, List<byte[]> keys) {
+    return Arrays.asList(
+        disk.readAll(
+            keys.stream()
+                .map(key -> HashedKey.of(key, disk.hashSeed()))
+                .toArray(HashedKey[]::new)));
+  }
+
+  private static List<byte[]> twoKeysWithOneTag(HashDisk disk) {
+    Map<Integer, byte[]> keysByTag = new HashMap<>();
+    for (int i = 0; ; i++) {
+      byte[] key = key(0, i);
+      byte[] twin = keysByTag.put(Slot.tagOf(HashedKey.of(key, disk.hashSeed()).hash()), key);
+      if (twin != null) {
+        return List.of(twin, key);
+      }
+    }
   }
 
   /** Stretches of the phrases, the key, zeros and noise. */
@@ -207,13 +363,13 @@ class HashDiskTest {
 
   private static Map<ByteBuffer, ByteBuffer> contents(HashDisk disk) {
     Map<ByteBuffer, ByteBuffer> contents = new HashMap<>();
-    for (int partition = 0; partition < PARTITIONS; partition++) {
-      disk.scan(
-          partition,
-          change ->
-              assertThat(
-                      contents.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value())))
-                  .isNull());
+    Consumer<Change> visitor =
+        change ->
+            assertThat(contents.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value())))
+                .isNull();
+    Disk.Scan scan = disk.scan(BitSet.valueOf(new long[] {(1 << PARTITIONS) - 1}));
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = scan.advance(visitor);
     }
     return contents;
   }

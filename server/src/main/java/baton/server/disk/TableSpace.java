@@ -1,4 +1,4 @@
-package baton.server.disk.hash;
+package baton.server.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,8 +9,8 @@ final class TableSpace {
   /** For each table, if all of them fit in a quarter of what they may take. */
   private static final int USUAL_SLOTS = 32_768;
 
-  /** The slot itself, and room for the one that it may outdate. */
-  private static final int HEAP_BYTES_FOR_A_SLOT = 2 * Long.BYTES;
+  /** The slot itself, and the place of the one that it may outdate. */
+  private static final int HEAP_BYTES_FOR_A_SLOT = Long.BYTES + Integer.BYTES;
 
   /** Fewer would not pay for making a file. */
   private static final int LEAST_SLOTS = 256;

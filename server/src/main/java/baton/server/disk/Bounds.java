@@ -1,4 +1,4 @@
-package baton.server.disk.hash;
+package baton.server.disk;
 
 import static java.nio.file.StandardOpenOption.READ;
 

@@ -1,0 +1,47 @@
+package baton.engine.state;
+
+/**
+ * A request ID in the canonical lower-case form of a UUIDv7 has a date. Its record may be dropped
+ * once a counted snapshot's horizon is past that date.
+ */
+public final class DatedIds {
+  /** Later than every horizon. */
+  public static final long UNDATED = Long.MAX_VALUE;
+
+  static final int LENGTH = 36;
+
+  /** Each t is a digit of the time, x is any digit, and v is a digit of the variant. */
+  private static final String FORM = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
+
+  private DatedIds() {}
+
+  /** Milliseconds since 1970, or {@link #UNDATED}. */
+  public static long millisOf(String id) {
+    if (id.length() != LENGTH) {
+      return UNDATED;
+    }
+    long millis = 0;
+    for (int i = 0; i < LENGTH; i++) {
+      char wanted = FORM.charAt(i);
+      char found = id.charAt(i);
+      int digit = digitOf(found);
+      boolean fits =
+          switch (wanted) {
+            case 't', 'x' -> digit >= 0;
+            case 'v' -> digit >> 2 == 0b10;
+            default -> found == wanted;
+          };
+      if (!fits) {
+        return UNDATED;
+      }
+      millis = wanted == 't' ? millis << 4 | digit : millis;
+    }
+    return millis;
+  }
+
+  private static int digitOf(char character) {
+    return character > 'f' || (character >= 'A' && character <= 'F')
+        ? -1
+        : Character.digit(character, 16);
+  }
+}

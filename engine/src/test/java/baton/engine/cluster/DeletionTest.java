@@ -1,0 +1,295 @@
+package baton.engine.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Snapshot.Base;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Effects;
+import baton.engine.cluster.port.Job;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.storage.BaseReader;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.HeldDelta;
+import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Part;
+import baton.engine.cluster.storage.Shelf;
+import baton.engine.cluster.support.Environment;
+import baton.engine.state.Change;
+import baton.engine.state.ColdChanges;
+import baton.engine.state.DatedIds;
+import baton.engine.state.Overlay;
+import baton.engine.state.Partitions;
+import baton.engine.state.StateKey;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An owner creates and deletes keys, and logs deltas and bases. Another worker follows it through
+ * crashes, old disks, absences, lost copies and failed reads, and must end with the same keys.
+ */
+class DeletionTest {
+  private static final int SEEDS = Boolean.getBoolean("baton.long") ? 3_000 : 100;
+  private static final int NAMES = 30;
+  private static final int KEPT_SNAPSHOTS = 10;
+  private static final int STATE = Streams.state(0);
+
+  @Test
+  void aDeletedKeyNeverReturnsAndABaseHasNoExpiredRecord() {
+    int baseCount = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Owner owner = new Owner(random);
+      Follower follower = new Follower(owner, random);
+      for (int round = 0; round < 10; round++) {
+        for (int step = random.nextInt(25); step > 0; step--) {
+          follower.endure(owner.snapshot());
+        }
+        assertThat(follower.catchUp()).as("seed %d", seed).isEqualTo(owner.unexpired());
+      }
+      baseCount += owner.baseCount;
+    }
+    assertThat(baseCount).isGreaterThan(5 * SEEDS);
+  }
+
+  private static BitSet allPartitions() {
+    BitSet all = new BitSet();
+    all.set(0, Partitions.COUNT);
+    return all;
+  }
+
+  /** The number of a snapshot is also its time, and the value of whatever it writes. */
+  private static final class Owner {
+    final MemoryLog log = new MemoryLog();
+    final List<Snapshot> snapshots = new ArrayList<>(List.of(Snapshot.first(7, 0)));
+    int baseCount;
+
+    private final SplittableRandom random;
+    private final UndoableDisk disk = new UndoableDisk();
+    private final Overlay overlay = new Overlay(disk);
+    private final Map<StateKey, Byte> model = new HashMap<>();
+    private final List<Chunk> baseChunks = new ArrayList<>();
+    private BaseReader baseReader;
+    private Snapshot baseStart;
+
+    Owner(SplittableRandom random) {
+      this.random = random;
+    }
+
+    /** Returns the standby's copy of the delta. */
+    HeldDelta snapshot() {
+      Snapshot last = snapshots.getLast();
+      long number = last.number() + 1;
+      change((byte) number, number);
+      Chunk.Packer packer = new Chunk.Packer();
+      ColdChanges.separate(overlay.cut(), 0, packer::addHot, packer::addCold);
+      List<Chunk> chunks = packer.take();
+      Receipt index = append(number, last.recentIndexes(), chunks);
+      Base base = continueBase();
+      snapshots.add(
+          new Snapshot(
+              last.clusterId(),
+              number,
+              0,
+              number,
+              number,
+              Math.max(0, number - KEPT_SNAPSHOTS),
+              0,
+              Stream.concat(Stream.of(index), last.recentIndexes().stream())
+                  .limit(Index.REACH)
+                  .toList(),
+              last.marks(),
+              base == null ? last.base() : base,
+              base == null ? last.spare() : last.base(),
+              0,
+              last.storedKinds()));
+      List<byte[]> bytes = chunks.stream().map(Chunk::bytes).toList();
+      Chunk.writeAll(bytes, allPartitions(), disk);
+      overlay.dropOldestCut();
+      return new HeldDelta(0, number, allPartitions(), bytes);
+    }
+
+    Map<StateKey, Byte> unexpired() {
+      Map<StateKey, Byte> kept = new HashMap<>(model);
+      long horizonMillis = snapshots.getLast().horizonMillis();
+      kept.keySet()
+          .removeIf(key -> key.isRequest() && DatedIds.millisOf(key.key()) < horizonMillis);
+      return kept;
+    }
+
+    private void change(byte value, long millis) {
+      String datedId = new UUID(millis << 16 | 0x7000, Long.MIN_VALUE).toString();
+      write(StateKey.ofRequest(datedId), value);
+      write(new StateKey("Order", datedId), value);
+      if (random.nextBoolean()) {
+        long earlier = Math.max(0, millis - random.nextInt(20));
+        delete(new StateKey("Order", new UUID(earlier << 16 | 0x7000, Long.MIN_VALUE).toString()));
+      }
+      for (int left = random.nextInt(6); left > 0; left--) {
+        StateKey key = new StateKey("Hold", "h" + random.nextInt(NAMES));
+        if (random.nextBoolean()) {
+          write(key, value);
+        } else {
+          delete(key);
+        }
+      }
+    }
+
+    private void write(StateKey key, byte value) {
+      overlay.write(key, new byte[] {value});
+      model.put(key, value);
+    }
+
+    private void delete(StateKey key) {
+      overlay.delete(key);
+      model.remove(key);
+    }
+
+    /** Returns null unless that finished one. */
+    private Base continueBase() {
+      if (baseReader == null) {
+        baseStart = snapshots.getLast();
+        baseReader = new BaseReader(disk, allPartitions(), baseStart.horizonMillis(), 600);
+        baseChunks.clear();
+      }
+      BaseReader.Step step = baseReader.next();
+      baseChunks.addAll(step.chunks());
+      if (!step.isLast()) {
+        return null;
+      }
+      assertThat(baseChunks.stream().flatMap(chunk -> Chunk.decode(chunk.bytes()).stream()))
+          .noneMatch(change -> change.dateMillis() < baseStart.horizonMillis());
+      baseReader = null;
+      baseCount++;
+      long number = baseStart.number();
+      return new Base(number, append(number, List.of(), baseChunks), 0, baseStart.marks());
+    }
+
+    private Receipt append(long number, List<Receipt> earlier, List<Chunk> chunks) {
+      List<Part> parts = Chunk.appendAll(log, STATE, chunks);
+      return Blobs.write(
+          log, Streams.CATALOG, Index.CODEC.encode(new Index(number, earlier, parts)));
+    }
+  }
+
+  private static final class Follower {
+    private final Owner owner;
+    private final SplittableRandom random;
+    private final UndoableDisk disk = new UndoableDisk();
+    private final List<Job> jobs = new ArrayList<>();
+    private Environment environment;
+    private Shelf shelf;
+    private int absentSnapshots;
+    private long nanos;
+
+    Follower(Owner owner, SplittableRandom random) {
+      this.owner = owner;
+      this.random = random;
+      restart(0);
+    }
+
+    void endure(HeldDelta copy) {
+      if (absentSnapshots-- > 0) {
+        return;
+      }
+      if (random.nextInt(5) > 0) {
+        shelf.hold(copy);
+      }
+      shelf.follow(owner.snapshots.getLast());
+      runFor(random.nextInt(8));
+      switch (random.nextInt(12)) {
+        case 0, 1 -> restart(random.nextInt(40));
+        case 2 -> restart(random.nextInt(1 + disk.stepCount()));
+        case 3 -> absentSnapshots = random.nextInt(15);
+        case 4 -> shelf.want(somePartitions(), new BitSet());
+        case 5 -> shelf.want(new BitSet(), somePartitions());
+        default -> {}
+      }
+    }
+
+    /** Returns what it then holds, without the records that it was told have expired. */
+    Map<StateKey, Byte> catchUp() {
+      Snapshot latest = owner.snapshots.getLast();
+      shelf.want(allPartitions(), new BitSet());
+      shelf.follow(latest);
+      for (int ticks = 0; shelf.lowestStamp(allPartitions()) < latest.number(); ticks++) {
+        assertThat(ticks).isLessThan(1_000);
+        runFor(1);
+      }
+      Map<StateKey, Byte> held = new HashMap<>();
+      for (Change change : disk.contentsOf(allPartitions())) {
+        if (change.dateMillis() >= disk.horizonMillis()) {
+          held.put(StateKey.decode(change.key()), change.value()[0]);
+        }
+      }
+      return held;
+    }
+
+    /** It may first hear from a leader that is out of date. */
+    private void restart(int stepsLost) {
+      disk.goBack(stepsLost);
+      jobs.clear();
+      environment =
+          new Environment(null, new Settings(), new Ports(effects(), flakyLog(), disk, null));
+      shelf = new Shelf(environment, () -> {});
+      shelf.want(allPartitions(), new BitSet());
+      shelf.follow(owner.snapshots.get(random.nextInt(owner.snapshots.size())));
+      runFor(random.nextInt(4));
+    }
+
+    private void runFor(int ticks) {
+      for (int i = 0; i < ticks; i++) {
+        if (!jobs.isEmpty()) {
+          jobs.remove(random.nextInt(jobs.size())).run().run();
+        }
+        nanos += Settings.TICK_MILLIS * 1_000_000L;
+        environment.tick();
+        shelf.tick();
+      }
+    }
+
+    private BitSet somePartitions() {
+      BitSet some = new BitSet();
+      int from = random.nextInt(Partitions.COUNT);
+      some.set(from, random.nextInt(from, Partitions.COUNT));
+      return some;
+    }
+
+    private MemoryLog flakyLog() {
+      return new MemoryLog() {
+        @Override
+        public List<byte[]> read(int stream, long[] offsets) {
+          if (stream == STATE && random.nextInt(4) == 0) {
+            throw new LogUnavailable("a log node has just died");
+          }
+          return owner.log.read(stream, offsets);
+        }
+      };
+    }
+
+    private Effects effects() {
+      return (Effects)
+          Proxy.newProxyInstance(
+              Effects.class.getClassLoader(),
+              new Class<?>[] {Effects.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("start")) {
+                  jobs.add((Job) arguments[0]);
+                }
+                return nanos;
+              });
+    }
+  }
+}

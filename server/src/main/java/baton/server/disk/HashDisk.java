@@ -1,0 +1,292 @@
+package baton.server.disk;
+
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.Halt;
+import baton.engine.state.Block;
+import baton.engine.state.Change;
+import baton.engine.state.HashedKey;
+import baton.server.disk.Entries.Erasure;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Writers and scans take turns, and a reader waits for neither. Once over half of the bytes are
+ * outdated or expired, each write also compacts a little: it copies what is still wanted from the
+ * oldest records to the end, and drops them.
+ *
+ * <p>Records go in the order that they came. So by the time that a deletion or an erasure is the
+ * oldest, there is nothing left for it to hide, and it is dropped too.
+ */
+public final class HashDisk implements Disk, Closeable {
+  private static final int FILE_BITS = 26;
+  private static final int CHANGES_IN_A_WRITE = 4_096;
+  private static final int BLOCKS_IN_A_WRITE = 64;
+
+  /** Of the records that compaction or a scan holds in memory at once. */
+  private static final int STEP_BYTES = 128 << 10;
+
+  /** Compaction gets through everything while the store grows by a quarter. */
+  private static final int COMPACTED_FOR_A_WRITTEN_BYTE = 4;
+
+  private interface Writing {
+    void run() throws IOException;
+  }
+
+  private final CacheFolder folder;
+  private final Segments segments;
+  private final Entries entries;
+  private final Tables tables;
+  private final ExpiringBytes expiring;
+  private final long fileBytes;
+  private volatile long horizonMillis;
+  private volatile OldestFirst scan;
+  private Halt failure;
+
+  private HashDisk(CacheFolder folder, long heapBytes, int fileBits) throws IOException {
+    this.folder = folder;
+    fileBytes = 1L << fileBits;
+    ReadLock readLock = new ReadLock();
+    segments = new Segments(folder.path(), fileBits, readLock);
+    entries = new Entries(segments);
+    TableSpace space = new TableSpace(folder.path(), heapBytes);
+    tables = new Tables(new Table.Shared(segments, entries, readLock, space));
+    expiring = new ExpiringBytes(fileBytes);
+    try {
+      rebuildTables();
+    } catch (IOException problem) {
+      close();
+      throw problem;
+    }
+  }
+
+  /**
+   * Starts empty if what the folder holds is damaged. No other process may be using it.
+   *
+   * @param heapBytes the most that its tables may take, however many keys there are
+   */
+  public static HashDisk open(Path path, long heapBytes) throws IOException {
+    return open(path, heapBytes, FILE_BITS);
+  }
+
+  static HashDisk open(Path path, long heapBytes, int fileBits) throws IOException {
+    CacheFolder folder = new CacheFolder(path);
+    return folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits));
+  }
+
+  @Override
+  public long hashSeed() {
+    return tables.seed();
+  }
+
+  @Override
+  public byte[] read(byte[] key) {
+    return read(HashedKey.of(key, hashSeed()));
+  }
+
+  @Override
+  public byte[] read(HashedKey key) {
+    try {
+      return tables.read(key);
+    } catch (Damage damage) {
+      throw folder.damaged(damage);
+    }
+  }
+
+  @Override
+  public byte[][] readAll(HashedKey[] keys) {
+    try {
+      return tables.readAll(keys);
+    } catch (Damage damage) {
+      throw folder.damaged(damage);
+    }
+  }
+
+  @Override
+  public void write(List<Change> changes) {
+    for (int from = 0; from < changes.size(); from += CHANGES_IN_A_WRITE) {
+      List<Change> some =
+          changes.subList(from, Math.min(changes.size(), from + CHANGES_IN_A_WRITE));
+      commit(() -> index(entries.append(some, List.of())));
+    }
+  }
+
+  @Override
+  public void writeBlocks(List<Block> blocks) {
+    for (int from = 0; from < blocks.size(); from += BLOCKS_IN_A_WRITE) {
+      List<Block> some = blocks.subList(from, Math.min(blocks.size(), from + BLOCKS_IN_A_WRITE));
+      commit(() -> index(entries.append(List.of(), some)));
+    }
+  }
+
+  @Override
+  public Scan scan(BitSet partitions) {
+    OldestFirst begun = new OldestFirst(partitions);
+    scan = begun;
+    return begun;
+  }
+
+  @Override
+  public void erase(int fromPartition, int toPartition) {
+    commit(
+        () -> {
+          entries.append(new Erasure(fromPartition, toPartition));
+          tables.erase(fromPartition, toPartition);
+        });
+  }
+
+  @Override
+  public void expireBefore(long millis) {
+    horizonMillis = millis;
+  }
+
+  /** Nothing may be using the disk any more. */
+  @Override
+  public void close() throws IOException {
+    tables.erase(0, Tables.PARTITION_LIMIT);
+    entries.close();
+    segments.close();
+  }
+
+  private void rebuildTables() throws IOException {
+    List<Entry> found = new ArrayList<>();
+    segments.open(
+        (address, record) -> {
+          entries.expand(address, record, found);
+          Erasure erasure = Entries.erasureIn(record);
+          boolean isFull = !found.isEmpty() && address - found.getFirst().address() >= STEP_BYTES;
+          if (erasure != null || isFull) {
+            index(found);
+            found.clear();
+          }
+          if (erasure != null) {
+            tables.erase(erasure.fromPartition(), erasure.toPartition());
+          }
+        });
+    index(found);
+  }
+
+  private void index(List<Entry> appended) throws IOException {
+    tables.putAll(appended);
+    appended.forEach(expiring::add);
+  }
+
+  private synchronized void commit(Writing writing) {
+    if (failure != null) {
+      throw failure; // A later write must not outlive one that failed.
+    }
+    try {
+      long endBefore = segments.end();
+      writing.run();
+      compact(STEP_BYTES + COMPACTED_FOR_A_WRITTEN_BYTE * (segments.end() - endBefore));
+    } catch (IOException problem) {
+      failure = problem instanceof Damage ? folder.damaged(problem) : folder.unusable(problem);
+      throw failure;
+    }
+  }
+
+  private void compact(long mostBytes) throws IOException {
+    OldestFirst running = scan;
+    long limit = Math.min(segments.start() + mostBytes, segments.end() - fileBytes);
+    limit = running == null ? limit : Math.min(limit, running.neededFrom());
+    while (segments.start() < limit && isMostlyWaste()) {
+      compactUpTo(Math.min(limit, segments.start() + STEP_BYTES));
+    }
+  }
+
+  private boolean isMostlyWaste() {
+    long wantedBytes = tables.liveBytes() - expiring.expiredAfter(segments.start(), horizonMillis);
+    return segments.end() - segments.start() > 2 * (Math.max(0, wantedBytes) + fileBytes);
+  }
+
+  private void compactUpTo(long address) throws IOException {
+    List<Entry> oldest = new ArrayList<>();
+    long next =
+        segments.visit(
+            segments.start(), address, (at, record) -> entries.expand(at, record, oldest));
+    List<Entry> latest = tables.latestAmong(oldest);
+    List<Change> hot = new ArrayList<>();
+    List<Change> cold = new ArrayList<>();
+    for (Entry entry : latest) {
+      Change change = entry.change();
+      if (!change.isDeletion() && change.dateMillis() >= horizonMillis) {
+        (change.isCold() ? cold : hot).add(change);
+      }
+    }
+    List<Entry> copies = entries.append(hot, entries.compress(cold));
+    tables.move(latest, copies);
+    copies.forEach(expiring::add);
+    segments.dropBefore(next);
+    if (next % fileBytes == 0) {
+      tables.clearEndedSlots();
+    }
+  }
+
+  /**
+   * Goes through the records that there were at its first step, in the order of the files, so a
+   * store that is larger than memory is read at the disk's full speed. Compaction stays behind it.
+   */
+  private final class OldestFirst implements Scan {
+    private final BitSet partitions;
+    private volatile boolean isOver;
+    private boolean hasBegun;
+    private long next;
+    private long end;
+
+    OldestFirst(BitSet partitions) {
+      this.partitions = partitions;
+    }
+
+    @Override
+    public boolean advance(Consumer<Change> visitor) {
+      for (Entry entry : step()) {
+        if (!entry.change().isDeletion()) {
+          visitor.accept(entry.change());
+        }
+      }
+      return !isOver;
+    }
+
+    @Override
+    public void cancel() {
+      isOver = true;
+    }
+
+    long neededFrom() {
+      return hasBegun && !isOver ? next : Long.MAX_VALUE;
+    }
+
+    private List<Entry> step() {
+      synchronized (HashDisk.this) {
+        if (!hasBegun) {
+          hasBegun = true;
+          next = segments.start();
+          end = segments.end();
+        }
+        if (isOver || next >= end) {
+          isOver = true;
+          return List.of();
+        }
+        if (scan != this) {
+          throw new IllegalStateException("a scan began before the one before it was over");
+        }
+        try {
+          List<Entry> found = new ArrayList<>();
+          next =
+              segments.visit(
+                  next,
+                  Math.min(end, next + STEP_BYTES),
+                  (address, record) -> entries.expand(address, record, found));
+          found.removeIf(entry -> !partitions.get(entry.change().partition()));
+          return tables.latestAmong(found);
+        } catch (IOException damage) {
+          throw folder.damaged(damage);
+        }
+      }
+    }
+  }
+}

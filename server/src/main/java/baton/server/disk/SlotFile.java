@@ -1,0 +1,110 @@
+package baton.server.disk;
+
+import baton.server.memory.MappedFile;
+import java.io.IOException;
+import java.util.BitSet;
+
+/**
+ * Slots in the order of their tags, each at its home or soon after, in a nameless mapped file that
+ * the system can page out. The last place is empty. It is written only once, because whenever the
+ * system saves a page that was changed through a mapping, it interrupts every reader.
+ *
+ * <p>A damaged slot would make a key seem absent, so each line of the cache holds seven slots and
+ * their checksum, which every read checks.
+ *
+ * @param salt keeps a line from passing in another file
+ */
+record SlotFile(MappedFile words, long salt, int homeCount, int slotCount) {
+  static final int WORDS_IN_A_LINE = 8;
+  static final int SLOTS_IN_A_LINE = WORDS_IN_A_LINE - 1;
+
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  /** How far most searches go, which may be into the next line. */
+  private static final int USUAL_STEPS = 2;
+
+  interface Visitor {
+    void visit(long slot) throws IOException;
+  }
+
+  static int wordOf(int place) {
+    return place + place / SLOTS_IN_A_LINE;
+  }
+
+  /** It differs from line to line, so neither a moved line nor one of zeros passes. */
+  static long emptySum(int firstWord, long salt) {
+    return (salt + firstWord) * ODD;
+  }
+
+  /** A term loses no information, so a change to any one slot always changes the checksum. */
+  static long termOf(long slot, int placeInLine) {
+    return Long.rotateLeft(slot * ODD, 9 * placeInLine + 5);
+  }
+
+  /** Where the slots with that tag begin, if there are any. */
+  int placeOf(int tag) throws Damage {
+    int at = Slot.homeOf(tag, homeCount);
+    checkLineOf(at);
+    for (long slot; (slot = uncheckedSlotAt(at)) != Slot.EMPTY && Slot.tagIn(slot) < tag; ) {
+      at = after(at);
+    }
+    return at;
+  }
+
+  /** The next place, whose line it checks if that is a new one. */
+  int after(int place) throws Damage {
+    if ((place + 1) % SLOTS_IN_A_LINE == 0) {
+      checkLineOf(place + 1);
+    }
+    return place + 1;
+  }
+
+  /** Only for a place that {@link #placeOf} or {@link #after} gave. */
+  long uncheckedSlotAt(int place) {
+    return wordAt(wordOf(place));
+  }
+
+  /** Brings the first places for that tag into the processor's cache. */
+  long prefetch(int tag) {
+    int home = Slot.homeOf(tag, homeCount);
+    return uncheckedSlotAt(home) + uncheckedSlotAt(Math.min(home + USUAL_STEPS, homeCount));
+  }
+
+  /** Starts to read the home of that tag from the disk, unless it is in memory. */
+  void requestPages(int tag) {
+    words.requestPages((long) wordOf(Slot.homeOf(tag, homeCount)) * Long.BYTES, Long.BYTES);
+  }
+
+  /** Visits each slot in order, except those at the skipped places. */
+  void visitAll(BitSet skipped, Visitor visitor) throws IOException {
+    words.requestPages(0, words.sizeBytes());
+    int placeCount = (int) (words.sizeBytes() / Long.BYTES / WORDS_IN_A_LINE * SLOTS_IN_A_LINE);
+    long[] line = new long[SLOTS_IN_A_LINE];
+    for (int first = 0; first < placeCount; first += SLOTS_IN_A_LINE) {
+      checkLineOf(first);
+      int count = 0;
+      for (int i = 0; i < SLOTS_IN_A_LINE; i++) {
+        line[count] = wordAt(wordOf(first) + i);
+        count += Long.signum(line[count]) & (skipped.get(first + i) ? 0 : 1);
+      }
+      for (int i = 0; i < count; i++) {
+        visitor.visit(line[i]);
+      }
+    }
+  }
+
+  private void checkLineOf(int place) throws Damage {
+    int first = place / SLOTS_IN_A_LINE * WORDS_IN_A_LINE;
+    long sum = emptySum(first, salt);
+    for (int i = 0; i < SLOTS_IN_A_LINE; i++) {
+      sum += termOf(wordAt(first + i), i);
+    }
+    if (wordAt(first + SLOTS_IN_A_LINE) != sum) {
+      throw new Damage("a line of the index fails its checksum");
+    }
+  }
+
+  private long wordAt(int word) {
+    return words.longAt((long) word * Long.BYTES);
+  }
+}

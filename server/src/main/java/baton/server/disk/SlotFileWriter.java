@@ -1,0 +1,83 @@
+package baton.server.disk;
+
+import static baton.server.disk.SlotFile.SLOTS_IN_A_LINE;
+import static baton.server.disk.SlotFile.WORDS_IN_A_LINE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import baton.server.memory.MappedFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Makes a {@link SlotFile} from slots that come in the order of their tags. */
+final class SlotFileWriter implements Closeable {
+  private final FileChannel channel;
+  private final ByteBuffer buffer;
+  private final long[] words;
+  private final int homeCount;
+  private final long salt = ThreadLocalRandom.current().nextLong();
+  private int writtenWords;
+  private int nextPlace;
+  private int slotCount;
+
+  /** At least a third of the places stay empty. The buffer holds whole lines. */
+  SlotFileWriter(Path folder, ByteBuffer buffer, int mostSlots) throws IOException {
+    Path file = folder.resolve("table");
+    channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
+    this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
+    words = new long[buffer.capacity() / Long.BYTES];
+    homeCount = mostSlots + mostSlots / 2 + 1;
+  }
+
+  void add(long slot) throws IOException {
+    putAt(Math.max(nextPlace, Slot.homeOf(Slot.tagIn(slot), homeCount)), slot);
+    slotCount++;
+  }
+
+  SlotFile finish() throws IOException {
+    putAt(Math.max(nextPlace, homeCount), Slot.EMPTY);
+    write(Math.ceilDiv(nextPlace, SLOTS_IN_A_LINE) * WORDS_IN_A_LINE - writtenWords);
+    MappedFile mapped = new MappedFile(channel, (long) writtenWords * Long.BYTES);
+    mapped.load();
+    return new SlotFile(mapped, salt, homeCount, slotCount);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private void putAt(int place, long slot) throws IOException {
+    int word = SlotFile.wordOf(place);
+    while (word - writtenWords >= words.length) {
+      write(words.length);
+      Arrays.fill(words, 0);
+    }
+    words[word - writtenWords] = slot;
+    nextPlace = place + 1;
+  }
+
+  private void write(int wordCount) throws IOException {
+    for (int first = 0; first < wordCount; first += WORDS_IN_A_LINE) {
+      long sum = SlotFile.emptySum(writtenWords + first, salt);
+      for (int i = 0; i < SLOTS_IN_A_LINE; i++) {
+        sum += SlotFile.termOf(words[first + i], i);
+      }
+      words[first + SLOTS_IN_A_LINE] = sum;
+    }
+    buffer.clear().limit(wordCount * Long.BYTES).asLongBuffer().put(words, 0, wordCount);
+    while (buffer.hasRemaining()) {
+      channel.write(buffer);
+    }
+    writtenWords += wordCount;
+  }
+}

@@ -1,0 +1,341 @@
+package baton.server.disk;
+
+import static baton.server.disk.Slot.NO_ADDRESS;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Where the latest entry of each key of one partition lies. Recent writes have slots on the heap,
+ * with linear probing, and when those are full they are merged with the older ones into a new
+ * {@link SlotFile}.
+ *
+ * <p>Of all the slots whose record has a key, the one with the highest address counts. There can be
+ * several, because a block may hold two keys with one tag, of which only one is then written again.
+ *
+ * <p>One thread at a time changes it, while others read under the {@link ReadLock}.
+ */
+final class Table {
+  private static final int LEAST_CAPACITY = 32;
+
+  /** How far most searches go, which may be into the next line of the cache. */
+  private static final int USUAL_STEPS = 3;
+
+  private static final long[] NO_SLOTS = {Slot.EMPTY};
+
+  /** A slot must be cleared away before it is so far behind that its address seems to be ahead. */
+  private static final long MOST_BYTES_BEHIND = (1L << Slot.ADDRESS_BITS) - Segments.MOST_BYTES;
+
+  private record Match(int place, Entry entry) {}
+
+  /** What all the tables of a disk use. */
+  record Shared(Segments segments, Entries entries, ReadLock readLock, TableSpace space) {}
+
+  private final Shared shared;
+  private volatile long[] recent;
+
+  /** Null until the first merge. */
+  private SlotFile older;
+
+  /** The older places whose keys have recent slots. Readers do without, by looking there first. */
+  private final IntArrayList outdated = new IntArrayList();
+
+  private int recentCount;
+  private long startAtLastMerge;
+  private long liveBytes;
+
+  Table(Shared shared) {
+    this.shared = shared;
+    // Partitions fill evenly, so tables of one size would all grow and merge in the same second.
+    recent = new long[LEAST_CAPACITY + ThreadLocalRandom.current().nextInt(LEAST_CAPACITY)];
+    startAtLastMerge = shared.segments().start();
+    shared.space().tableAdded();
+  }
+
+  // Each of these brings one step of a search into the processor's cache, and its result is of no
+  // other use. With thousands of tables, even their own fields are seldom there.
+
+  long prefetchFields() {
+    return recentCount;
+  }
+
+  long prefetchSizes() {
+    return recent.length + (older == null ? 0 : older.words().sizeBytes());
+  }
+
+  long prefetchRecent(int tag) {
+    long[] slots = recent;
+    int home = Slot.homeOf(tag, slots.length);
+    return slots[home] + slots[Math.min(home + USUAL_STEPS, slots.length - 1)];
+  }
+
+  long prefetchOlder(int tag) {
+    return older == null ? 0 : older.prefetch(tag);
+  }
+
+  void requestPages(int tag) {
+    if (older != null) {
+      older.requestPages(tag);
+    }
+  }
+
+  /**
+   * The highest address with that tag, which nearly always has the wanted key, or {@link
+   * Slot#NO_ADDRESS} if no key has that tag.
+   */
+  long newestWith(int tag) throws Damage {
+    long start = shared.segments().start();
+    long newest = NO_ADDRESS;
+    long[] slots = recent;
+    long slot;
+    for (int at = Slot.homeOf(tag, slots.length); (slot = slots[at]) != 0; at = after(slots, at)) {
+      if (Slot.tagIn(slot) == tag) {
+        newest = Math.max(newest, Slot.addressIn(slot, start));
+      }
+    }
+    VarHandle.acquireFence();
+    if (newest != NO_ADDRESS || older == null) {
+      return newest;
+    }
+    for (int at = older.placeOf(tag);
+        Slot.tagIn(slot = older.uncheckedSlotAt(at)) == tag;
+        at = older.after(at)) {
+      newest = Math.max(newest, Slot.addressIn(slot, start));
+    }
+    return newest;
+  }
+
+  /** The key's latest entry, which may be a deletion, or null. */
+  Entry find(byte[] key, int tag) throws Damage {
+    Match match = findRecent(key, tag, Long.MAX_VALUE);
+    if (match == null) {
+      match = findOlder(key, tag, Long.MAX_VALUE);
+    }
+    return match == null ? null : match.entry();
+  }
+
+  /** Adds an entry without looking for one that it replaces. */
+  void addNew(int tag, Entry entry) throws IOException {
+    insert(Slot.of(tag, entry.address()));
+    liveBytes += entry.liveBytes();
+  }
+
+  /** Returns the entry that it replaces, or null. */
+  Entry put(int tag, Entry entry) throws IOException {
+    byte[] key = entry.change().key();
+    long slot = Slot.of(tag, entry.address());
+    // Another key of its own block may have the same slot already, and must keep it.
+    Match replaced = findRecent(key, tag, entry.address());
+    if (replaced != null) {
+      VarHandle.releaseFence(); // A reader that sees the slot must see what it points to.
+      recent[replaced.place()] = slot;
+    } else {
+      replaced = findOlder(key, tag, entry.address());
+      if (replaced != null) {
+        outdated.add(replaced.place());
+      }
+      insert(slot);
+    }
+    liveBytes += entry.liveBytes() - (replaced == null ? 0 : replaced.entry().liveBytes());
+    return replaced == null ? null : replaced.entry();
+  }
+
+  /** The entry is about to lie before the start of the segments, which ends its slot. */
+  void forget(Entry entry) {
+    liveBytes -= entry.liveBytes();
+  }
+
+  /** Call it now and then, as the start of the segments moves. */
+  void mergeIfFarBehind() throws IOException {
+    if (shared.segments().start() - startAtLastMerge > MOST_BYTES_BEHIND / 2) {
+      merge();
+    }
+  }
+
+  /** Ends the table, which no reader may have any more, and returns the bytes that it kept live. */
+  long free() {
+    if (older != null) {
+      older.words().close();
+    }
+    shared.space().tableRemoved();
+    return liveBytes;
+  }
+
+  private Match findRecent(byte[] key, int tag, long before) throws Damage {
+    Match best = null;
+    long[] slots = recent;
+    long slot;
+    for (int at = Slot.homeOf(tag, slots.length); (slot = slots[at]) != 0; at = after(slots, at)) {
+      if (Slot.tagIn(slot) == tag) {
+        best = newerMatch(best, key, before, slot, at);
+      }
+    }
+    return best;
+  }
+
+  private Match findOlder(byte[] key, int tag, long before) throws Damage {
+    if (older == null) {
+      return null;
+    }
+    Match best = null;
+    long slot;
+    for (int at = older.placeOf(tag);
+        Slot.tagIn(slot = older.uncheckedSlotAt(at)) == tag;
+        at = older.after(at)) {
+      best = newerMatch(best, key, before, slot, at);
+    }
+    return best;
+  }
+
+  private Match newerMatch(Match best, byte[] key, long before, long slot, int place)
+      throws Damage {
+    long address = Slot.addressIn(slot, shared.segments().start());
+    if (address >= before || address <= (best == null ? NO_ADDRESS : best.entry().address())) {
+      return best;
+    }
+    VarHandle.acquireFence();
+    Entry entry = shared.entries().find(address, key);
+    return entry == null ? best : new Match(place, entry);
+  }
+
+  private void insert(long slot) throws IOException {
+    VarHandle.releaseFence();
+    insert(recent, slot);
+    if (++recentCount >= recent.length / 4 * 3) {
+      makeRoom();
+    }
+  }
+
+  private void makeRoom() throws IOException {
+    if (older != null || 2 * recent.length > shared.space().recentSlotsFor(recentCount)) {
+      merge();
+      return;
+    }
+    long start = shared.segments().start();
+    long[] larger = new long[2 * recent.length];
+    recentCount = 0;
+    for (long slot : recent) {
+      if (slot != Slot.EMPTY && Slot.addressIn(slot, start) != NO_ADDRESS) {
+        insert(larger, slot);
+        recentCount++;
+      }
+    }
+    recent = larger;
+  }
+
+  private void merge() throws IOException {
+    SlotFile previous = older;
+    SlotFile merged = writeMerged();
+    long[] emptied = recent;
+    shared
+        .readLock()
+        .excludeReaders(
+            () -> {
+              older = merged;
+              recent = NO_SLOTS;
+            });
+    if (previous != null) {
+      previous.words().close();
+    }
+    // The array is kept if it can be, since the collector would have to move a new one.
+    int mostSlots = shared.space().recentSlotsFor(merged.slotCount());
+    if (emptied.length <= mostSlots && emptied.length >= mostSlots / 4 * 3) {
+      Arrays.fill(emptied, Slot.EMPTY);
+      recent = emptied;
+    } else {
+      recent = new long[mostSlots - ThreadLocalRandom.current().nextInt(mostSlots / 8)];
+    }
+    recentCount = 0;
+    outdated.clear();
+    startAtLastMerge = shared.segments().start();
+  }
+
+  private SlotFile writeMerged() throws IOException {
+    long start = shared.segments().start();
+    long[] added = sortedByTag(recent, recentCount);
+    int mostSlots = added.length + (older == null ? 0 : older.slotCount() - outdated.size());
+    try (SlotFileWriter writer = shared.space().newFile(mostSlots)) {
+      Merger merger = new Merger(added, start, writer);
+      if (older != null) {
+        BitSet skipped = new BitSet(older.homeCount());
+        outdated.forEach(skipped::set);
+        older.visitAll(skipped, merger);
+      }
+      merger.addBefore(Long.MAX_VALUE);
+      return writer.finish();
+    }
+  }
+
+  /** Joins the older slots that it visits with the recent ones, and drops those that have ended. */
+  private static final class Merger implements SlotFile.Visitor {
+    private final long[] added;
+    private final long start;
+    private final SlotFileWriter writer;
+    private int next;
+
+    Merger(long[] added, long start, SlotFileWriter writer) {
+      this.added = added;
+      this.start = start;
+      this.writer = writer;
+    }
+
+    @Override
+    public void visit(long slot) throws IOException {
+      addBefore(slot);
+      addUnlessEnded(slot);
+    }
+
+    void addBefore(long slot) throws IOException {
+      while (next < added.length && added[next] <= slot) {
+        addUnlessEnded(added[next++]);
+      }
+    }
+
+    private void addUnlessEnded(long slot) throws IOException {
+      if (Slot.addressIn(slot, start) != NO_ADDRESS) {
+        writer.add(slot);
+      }
+    }
+  }
+
+  /** An insertion sort, since linear probing leaves nearly every slot close to its place. */
+  private static long[] sortedByTag(long[] slots, int count) {
+    long[] sorted = new long[count];
+    int sortedCount = 0;
+    for (int at = 0; at < slots.length; at++) {
+      if (slots[at] != Slot.EMPTY && Slot.homeOf(Slot.tagIn(slots[at]), slots.length) <= at) {
+        insertInOrder(sorted, sortedCount++, slots[at]);
+      }
+    }
+    for (int at = 0; slots[at] != Slot.EMPTY; at++) {
+      if (Slot.homeOf(Slot.tagIn(slots[at]), slots.length) > at) { // It wrapped around the end.
+        insertInOrder(sorted, sortedCount++, slots[at]);
+      }
+    }
+    return sorted;
+  }
+
+  private static void insertInOrder(long[] sorted, int count, long slot) {
+    int at = count;
+    for (; at > 0 && sorted[at - 1] > slot; at--) {
+      sorted[at] = sorted[at - 1];
+    }
+    sorted[at] = slot;
+  }
+
+  private static void insert(long[] slots, long slot) {
+    int at = Slot.homeOf(Slot.tagIn(slot), slots.length);
+    while (slots[at] != Slot.EMPTY) {
+      at = after(slots, at);
+    }
+    slots[at] = slot;
+  }
+
+  private static int after(long[] slots, int at) {
+    return at + 1 == slots.length ? 0 : at + 1;
+  }
+}

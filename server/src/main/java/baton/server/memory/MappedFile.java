@@ -1,0 +1,74 @@
+package baton.server.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.util.Objects;
+
+/**
+ * A file that is mapped for reading at random. Reads check their bounds, but not whether it is
+ * still open, which would cost two more cache misses with thousands of files. So <b>the owner must
+ * keep every reader away before it closes one</b>.
+ */
+public final class MappedFile implements AutoCloseable {
+  private static final int PAGE_BYTES = 4 << 10;
+  private static final ValueLayout.OfLong LONG =
+      JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  @SuppressWarnings("restricted")
+  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private final long address;
+  private final long sizeBytes;
+  private final Arena arena = Arena.ofShared();
+
+  /** The mapping outlives the channel. */
+  public MappedFile(FileChannel channel, long sizeBytes) throws IOException {
+    address = channel.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena).address();
+    this.sizeBytes = sizeBytes;
+    Advice.RANDOM.give(address, sizeBytes); // Or one missing page would cost a read of megabytes.
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Little-endian. */
+  public long longAt(long position) {
+    return MEMORY.get(LONG, address + Objects.checkIndex(position, sizeBytes - Long.BYTES + 1));
+  }
+
+  public byte[] bytesAt(long position, int length) {
+    Objects.checkFromIndexSize(position, length, sizeBytes);
+    byte[] bytes = new byte[length];
+    MemorySegment.copy(MEMORY, JAVA_BYTE, address + position, bytes, 0, length);
+    return bytes;
+  }
+
+  /** Has the system start to read those bytes from the disk, unless it has them in memory. */
+  public void requestPages(long position, long length) {
+    advise(Advice.WILL_NEED, position, length);
+  }
+
+  /** Saves later readers their page faults. */
+  public void load() {
+    requestPages(0, sizeBytes);
+    advise(Advice.POPULATE_FOR_READING, 0, sizeBytes);
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  void advise(Advice advice, long position, long length) {
+    long from = position & -PAGE_BYTES;
+    advice.give(address + from, Math.min(sizeBytes, position + length) - from);
+  }
+}
