@@ -3,6 +3,9 @@ package baton.server.disk;
 import baton.engine.state.Block;
 import baton.engine.state.Change;
 import baton.engine.state.Compressor;
+import baton.engine.state.HashedKey;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -60,7 +63,7 @@ final class Entries implements AutoCloseable {
       entries.add(new Entry(change, segments.append(change), Segments.sizeOf(change)));
     }
     for (Block block : cold) {
-      Change record = new Change(BLOCK, block.compressed());
+      Change record = new Change(BLOCK, valueOf(block));
       addAll(block.changes(), segments.append(record), record, entries);
     }
     segments.flush();
@@ -95,6 +98,9 @@ final class Entries implements AutoCloseable {
   }
 
   private Entry findInBlock(long address, Change record, byte[] key) {
+    if (!mayHave(record, key)) {
+      return null;
+    }
     DecodedBlock block = lastBlock;
     if (block.address() != address) {
       block = new DecodedBlock(address, decompress(record));
@@ -109,7 +115,10 @@ final class Entries implements AutoCloseable {
   }
 
   private List<Change> decompress(Change record) {
-    return withCompressor(compressor -> compressor.decompress(record.value()));
+    ByteReader value = new ByteReader(record.value());
+    value.skip(value.readUnsigned() * Short.BYTES);
+    byte[] compressed = value.readBytes();
+    return withCompressor(compressor -> compressor.decompress(compressed));
   }
 
   private <T> T withCompressor(Function<Compressor, T> work) {
@@ -119,6 +128,31 @@ final class Entries implements AutoCloseable {
     } finally {
       idleCompressors.add(compressor);
     }
+  }
+
+  /**
+   * Two bytes of each key's hash go before the block. In a partition of millions of keys, many an
+   * absent one shares its tag with a block, and must not cost a decompression.
+   */
+  private static byte[] valueOf(Block block) {
+    ByteWriter out = new ByteWriter(2 * block.compressed().length);
+    out.writeUnsigned(block.changes().size());
+    for (Change change : block.changes()) {
+      int hash = (int) change.keyHash(0);
+      out.writeByte(hash).writeByte(hash >> Byte.SIZE);
+    }
+    return out.writeBytes(block.compressed()).toByteArray();
+  }
+
+  private static boolean mayHave(Change block, byte[] key) {
+    int wanted = (char) HashedKey.of(key, 0).hash();
+    ByteReader value = new ByteReader(block.value());
+    for (long left = value.readUnsigned(); left > 0; left--) {
+      if ((value.readByte() | value.readByte() << Byte.SIZE) == wanted) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void addAll(List<Change> block, long address, Change record, List<Entry> entries) {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import baton.engine.state.Change;
 import baton.server.memory.HugePages;
 import baton.server.memory.MappedFile;
+import baton.server.memory.Prefetch;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.io.Closeable;
@@ -41,9 +42,6 @@ final class Segments implements Closeable {
 
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int CACHE_LINE_BYTES = 64;
-
-  /** Most records are shorter. */
-  private static final int USUAL_RECORD_BYTES = 256;
 
   interface Visitor {
     void visit(long address, Change record) throws IOException;
@@ -128,17 +126,11 @@ final class Segments implements Closeable {
     return address;
   }
 
-  /** Brings the start of a record into the processor's cache. The result is of no other use. */
-  long prefetch(long address) {
-    MappedFile file = fileAt(address);
+  /** Adds two places, which cover most records. */
+  void prefetch(long address, Prefetch prefetch) {
     long position = positionOf(address);
-    return file.longAt(position)
-        + file.longAt(Math.min(position + CACHE_LINE_BYTES, fileBytes() - Long.BYTES));
-  }
-
-  /** Starts to read a record from the disk, unless it is in memory. */
-  void requestPages(long address) {
-    fileAt(address).requestPages(positionOf(address), USUAL_RECORD_BYTES);
+    prefetch.add(fileAt(address), position);
+    prefetch.add(fileAt(address), Math.min(position + CACHE_LINE_BYTES, fileBytes() - Long.BYTES));
   }
 
   /** Returns the new record's address, which is of no use before {@link #flush}. */

@@ -1,6 +1,7 @@
 package baton.server.disk;
 
 import baton.server.memory.MappedFile;
+import baton.server.memory.Prefetch;
 import java.io.IOException;
 import java.util.BitSet;
 
@@ -64,15 +65,11 @@ record SlotFile(MappedFile words, long salt, int homeCount, int slotCount) {
     return wordAt(wordOf(place));
   }
 
-  /** Brings the first places for that tag into the processor's cache. */
-  long prefetch(int tag) {
+  /** Adds two places, which cover most searches for that tag. */
+  void prefetch(int tag, Prefetch prefetch) {
     int home = Slot.homeOf(tag, homeCount);
-    return uncheckedSlotAt(home) + uncheckedSlotAt(Math.min(home + USUAL_STEPS, homeCount));
-  }
-
-  /** Starts to read the home of that tag from the disk, unless it is in memory. */
-  void requestPages(int tag) {
-    words.requestPages((long) wordOf(Slot.homeOf(tag, homeCount)) * Long.BYTES, Long.BYTES);
+    prefetch.add(words, (long) wordOf(home) * Long.BYTES);
+    prefetch.add(words, (long) wordOf(Math.min(home + USUAL_STEPS, homeCount)) * Long.BYTES);
   }
 
   /** Visits each slot in order, except those at the skipped places. */

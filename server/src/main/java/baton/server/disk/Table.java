@@ -22,10 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Table {
   private static final int LEAST_CAPACITY = 32;
 
-  /** How far most searches go, which may be into the next line of the cache. */
-  private static final int USUAL_STEPS = 3;
-
-  private static final long[] NO_SLOTS = {Slot.EMPTY};
+  static final long[] NO_SLOTS = {Slot.EMPTY};
 
   /** A slot must be cleared away before it is so far behind that its address seems to be ahead. */
   private static final long MOST_BYTES_BEHIND = (1L << Slot.ADDRESS_BITS) - Segments.MOST_BYTES;
@@ -56,31 +53,14 @@ final class Table {
     shared.space().tableAdded();
   }
 
-  // Each of these brings one step of a search into the processor's cache, and its result is of no
-  // other use. With thousands of tables, even their own fields are seldom there.
-
-  long prefetchFields() {
-    return recentCount;
+  /** Only to bring into the processor's cache. */
+  long[] recentSlots() {
+    return recent;
   }
 
-  long prefetchSizes() {
-    return recent.length + (older == null ? 0 : older.words().sizeBytes());
-  }
-
-  long prefetchRecent(int tag) {
-    long[] slots = recent;
-    int home = Slot.homeOf(tag, slots.length);
-    return slots[home] + slots[Math.min(home + USUAL_STEPS, slots.length - 1)];
-  }
-
-  long prefetchOlder(int tag) {
-    return older == null ? 0 : older.prefetch(tag);
-  }
-
-  void requestPages(int tag) {
-    if (older != null) {
-      older.requestPages(tag);
-    }
+  /** Only to bring into the processor's cache. It may be null. */
+  SlotFile olderSlots() {
+    return older;
   }
 
   /**
@@ -116,6 +96,13 @@ final class Table {
       match = findOlder(key, tag, Long.MAX_VALUE);
     }
     return match == null ? null : match.entry();
+  }
+
+  /** Reads other records only if the entry still has a slot, which a replaced one seldom has. */
+  boolean isLatest(Entry entry, int tag) throws Damage {
+    return hasSlot(Slot.of(tag, entry.address()))
+        && find(entry.change().key(), tag) instanceof Entry latest
+        && latest.address() == entry.address();
   }
 
   /** Adds an entry without looking for one that it replaces. */
@@ -163,6 +150,24 @@ final class Table {
     }
     shared.space().tableRemoved();
     return liveBytes;
+  }
+
+  private boolean hasSlot(long wanted) throws Damage {
+    int tag = Slot.tagIn(wanted);
+    long[] slots = recent;
+    for (int at = Slot.homeOf(tag, slots.length); slots[at] != 0; at = after(slots, at)) {
+      if (slots[at] == wanted) {
+        return true;
+      }
+    }
+    for (int at = older == null ? 0 : older.placeOf(tag);
+        older != null && Slot.tagIn(older.uncheckedSlotAt(at)) == tag;
+        at = older.after(at)) {
+      if (older.uncheckedSlotAt(at) == wanted) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Match findRecent(byte[] key, int tag, long before) throws Damage {

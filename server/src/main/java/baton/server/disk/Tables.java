@@ -1,7 +1,9 @@
 package baton.server.disk;
 
+import static baton.server.disk.Lookups.MOST_KEYS;
 import static baton.server.disk.Slot.NO_ADDRESS;
 
+import baton.engine.state.Change;
 import baton.engine.state.HashedKey;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -10,18 +12,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * The index: a {@link Table} for each partition that has keys. Finding a key misses the processor's
- * cache in its table and then in its record, so keys go in groups, through short loops that let the
- * misses overlap. One thread at a time may change it, while any number read.
+ * The index: a {@link Table} for each partition that has keys. One thread at a time may change it,
+ * while any number read.
  */
 final class Tables {
   static final int PARTITION_LIMIT = 1 << 16;
-
-  /** Many more would push the first ones' pages out of the translation buffer again. */
-  private static final int KEYS_IN_A_GROUP = 64;
-
-  /** Far longer than memory takes, even with the requests for pages, and shorter than a disk. */
-  private static final int DISK_NANOS_FOR_A_KEY = 5_000;
 
   private final Table.Shared shared;
   private final AtomicReferenceArray<Table> tables = new AtomicReferenceArray<>(PARTITION_LIMIT);
@@ -29,12 +24,14 @@ final class Tables {
   /** The tables are built anew at each start, so it need not be kept. */
   private final long seed = new SecureRandom().nextLong();
 
-  private final Prefetcher forReaders = new Prefetcher();
-  private final Prefetcher forWriter = new Prefetcher();
+  private final ThreadLocal<Lookups> forReaders;
+  private final Lookups forWriter;
   private long liveBytes;
 
   Tables(Table.Shared shared) {
     this.shared = shared;
+    forReaders = ThreadLocal.withInitial(() -> new Lookups(shared.segments()));
+    forWriter = new Lookups(shared.segments());
   }
 
   long seed() {
@@ -58,16 +55,17 @@ final class Tables {
 
   byte[][] readAll(HashedKey[] keys) throws Damage {
     byte[][] values = new byte[keys.length][];
-    for (int from = 0; from < keys.length; from += KEYS_IN_A_GROUP) {
-      Group group = new Group(Math.min(KEYS_IN_A_GROUP, keys.length - from));
+    Lookups group = forReaders.get();
+    for (int from = 0; from < keys.length; from += MOST_KEYS) {
       long stamp = shared.readLock().acquire();
       try {
-        for (int i = 0; i < group.size(); i++) {
-          group.set(i, tables.get(keys[from + i].partition()), keys[from + i].hash());
+        group.clear();
+        for (int i = from; i < Math.min(keys.length, from + MOST_KEYS); i++) {
+          group.add(tables.get(keys[i].partition()), keys[i].hash());
         }
-        forReaders.findNewest(group, true);
-        for (int i = 0; i < group.size(); i++) {
-          values[from + i] = valueOf(keys[from + i], group.newest[i]);
+        group.findNewest(true);
+        for (int i = 0; i < group.count(); i++) {
+          values[from + i] = valueOf(keys[from + i], group.newest(i));
         }
       } finally {
         shared.readLock().release(stamp);
@@ -78,19 +76,16 @@ final class Tables {
 
   /** Makes each the latest of its key, in order. */
   void putAll(List<Entry> entries) throws IOException {
-    for (int from = 0; from < entries.size(); from += KEYS_IN_A_GROUP) {
-      Group group = groupOf(entries, from, true);
-      forWriter.findNewest(group, true);
-      long tagsSoFar = 0;
-      for (int i = 0; i < group.size(); i++) {
+    for (int from = 0; from < entries.size(); from += MOST_KEYS) {
+      Lookups group = groupOf(entries, from, true);
+      group.findNewest(true);
+      for (int i = 0; i < group.count(); i++) {
         Entry entry = entries.get(from + i);
-        Table table = group.tables[i];
-        int tag = group.tags[i];
-        // The group was looked up before any of it was put, and may have one key twice.
-        boolean mayRepeat = (tagsSoFar >>> tag & 1) != 0;
-        tagsSoFar |= 1L << tag;
+        Table table = group.table(i);
+        int tag = group.tag(i);
         liveBytes += entry.liveBytes();
-        if (group.newest[i] == NO_ADDRESS && !(mayRepeat && table.newestWith(tag) != NO_ADDRESS)) {
+        // The group was looked up before any of it was put, and may have one key twice.
+        if (group.newest(i) == NO_ADDRESS && !group.repeatsTag(i)) {
           table.addNew(tag, entry);
         } else if (table.put(tag, entry) instanceof Entry replaced) {
           liveBytes -= replaced.liveBytes();
@@ -102,13 +97,14 @@ final class Tables {
   /** Those that are the latest of their keys. Only for the thread that may change the tables. */
   List<Entry> latestAmong(List<Entry> entries) throws Damage {
     List<Entry> latest = new ArrayList<>();
-    for (int from = 0; from < entries.size(); from += KEYS_IN_A_GROUP) {
-      Group group = groupOf(entries, from, false);
-      forWriter.findNewest(group, false);
-      for (int i = 0; i < group.size(); i++) {
+    for (int from = 0; from < entries.size(); from += MOST_KEYS) {
+      Lookups group = groupOf(entries, from, false);
+      group.findNewest(false);
+      for (int i = 0; i < group.count(); i++) {
         Entry entry = entries.get(from + i);
-        if (group.newest[i] == entry.address()
-            || (group.newest[i] > entry.address() && isLatest(entry, group, i))) {
+        if (group.newest(i) == entry.address()
+            || (group.newest(i) > entry.address()
+                && group.table(i).isLatest(entry, group.tag(i)))) {
           latest.add(entry);
         }
       }
@@ -125,12 +121,12 @@ final class Tables {
       tables.get(original.change().partition()).forget(original);
       liveBytes -= original.liveBytes();
     }
-    for (int from = 0; from < copies.size(); from += KEYS_IN_A_GROUP) {
-      Group group = groupOf(copies, from, false);
-      forWriter.prefetchSlots(group);
-      for (int i = 0; i < group.size(); i++) {
+    for (int from = 0; from < copies.size(); from += MOST_KEYS) {
+      Lookups group = groupOf(copies, from, false);
+      group.prefetchRecent();
+      for (int i = 0; i < group.count(); i++) {
         // The original's slot ends with its record, so there is no need to find it.
-        group.tables[i].addNew(group.tags[i], copies.get(from + i));
+        group.table(i).addNew(group.tag(i), copies.get(from + i));
         liveBytes += copies.get(from + i).liveBytes();
       }
     }
@@ -166,106 +162,16 @@ final class Tables {
     return entry == null ? null : entry.change().value();
   }
 
-  private static boolean isLatest(Entry entry, Group group, int i) throws Damage {
-    Entry found = group.tables[i].find(entry.change().key(), group.tags[i]);
-    return found != null && found.address() == entry.address();
-  }
-
-  private Group groupOf(List<Entry> entries, int from, boolean addsTables) {
-    Group group = new Group(Math.min(KEYS_IN_A_GROUP, entries.size() - from));
-    for (int i = 0; i < group.size(); i++) {
-      Entry entry = entries.get(from + i);
-      int partition = entry.change().partition();
+  private Lookups groupOf(List<Entry> entries, int from, boolean addsTables) {
+    forWriter.clear();
+    for (int i = from; i < Math.min(entries.size(), from + MOST_KEYS); i++) {
+      Change change = entries.get(i).change();
+      int partition = change.partition();
       if (addsTables && tables.get(partition) == null) {
         tables.set(partition, new Table(shared));
       }
-      group.set(i, tables.get(partition), entry.change().keyHash(seed));
+      forWriter.add(tables.get(partition), change.keyHash(seed));
     }
-    return group;
-  }
-
-  /** A few keys. A table is null where the partition is empty. */
-  private static final class Group {
-    final Table[] tables;
-    final int[] tags;
-    final long[] newest;
-
-    Group(int size) {
-      tables = new Table[size];
-      tags = new int[size];
-      newest = new long[size];
-    }
-
-    int size() {
-      return tags.length;
-    }
-
-    void set(int i, Table table, long hash) {
-      tables[i] = table;
-      tags[i] = Slot.tagOf(hash);
-    }
-  }
-
-  /**
-   * Brings a group's slots and records close. After a group that was slow enough to have waited for
-   * the disk, it first asks the system for all the next one's pages, so that the disk reads them at
-   * once and not one fault after another.
-   */
-  private final class Prefetcher {
-    private boolean expectsDisk;
-
-    /** Keeps the compiler from dropping the reads. */
-    @SuppressWarnings("unused")
-    private long prefetched;
-
-    void findNewest(Group group, boolean wantsRecords) throws Damage {
-      long startNanos = System.nanoTime();
-      prefetchSlots(group);
-      for (int i = 0; i < group.size(); i++) {
-        Table table = group.tables[i];
-        group.newest[i] = table == null ? NO_ADDRESS : table.newestWith(group.tags[i]);
-      }
-      if (wantsRecords) {
-        prefetchRecords(group.newest);
-      }
-      expectsDisk = System.nanoTime() - startNanos > (long) DISK_NANOS_FOR_A_KEY * group.size();
-    }
-
-    void prefetchSlots(Group group) {
-      for (int i = 0; expectsDisk && i < group.size(); i++) {
-        if (group.tables[i] != null) {
-          group.tables[i].requestPages(group.tags[i]);
-        }
-      }
-      long sum = 0;
-      Table[] tables = group.tables;
-      for (Table table : tables) {
-        sum += table == null ? 0 : table.prefetchFields();
-      }
-      for (Table table : tables) {
-        sum += table == null ? 0 : table.prefetchSizes();
-      }
-      for (int i = 0; i < tables.length; i++) {
-        sum += tables[i] == null ? 0 : tables[i].prefetchRecent(group.tags[i]);
-      }
-      for (int i = 0; i < tables.length; i++) {
-        sum += tables[i] == null ? 0 : tables[i].prefetchOlder(group.tags[i]);
-      }
-      prefetched = sum;
-    }
-
-    private void prefetchRecords(long[] addresses) {
-      Segments segments = shared.segments();
-      for (int i = 0; expectsDisk && i < addresses.length; i++) {
-        if (addresses[i] != NO_ADDRESS) {
-          segments.requestPages(addresses[i]);
-        }
-      }
-      long sum = 0;
-      for (long address : addresses) {
-        sum += address == NO_ADDRESS ? 0 : segments.prefetch(address);
-      }
-      prefetched = sum;
-    }
+    return forWriter;
   }
 }

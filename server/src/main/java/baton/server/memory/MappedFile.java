@@ -17,7 +17,8 @@ import java.util.Objects;
  * keep every reader away before it closes one</b>.
  */
 public final class MappedFile implements AutoCloseable {
-  private static final int PAGE_BYTES = 4 << 10;
+  static final int PAGE_BYTES = 4 << 10;
+
   private static final ValueLayout.OfLong LONG =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -41,7 +42,7 @@ public final class MappedFile implements AutoCloseable {
 
   /** Little-endian. */
   public long longAt(long position) {
-    return MEMORY.get(LONG, address + Objects.checkIndex(position, sizeBytes - Long.BYTES + 1));
+    return longAtAddress(addressOfLong(position));
   }
 
   public byte[] bytesAt(long position, int length) {
@@ -65,6 +66,14 @@ public final class MappedFile implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
+  }
+
+  long addressOfLong(long position) {
+    return address + Objects.checkIndex(position, sizeBytes - Long.BYTES + 1);
+  }
+
+  static long longAtAddress(long address) {
+    return MEMORY.get(LONG, address);
   }
 
   void advise(Advice advice, long position, long length) {

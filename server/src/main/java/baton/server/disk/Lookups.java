@@ -1,0 +1,127 @@
+package baton.server.disk;
+
+import static baton.server.disk.Slot.NO_ADDRESS;
+
+import baton.server.memory.Prefetch;
+
+/**
+ * Looks up a group of keys. Each misses the processor's cache in its table's fields, then in its
+ * slots and then in its record. A miss takes 170 ns alone, and 10 ns among many, so each of those
+ * steps is a short loop over the whole group.
+ */
+final class Lookups {
+  /** Many more would push the first ones' pages out of the translation buffer again. */
+  static final int MOST_KEYS = 64;
+
+  /** How far most searches of recent slots go, which may be into the next line of the cache. */
+  private static final int USUAL_STEPS = 3;
+
+  /** Longer than memory takes, even with the requests for pages, and shorter than a disk. */
+  private static final int DISK_NANOS_FOR_A_KEY = 5_000;
+
+  private final Segments segments;
+  private final Table[] tables = new Table[MOST_KEYS];
+  private final int[] tags = new int[MOST_KEYS];
+  private final long[] newest = new long[MOST_KEYS];
+  private final long[][] recent = new long[MOST_KEYS][];
+  private final SlotFile[] older = new SlotFile[MOST_KEYS];
+  private final int[] homes = new int[MOST_KEYS];
+  private final Prefetch mapped = new Prefetch(2 * MOST_KEYS);
+  private int count;
+
+  /** Whether the group before was so slow that it must have waited for the disk. */
+  private boolean expectsDisk;
+
+  /** Keeps the compiler from dropping the reads. */
+  @SuppressWarnings("unused")
+  private long prefetched;
+
+  Lookups(Segments segments) {
+    this.segments = segments;
+  }
+
+  void clear() {
+    count = 0;
+  }
+
+  /** The table is null if the key's partition is empty. */
+  void add(Table table, long hash) {
+    tables[count] = table;
+    tags[count++] = Slot.tagOf(hash);
+  }
+
+  int count() {
+    return count;
+  }
+
+  Table table(int i) {
+    return tables[i];
+  }
+
+  int tag(int i) {
+    return tags[i];
+  }
+
+  /** Whether an earlier key of the group has the same tag. It has no branch, to be vectorised. */
+  boolean repeatsTag(int i) {
+    int least = Integer.MAX_VALUE;
+    for (int earlier = 0; earlier < i; earlier++) {
+      least = Math.min(least, (tags[earlier] ^ tags[i]) & Integer.MAX_VALUE);
+    }
+    return least == 0;
+  }
+
+  /** What {@link Table#newestWith} gave for that key in {@link #findNewest}. */
+  long newest(int i) {
+    return newest[i];
+  }
+
+  void findNewest(boolean prefetchesRecords) throws Damage {
+    long startNanos = System.nanoTime();
+    prefetchRecent();
+    prefetchOlder();
+    for (int i = 0; i < count; i++) {
+      newest[i] = tables[i] == null ? NO_ADDRESS : tables[i].newestWith(tags[i]);
+    }
+    for (int i = 0; prefetchesRecords && i < count; i++) {
+      if (newest[i] != NO_ADDRESS) {
+        segments.prefetch(newest[i], mapped);
+      }
+    }
+    prefetchMapped();
+    expectsDisk = System.nanoTime() - startNanos > (long) DISK_NANOS_FOR_A_KEY * count;
+  }
+
+  void prefetchRecent() {
+    for (int i = 0; i < count; i++) {
+      recent[i] = tables[i] == null ? Table.NO_SLOTS : tables[i].recentSlots();
+      older[i] = tables[i] == null ? null : tables[i].olderSlots();
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      homes[i] = Slot.homeOf(tags[i], recent[i].length);
+      sum += older[i] == null ? 0 : older[i].words().sizeBytes();
+    }
+    for (int i = 0; i < count; i++) {
+      long[] slots = recent[i];
+      sum += slots[homes[i]] + slots[Math.min(homes[i] + USUAL_STEPS, slots.length - 1)];
+    }
+    prefetched = sum;
+  }
+
+  private void prefetchOlder() {
+    for (int i = 0; i < count; i++) {
+      if (older[i] != null) {
+        older[i].prefetch(tags[i], mapped);
+      }
+    }
+    prefetchMapped();
+  }
+
+  private void prefetchMapped() {
+    if (expectsDisk) {
+      mapped.requestPages();
+    }
+    prefetched += mapped.run();
+  }
+}
