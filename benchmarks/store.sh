@@ -8,7 +8,7 @@ source "$home/bin/jdk.sh"
 "$home/bin/baton" --version >/dev/null
 folder=$(mktemp -d)
 group=
-trap 'rm -rf "$folder"; [[ -z $group ]] || rmdir "$group"' EXIT
+trap 'rm -rf "$folder"; [[ -z $group ]] || { sleep 2; rmdir "$group"; }' EXIT
 
 if [[ -n ${MEMORY:-} ]]; then
   group=/sys/fs/cgroup/memory$(sed -n 's/^[0-9]*:memory://p' /proc/self/cgroup)/store-trial-$$

@@ -59,10 +59,10 @@ public final class Change {
     return changes;
   }
 
-  /** The key is the start of its array. A null value deletes it. */
-  static void write(ByteWriter out, byte[] key, int keyLength, byte[] value) {
-    out.writeUnsigned(keyLength << FLAG_BITS | (value == null ? DELETION : 0));
-    out.writeUnsigned(value == null ? 0 : value.length).writeRaw(key, 0, keyLength);
+  /** A null value deletes the key. */
+  static void write(ByteWriter out, byte[] key, byte[] value) {
+    out.writeUnsigned(key.length << FLAG_BITS | (value == null ? DELETION : 0));
+    out.writeUnsigned(value == null ? 0 : value.length).writeRaw(key, 0, key.length);
     if (value != null) {
       out.writeRaw(value, 0, value.length);
     }
@@ -155,7 +155,7 @@ public final class Change {
   private static byte[] encode(byte[] key, byte[] value) {
     ByteWriter out =
         new ByteWriter(MOST_EXTRA_BYTES + key.length + (value == null ? 0 : value.length));
-    write(out, key, key.length, value);
+    write(out, key, value);
     return out.array();
   }
 

@@ -44,13 +44,10 @@ final class Layer extends AbstractList<Change> implements RandomAccess {
     slots = new long[Integer.highestOneBit(Math.max(4, expectedCount)) * 4];
   }
 
-  /**
-   * The key is the start of its array. A null value deletes it. Only {@link #index} makes the
-   * change visible.
-   */
-  void put(byte[] key, int keyLength, long hash, byte[] value) {
-    waitingAddresses[waitingCount] = append(key, keyLength, value);
-    waitingHashes[waitingCount++] = (int) hash;
+  /** A null value deletes the key. Only {@link #index} makes the change visible. */
+  void put(HashedKey key, byte[] value) {
+    waitingAddresses[waitingCount] = append(key.bytes(), value);
+    waitingHashes[waitingCount++] = (int) key.hash();
     if (waitingCount == MOST_WAITING) {
       index();
     }
@@ -99,8 +96,8 @@ final class Layer extends AbstractList<Change> implements RandomAccess {
     return addresses.size();
   }
 
-  private long append(byte[] key, int keyLength, byte[] value) {
-    int bytes = Change.MOST_EXTRA_BYTES + keyLength + (value == null ? 0 : value.length);
+  private long append(byte[] key, byte[] value) {
+    int bytes = Change.MOST_EXTRA_BYTES + key.length + (value == null ? 0 : value.length);
     int capacity = lastPage.array().length;
     if (capacity - lastPage.size() < bytes) {
       int usualBytes = Math.clamp(2L * capacity, FIRST_PAGE_BYTES, PAGE_BYTES);
@@ -108,7 +105,7 @@ final class Layer extends AbstractList<Change> implements RandomAccess {
       pages.add(lastPage.array());
     }
     long address = (long) (pages.size() - 1) << Integer.SIZE | lastPage.size();
-    Change.write(lastPage, key, keyLength, value);
+    Change.write(lastPage, key, value);
     return address;
   }
 

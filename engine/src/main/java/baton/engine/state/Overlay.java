@@ -1,6 +1,5 @@
 package baton.engine.state;
 
-import baton.steps.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +11,6 @@ public final class Overlay {
 
   private final Store store;
   private final long seed;
-  private final ByteWriter scratch = new ByteWriter();
   private Layer[] layersNewestFirst = {new Layer(0)};
   private long openBytes;
 
@@ -54,6 +52,11 @@ public final class Overlay {
     byte[][] values = new byte[keys.size()][];
     for (int from = 0; from < values.length; from += KEYS_IN_A_GROUP) {
       HashedKey[] group = new HashedKey[Math.min(KEYS_IN_A_GROUP, values.length - from)];
+      long sum = 0;
+      for (int i = 0; i < group.length; i++) {
+        sum += keys.get(from + i).key().length();
+      }
+      prefetched = sum;
       for (int i = 0; i < group.length; i++) {
         group[i] = hash(keys.get(from + i));
       }
@@ -82,14 +85,13 @@ public final class Overlay {
   }
 
   private void put(StateKey key, byte[] value) {
-    byte[] bytes = key.encode(scratch).array();
-    int length = scratch.size();
-    layersNewestFirst[0].put(bytes, length, HashedKey.hash(bytes, 0, length, seed), value);
-    openBytes += length;
+    HashedKey hashed = hash(key);
+    layersNewestFirst[0].put(hashed, value);
+    openBytes += hashed.bytes().length;
   }
 
   private HashedKey hash(StateKey key) {
-    return HashedKey.of(key.encode(scratch).toByteArray(), seed);
+    return HashedKey.of(key.encode(), seed);
   }
 
   private void readGroup(HashedKey[] keys, byte[][] values, int firstValue) {

@@ -23,15 +23,14 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
     return typeName.equals(REQUEST_RECORDS);
   }
 
-  /** The key of a {@link Change}. */
+  /** The key of a {@link Change}: the partition, and then both strings as a ByteWriter has them. */
   public byte[] encode() {
-    return encode(new ByteWriter(typeName.length() + key.length() + 16)).toByteArray();
-  }
-
-  ByteWriter encode(ByteWriter scratch) {
     int partition = Partitions.of(key);
-    scratch.clear().writeByte(partition >> 8).writeByte(partition);
-    return scratch.writeString(typeName).writeString(key);
+    if (isShortLatin1(typeName) && isShortLatin1(key)) {
+      return encodeShort(partition);
+    }
+    ByteWriter out = new ByteWriter().writeByte(partition >> 8).writeByte(partition);
+    return out.writeString(typeName).writeString(key).toByteArray();
   }
 
   public static StateKey decode(byte[] bytes) {
@@ -66,6 +65,30 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
     return fits
         ? DatedIds.millisOf(new String(bytes, idStart, DatedIds.LENGTH, ISO_8859_1))
         : DatedIds.UNDATED;
+  }
+
+  /** Every read and write comes here, so it fills an array of the right size at once. */
+  @SuppressWarnings("deprecation") // The one way to copy Latin-1 without a temporary array.
+  private byte[] encodeShort(int partition) {
+    int keyAt = PARTITION_BYTES + 1 + typeName.length();
+    byte[] bytes = new byte[keyAt + 1 + key.length()];
+    bytes[0] = (byte) (partition >> 8);
+    bytes[1] = (byte) partition;
+    bytes[PARTITION_BYTES] = (byte) (typeName.length() << 1);
+    typeName.getBytes(0, typeName.length(), bytes, PARTITION_BYTES + 1);
+    bytes[keyAt] = (byte) (key.length() << 1);
+    key.getBytes(0, key.length(), bytes, keyAt + 1);
+    return bytes;
+  }
+
+  /** Whether it takes a byte for its length, and one for each character. */
+  private static boolean isShortLatin1(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > 0xFF) {
+        return false;
+      }
+    }
+    return text.length() < 64;
   }
 
   @Override

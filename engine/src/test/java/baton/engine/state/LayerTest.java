@@ -24,7 +24,7 @@ class LayerTest {
       byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 300_000 : 40)];
       random.nextBytes(value);
       expected.put(number, random.nextInt(10) == 0 ? null : value);
-      layer.put(keyOf(number), keyOf(number).length, hashOf(number), expected.get(number));
+      layer.put(new HashedKey(keyOf(number), hashOf(number)), expected.get(number));
     }
     layer.index();
     assertThat(layer.stream().map(Change::key))

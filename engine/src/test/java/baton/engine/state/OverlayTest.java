@@ -105,6 +105,21 @@ class OverlayTest {
     assertThat(Change.sizeFrom(-256)).isNegative();
   }
 
+  @Test
+  void keysOfEveryLengthAndAlphabetComeBack() {
+    for (String letter : List.of("a", "\u00e9", "\u20ac")) {
+      for (int length = 0; length < 70; length++) {
+        for (StateKey key :
+            List.of(
+                new StateKey("T", letter.repeat(length)),
+                new StateKey(letter.repeat(length), "k"))) {
+          assertThat(StateKey.decode(key.encode())).isEqualTo(key);
+          assertThat(Change.partitionOf(key.encode())).isEqualTo(Partitions.of(key.key()));
+        }
+      }
+    }
+  }
+
   private StateKey anyKey() {
     return new StateKey(random.nextBoolean() ? "Thing" : "", "key" + random.nextInt(100));
   }

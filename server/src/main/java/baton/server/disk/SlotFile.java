@@ -42,6 +42,28 @@ record SlotFile(MappedFile words, long salt, int homeCount, int slotCount) {
     return Long.rotateLeft(slot * ODD, 9 * placeInLine + 5);
   }
 
+  /**
+   * The highest address with that tag, as {@link Slot#addressIn} gives it. It looks at whole lines,
+   * as it must for their checksums, which also spares the processor most of its wrong guesses.
+   */
+  long newestWith(int tag, long start) throws Damage {
+    long newest = Slot.NO_ADDRESS;
+    for (int first = firstWordOf(Slot.homeOf(tag, homeCount)); ; first += WORDS_IN_A_LINE) {
+      long sum = emptySum(first, salt);
+      long slot = Slot.EMPTY;
+      for (int i = 0; i < SLOTS_IN_A_LINE; i++) {
+        slot = wordAt(first + i);
+        sum += termOf(slot, i);
+        long differs = (long) -((Slot.tagIn(slot) ^ tag) & Integer.MAX_VALUE) >> Long.SIZE - 1;
+        newest = Math.max(newest, Slot.addressIn(slot, start) | differs);
+      }
+      requireChecksum(first, sum);
+      if (slot == Slot.EMPTY | Slot.tagIn(slot) > tag) {
+        return newest;
+      }
+    }
+  }
+
   /** Where the slots with that tag begin, if there are any. */
   int placeOf(int tag) throws Damage {
     int at = Slot.homeOf(tag, homeCount);
@@ -91,11 +113,19 @@ record SlotFile(MappedFile words, long salt, int homeCount, int slotCount) {
   }
 
   private void checkLineOf(int place) throws Damage {
-    int first = place / SLOTS_IN_A_LINE * WORDS_IN_A_LINE;
+    int first = firstWordOf(place);
     long sum = emptySum(first, salt);
     for (int i = 0; i < SLOTS_IN_A_LINE; i++) {
       sum += termOf(wordAt(first + i), i);
     }
+    requireChecksum(first, sum);
+  }
+
+  private static int firstWordOf(int place) {
+    return place / SLOTS_IN_A_LINE * WORDS_IN_A_LINE;
+  }
+
+  private void requireChecksum(int first, long sum) throws Damage {
     if (wordAt(first + SLOTS_IN_A_LINE) != sum) {
       throw new Damage("a line of the index fails its checksum");
     }

@@ -78,15 +78,7 @@ final class Table {
       }
     }
     VarHandle.acquireFence();
-    if (newest != NO_ADDRESS || older == null) {
-      return newest;
-    }
-    for (int at = older.placeOf(tag);
-        Slot.tagIn(slot = older.uncheckedSlotAt(at)) == tag;
-        at = older.after(at)) {
-      newest = Math.max(newest, Slot.addressIn(slot, start));
-    }
-    return newest;
+    return newest != NO_ADDRESS || older == null ? newest : older.newestWith(tag, start);
   }
 
   /** The key's latest entry, which may be a deletion, or null. */

@@ -48,6 +48,8 @@ class SlotFileTest {
     for (int i = 0; i < slots.length; i++) {
       int place = file.placeOf(Slot.tagIn(slots[i]));
       assertThat(file.uncheckedSlotAt(place)).isEqualTo(slots[i]);
+      assertThat(file.newestWith(Slot.tagIn(slots[i]), slots[i] & 1L << 39))
+          .isEqualTo(slots[i] & (1L << 40) - 1);
       if (i % 3 == 0) {
         skipped.set(place);
       } else {
@@ -89,6 +91,7 @@ class SlotFileTest {
         int firstLine = Slot.homeOf(tag, file.homeCount()) / SlotFile.SLOTS_IN_A_LINE;
         if (firstLine <= line && line <= file.placeOf(tag) / SlotFile.SLOTS_IN_A_LINE) {
           assertThatThrownBy(() -> harmed.placeOf(tag)).isInstanceOf(Damage.class);
+          assertThatThrownBy(() -> harmed.newestWith(tag, 0)).isInstanceOf(Damage.class);
         }
       }
       assertThatThrownBy(() -> harmed.after(line * SlotFile.SLOTS_IN_A_LINE - 1))
