@@ -2,7 +2,6 @@ package baton.server.disk;
 
 import static baton.server.disk.Slot.NO_ADDRESS;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -39,8 +38,9 @@ final class Table {
   private SlotFile older;
 
   /** The older places whose keys have recent slots. Readers do without, by looking there first. */
-  private final IntArrayList outdated = new IntArrayList();
+  private int[] outdated = {};
 
+  private int outdatedCount;
   private int recentCount;
   private long startAtLastMerge;
   private long liveBytes;
@@ -115,7 +115,7 @@ final class Table {
     } else {
       replaced = findOlder(key, tag, entry.address());
       if (replaced != null) {
-        outdated.add(replaced.place());
+        outdated[outdatedCount++] = replaced.place();
       }
       insert(slot);
     }
@@ -202,9 +202,13 @@ final class Table {
   private void insert(long slot) throws IOException {
     VarHandle.releaseFence();
     insert(recent, slot);
-    if (++recentCount >= recent.length / 4 * 3) {
+    if (++recentCount >= mostRecent()) {
       makeRoom();
     }
+  }
+
+  private int mostRecent() {
+    return recent.length / 4 * 3;
   }
 
   private void makeRoom() throws IOException {
@@ -247,19 +251,20 @@ final class Table {
       recent = new long[mostSlots - ThreadLocalRandom.current().nextInt(mostSlots / 8)];
     }
     recentCount = 0;
-    outdated.clear();
+    outdated = outdated.length == mostRecent() ? outdated : new int[mostRecent()];
+    outdatedCount = 0;
     startAtLastMerge = shared.segments().start();
   }
 
   private SlotFile writeMerged() throws IOException {
     long start = shared.segments().start();
     long[] added = sortedByTag(recent, recentCount);
-    int mostSlots = added.length + (older == null ? 0 : older.slotCount() - outdated.size());
+    int mostSlots = added.length + (older == null ? 0 : older.slotCount() - outdatedCount);
     try (SlotFileWriter writer = shared.space().newFile(mostSlots)) {
       Merger merger = new Merger(added, start, writer);
       if (older != null) {
         BitSet skipped = new BitSet(older.homeCount());
-        outdated.forEach(skipped::set);
+        Arrays.stream(outdated, 0, outdatedCount).forEach(skipped::set);
         older.visitAll(skipped, merger);
       }
       merger.addBefore(Long.MAX_VALUE);
