@@ -38,6 +38,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [A thousand workers on sixteen machines](thousand-workers.md)
 - [The state store](state-store.md)
 - [Flat memory](flat-memory.md)
+- [Cheaper storage, with deletion and expiry](cheaper-storage.md)
 - [Between workers](transport.md)
 - [The load driver, and an audit that scales](load-driver.md)
 

@@ -1,0 +1,1 @@
+# Cheaper storage, with deletion and expiry
