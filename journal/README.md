@@ -22,6 +22,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [A second reading, and 350 small programs](second-reading.md)
 - [Closing the known corners](closing-the-corners.md)
 - [Allow-lists for statics and for subclasses of collections](allow-lists.md)
+- [Compiling an application with its libraries](libraries.md)
 
 ## Scheduling and speed
 

@@ -12,6 +12,7 @@ public class Statics {
   static final int[][] GRID = new int[2][2];
   static final Random DICE = new Random(7);
   static final java.nio.ByteBuffer BYTES = java.nio.ByteBuffer.wrap(new byte[4]);
+  static final java.text.DecimalFormat MONEY = new java.text.DecimalFormat("0.0");
   static final Box BOX = new Box();
   static final StringBuilder LOG = new StringBuilder();
   static final IntSupplier NEXT = () -> counter++; // B001
@@ -51,6 +52,8 @@ public class Statics {
     Arrays.sort(TOTALS); // B001
     fill(TOTALS);
     BOX.bump();
+    MONEY.format(1.5);
+    MONEY.setGroupingSize(2); // B001
     BYTES.get(); // B001
     LOG.append("x"); // B001
     level.uses++; // B001

@@ -9,6 +9,7 @@ public class Library {
   static final int SEED = (int) System.nanoTime();
   static final LongSupplier CLOCK = System::currentTimeMillis;
   static final List<Random> DICE = List.of(new Random(1));
+  static final ThreadLocal<List<String>> PATH = ThreadLocal.withInitial(ArrayList::new);
   static int uses;
 
   public interface Rates {
@@ -67,8 +68,8 @@ public class Library {
 
   public static final class Text {
     private final Supplier<String> source;
-    private String text;
-    private List<String> notes;
+    private transient String text;
+    private transient List<String> notes;
     private int count;
 
     public Text(Supplier<String> source) {
@@ -92,6 +93,17 @@ public class Library {
     }
   }
 
+  public static final class Order {
+    private List<String> lines;
+
+    public List<String> lines() {
+      if (lines == null) {
+        lines = new ArrayList<>();
+      }
+      return lines;
+    }
+  }
+
   public static synchronized String run(String what) {
     try {
       return switch (what) {
@@ -109,7 +121,13 @@ public class Library {
           Plugin.use();
           yield "" + Registry.ALL;
         }
-        default -> what + Registry.ALL;
+        case "local" -> "" + PATH.get().add(what);
+        default -> {
+          PATH.get().add(what);
+          String path = PATH.get() + "" + Registry.ALL;
+          PATH.remove();
+          yield path;
+        }
       };
     } catch (Throwable swallowed) {
       return "swallowed";

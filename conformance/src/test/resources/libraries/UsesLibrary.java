@@ -36,6 +36,13 @@ public class UsesLibrary {
   }
 
   @Workflow
+  public static Order order() {
+    Order order = new Order();
+    order.lines().add("tea");
+    return order;
+  }
+
+  @Workflow
   public static String run(String what) {
     return Library.run(what);
   }

@@ -58,7 +58,7 @@ class LibrariesTest {
     List<Trial> trials = new ArrayList<>();
     trials.add(trial("UsesLibrary.open []", Expectation.COMMITS));
     for (String what :
-        List.of("print", "seed", "clock", "dice", "count", "host", "resource", "plugin")) {
+        List.of("print", "seed", "clock", "dice", "count", "host", "resource", "plugin", "local")) {
       trials.add(trial("UsesLibrary.run [\"" + what + "\"]", Expectation.FORBIDDEN));
     }
     for (String what : List.of("change", "count", "request", "entity")) {
@@ -67,6 +67,14 @@ class LibrariesTest {
     trials.add(trial("UsesLibrary.run [\"harmless\"]", Expectation.COMMITS));
     trials.add(trial("UsesLibrary.cached [\"s\", \"harmless\"]", Expectation.COMMITS));
     compare(read("UsesLibrary.java", library), trials);
+  }
+
+  @Test
+  void aListThatAGetterMakesOnFirstUseIsNoCache() {
+    Testkit testkit =
+        new CompiledTestkit(Testkit.compile(read("UsesLibrary.java", library)), Mode.LOCAL);
+    assertThat(testkit.run(Call.parse("UsesLibrary.order []")).toString())
+        .contains("{\"lines\":[\"tea\"]}");
   }
 
   @Test

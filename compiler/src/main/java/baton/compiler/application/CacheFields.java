@@ -47,8 +47,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * text = ...; return text;}. The method takes no arguments, starts by testing the field, and
  * returns at once what it finds or stores there. No other method reads the field.
  *
- * <p>Such a field is not part of its object's JSON form. In the user's own classes it must be
- * transient to count.
+ * <p>Such a field is not part of its object's JSON form. A getter that makes an empty list on first
+ * use has the same shape, so the field must be transient, or a dependency's hash or text.
  */
 public final class CacheFields {
   private CacheFields() {}
@@ -56,8 +56,12 @@ public final class CacheFields {
   public static List<FieldNode> of(ClassNode type, boolean isOwn) {
     return type.fields.stream()
         .filter(field -> (field.access & (ACC_STATIC | ACC_FINAL | ACC_PRIVATE)) == ACC_PRIVATE)
-        .filter(field -> !isOwn || (field.access & ACC_TRANSIENT) != 0)
-        .filter(field -> field.desc.matches("I|[L\\[].*") && methodOf(type, field) != null)
+        .filter(field -> field.desc.matches("I|[L\\[].*"))
+        .filter(
+            field ->
+                methodOf(type, field) instanceof MethodNode method
+                    && ((field.access & ACC_TRANSIENT) != 0
+                        || (!isOwn && method.name.matches("hashCode|toString"))))
         .toList();
   }
 

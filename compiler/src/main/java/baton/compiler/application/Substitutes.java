@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -45,21 +46,31 @@ public final class Substitutes {
           "java/util/(logging/Logger|StringTokenizer|concurrent/(atomic/Atomic(Integer|Long|Boolean|Reference)"
               + "|locks/Reentrant(ReadWrite)?Lock(\\$(Read|Write)Lock)?|CopyOnWriteArrayList"
               + "|ConcurrentHashMap(\\$KeySetView)?|ConcurrentSkipListMap))");
-  private static final Remapper NAMES =
-      new Remapper(ASM9) {
-        @Override
-        public String map(String name) {
-          boolean isReplaced =
-              name.startsWith(SOURCE_PACKAGE)
-                  || (name.startsWith("java/util/") && REPLACED.matcher(name).matches());
-          return isReplaced ? PACKAGE + name.substring(name.lastIndexOf('/') + 1) : name;
-        }
-      };
+  private static final Set<String> REPLACED_IN_DEPENDENCIES =
+      Set.of("java/lang/ThreadLocal", "java/util/WeakHashMap");
+
+  private static final class Names extends Remapper {
+    private final boolean isOwn;
+
+    Names(boolean isOwn) {
+      super(ASM9);
+      this.isOwn = isOwn;
+    }
+
+    @Override
+    public String map(String name) {
+      boolean isReplaced =
+          name.startsWith(SOURCE_PACKAGE)
+              || (name.startsWith("java/util/") && REPLACED.matcher(name).matches())
+              || (!isOwn && REPLACED_IN_DEPENDENCIES.contains(name));
+      return isReplaced ? PACKAGE + name.substring(name.lastIndexOf('/') + 1) : name;
+    }
+  }
 
   private Substitutes() {}
 
   static ClassNode read(byte[] classFile, boolean isOwn) {
-    ClassNode type = ClassFiles.parse(classFile, NAMES);
+    ClassNode type = ClassFiles.parse(classFile, new Names(isOwn));
     CacheFields.of(type, isOwn).forEach(field -> field.access |= ACC_SYNTHETIC);
     String entry = "java/util/AbstractMap$SimpleImmutableEntry";
     // The JDK's entry keeps its fields to itself, so its subclasses could not be stored.

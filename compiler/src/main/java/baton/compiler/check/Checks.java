@@ -30,7 +30,7 @@ public final class Checks {
     Aborts aborts = new Aborts();
     Reach reach = Pruner.prune(application, discoveries);
     Findings findings = new Findings(application, reach, diagnostics, aborts);
-    new LibraryCheck(application, discoveries, findings).run();
+    new LibraryCheck(application, reach, discoveries, findings).run();
     new SubclassCheck(application, reach, findings).run();
     aborts.insert();
 

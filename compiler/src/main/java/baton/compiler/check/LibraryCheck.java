@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
@@ -16,12 +17,14 @@ import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.Call;
 import baton.compiler.check.reach.Discoveries;
 import baton.compiler.check.reach.Findings;
+import baton.compiler.check.reach.Reach;
 import baton.compiler.check.reach.References;
 import baton.compiler.check.reach.Site;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Rule;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,9 +80,12 @@ final class LibraryCheck {
   private final Findings findings;
   private final Map<Call, Verdict> verdicts = new HashMap<>();
 
+  private final Set<List<Object>> refusedToMake = new HashSet<>();
+  private final Reach reach;
   private final Discoveries discoveries;
 
-  LibraryCheck(Application application, Discoveries discoveries, Findings findings) {
+  LibraryCheck(Application application, Reach reach, Discoveries discoveries, Findings findings) {
+    this.reach = reach;
     this.discoveries = discoveries;
     this.application = application;
     this.hierarchy = application.hierarchy();
@@ -192,7 +198,18 @@ final class LibraryCheck {
   }
 
   private void checkCall(Site site, Call call) {
-    report(site, verdicts.computeIfAbsent(call, this::verdictOn), call.owner(), call.name());
+    Verdict verdict = verdicts.computeIfAbsent(call, this::verdictOn);
+    List<Object> use = List.of(site.method(), call.owner());
+    // One error is enough for an object that the user makes and then calls.
+    boolean isTold = call.opcode() == INVOKEVIRTUAL && refusedToMake.contains(use);
+    if (!isTold) {
+      report(site, verdict, call.owner(), call.name());
+    }
+    if (verdict.rule() == Rule.UNSUPPORTED_LIBRARY
+        && call.name().equals("<init>")
+        && reach.isChecked(site.method())) {
+      refusedToMake.add(use);
+    }
     if (call.owner().equals("java/util/stream/StreamSupport")
         && site.instruction().getPrevious().getOpcode() != ICONST_0) {
       findings.code(Rule.THREADS, site, call + " may make a parallel stream");

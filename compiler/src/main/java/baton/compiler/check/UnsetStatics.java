@@ -65,6 +65,7 @@ final class UnsetStatics {
                 .findFirst()
                 .orElse(null);
         if (rule != null
+            && statement.getLast().getOpcode() != DUP
             && statement.stream().allMatch(UnsetStatics::standsAlone)
             && hierarchy.resolve((FieldInsnNode) instruction) instanceof Field field
             && field.is(ACC_FINAL)) {

@@ -118,7 +118,7 @@ public final class Text {
       for (Object argument : arguments instanceof Object[] all ? all : new Object[0]) {
         longest = Math.max(longest, Math.max(count(argument), Numbers.digits(argument)));
       }
-      long repeats = pattern.chars().filter(c -> c == '$' || c == '<').count();
+      long repeats = pattern.chars().filter(c -> c == '$' || c == '<' || c == '{').count();
       meter.requireRoom(widthsIn(pattern) + times(longest, repeats + 1));
     }
   }

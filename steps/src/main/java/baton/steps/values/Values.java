@@ -16,6 +16,8 @@ import baton.steps.codec.Walk;
 import baton.steps.journal.Additions;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +42,10 @@ public final class Values {
   private final Journal journal;
   private final Additions additions;
   private final ByteWriter stateBytes = new ByteWriter(4096);
+
+  /** Null unless this visit has used one. */
+  private Map<Object, Object> threadLocals;
+
   private KindTable kinds;
   private ValueWriter messageWriter;
   private ValueReader messageReader;
@@ -66,6 +72,13 @@ public final class Values {
     crossing = new Crossing(context, kinds, keeper, moves);
   }
 
+  Map<Object, Object> threadLocals() {
+    if (threadLocals == null) {
+      threadLocals = new IdentityHashMap<>();
+    }
+    return threadLocals;
+  }
+
   public boolean isConstant(Object value) {
     return kinds != null && kinds.isConstant(value);
   }
@@ -74,6 +87,7 @@ public final class Values {
     journal.beginEpoch();
     journal.removals().beginVisit(facts.position());
     moves.clear();
+    threadLocals = null;
     keeper.beginVisit(facts.position());
   }
 
@@ -159,6 +173,10 @@ public final class Values {
    * called wherever control may leave an entity, while its cell is still current.
    */
   public void leave(Entity current) {
+    if (threadLocals != null && !threadLocals.isEmpty()) {
+      throw context.meter.unsupported(
+          "a library's ThreadLocal still has a value as control leaves an entity or a workflow");
+    }
     if (additions.bytes() != 0) {
       try {
         keeper.leave((CompiledEntity) current);

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Applies to one method's state what its callees do. */
@@ -122,6 +123,10 @@ final class Calls {
       result = unknown(site);
     }
     if (actor != null && ownership.isSurelyOther(actor)) {
+      if (hierarchy.isSubtype(
+          Type.getReturnType(call.descriptor()).getInternalName(), "java/util/stream/BaseStream")) {
+        check.violations().streamPassed(site);
+      }
       for (int index = 1; index < operands.size(); index++) {
         Origin parameter = new Parameter(index);
         boolean kept = summary.isPresent() && summary.get().stores().containsValue(parameter);

@@ -99,6 +99,14 @@ final class Violations {
         "Let the entity's method return the results, and make the change after the call.");
   }
 
+  void streamPassed(Site site) {
+    shared(
+        Origin.IMMUTABLE,
+        List.of(site),
+        "a stream cannot pass between entities",
+        "Return a list, and stream that.");
+  }
+
   void report() {
     adopted.forEach(this::reportAdoption);
     byInitialisers.stream()

@@ -22,6 +22,7 @@ import baton.compiler.check.reach.Site;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.Rule;
 import baton.steps.codec.Immutables;
+import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -58,10 +59,13 @@ public final class StaticsCheck {
   }
 
   public void run() {
+    List<Site> formats = new ArrayList<>();
     for (Method method : application.methods()) {
       for (AbstractInsnNode instruction : method.node().instructions) {
         Site site = new Site(method, instruction);
-        if (instruction instanceof FieldInsnNode access) {
+        if (SharedFormats.isOnlyUsedToFormat(site)) {
+          formats.add(site);
+        } else if (instruction instanceof FieldInsnNode access) {
           Field field = hierarchy.resolve(access);
           if (field != null && application.contains(field.owner().name)) {
             checkAccess(site, field);
@@ -72,6 +76,7 @@ public final class StaticsCheck {
         }
       }
     }
+    formats.forEach(SharedFormats::cloneAfter);
   }
 
   private void checkAccess(Site site, Field field) {

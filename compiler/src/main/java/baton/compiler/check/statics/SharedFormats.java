@@ -1,0 +1,50 @@
+package baton.compiler.check.statics;
+
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+
+import baton.compiler.check.reach.Site;
+import baton.compiler.code.Code;
+import baton.compiler.code.Instructions;
+import baton.compiler.code.Origins;
+import java.text.Format;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.FieldInsnNode;
+
+/**
+ * A static {@code DecimalFormat} changes as it formats, but not so that anyone could tell. So a
+ * read that is used only to format or parse gets a clone, and counts as no use of the original.
+ */
+final class SharedFormats {
+  private SharedFormats() {}
+
+  static boolean isOnlyUsedToFormat(Site read) {
+    if (!(read.instruction() instanceof FieldInsnNode access)
+        || access.getOpcode() != GETSTATIC
+        || !access.desc.matches("Ljava/text/(Decimal|Number)Format;")) {
+      return false;
+    }
+    Origins origins = new Origins(read.method(), false);
+    // The value lies on the stack until one call takes it, and must be that call's receiver.
+    return access.getNext().getOpcode() != DUP
+        && Instructions.calls(read.method().node()).stream()
+            .anyMatch(
+                call ->
+                    call.getOpcode() == INVOKEVIRTUAL
+                        && call.name.matches("format|parse|clone")
+                        && call.owner.startsWith("java/text/")
+                        && origins
+                            .ofOperand(call, Type.getArgumentCount(call.desc))
+                            .equals(Set.of(access)));
+  }
+
+  static void cloneAfter(Site read) {
+    Code clone =
+        new Code()
+            .call(Format.class, "clone")
+            .cast(Type.getType(((FieldInsnNode) read.instruction()).desc));
+    read.method().node().instructions.insert(read.instruction(), clone.instructions());
+  }
+}
