@@ -47,6 +47,8 @@ We then wrote 32 more cases, on Guava, commons-lang3, -text, -codec, -collection
 One of them found a wrong answer that needs no library. javac gives a public class a synthetic bridge to each method of a superclass that is not public, and we took every synthetic `hashCode` for our own
 placeholder. Such a key was filed by identity, so `contains` was false for an equal one (`values/inherited-through-a-bridge`).
 
+Going back a version with Vavr was refused: its empty list had been stored under the name of another constant that happened to hold it, and that one was pruned. A class's own singletons are now named first.
+
 ## Two domain models
 
 Each ran on three workers with its real dependencies, as a Maven project, and an outside checker replayed every reply on the plain classes. There were no faults. The aggregates were left as they were, inside entities that we wrote,

@@ -122,6 +122,27 @@ class UpgradeTest {
   }
 
   @Test
+  void aSingletonOutlivesAnotherConstantThatHeldIt() {
+    String source =
+        """
+        public class Main {
+          static final List<Object> ALSO = List.of(Nil.INSTANCE);
+          @Workflow public static void open() { new Cart("c").rest = Nil.INSTANCE; }
+          @Workflow public static boolean ask() { return Entity.get(Cart.class, "c").rest == Nil.INSTANCE; }
+        }
+        class Nil { static final Nil INSTANCE = new Nil(); }
+        class Cart extends Entity { Nil rest; Cart(String key) { super(key); } }
+        """;
+    Program first = OneWorker.compile(source);
+    OneWorker before = new OneWorker(first, Map.of());
+    before.run("open", "[]");
+
+    Program next = deployed(source, source.replace("List.of(Nil.INSTANCE)", "List.of()"));
+    assertThat(check(first, next)).isEmpty();
+    assertThat(new OneWorker(next, before.store()).run("ask", "[]")).contains("true");
+  }
+
+  @Test
   void everyChangeThatWouldStrandDataIsNamed() {
     String changed =
         FIRST

@@ -2,6 +2,7 @@ package baton.steps.codec;
 
 import baton.Renamed;
 import baton.steps.journal.Marks;
+import baton.steps.journal.Tracked;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -27,30 +28,43 @@ final class Constants {
     Constants constants = new Constants(kinds);
     List<Field> statics = classes.stream().flatMap(type -> staticsOf(type).stream()).toList();
     for (Field field : statics) {
-      if (field.isEnumConstant()) {
+      if (field.isEnumConstant() || isSingleton(field)) {
         kinds.addConstant(StoredClasses.read(field, null), namesOf(field));
       }
     }
     statics.forEach(constants::add);
   }
 
+  /**
+   * Whether a class keeps an instance of its own there, such as an empty list. That is stored under
+   * this field's name, and not under that of some other constant which holds it, and which may come
+   * and go.
+   */
+  private static boolean isSingleton(Field field) {
+    return StoredClasses.read(field, null) instanceof Tracked value
+        && !(value instanceof Enum)
+        && value.getClass().getName().startsWith(field.getDeclaringClass().getName());
+  }
+
   private void add(Field field) {
     Object value = StoredClasses.read(field, null);
     if (!field.isEnumConstant()) {
-      addBeneath(value, namesOf(field));
+      addBeneath(value, namesOf(field), isSingleton(field));
       return;
     }
     Marks.set(value, nameOf(namesOf(field).getFirst()));
     for (Map.Entry<String, Field> member : StoredClasses.fieldsOf(value.getClass()).entrySet()) {
       addBeneath(
           StoredClasses.read(member.getValue(), value),
-          suffixed(namesOf(field), "." + member.getKey()));
+          suffixed(namesOf(field), "." + member.getKey()),
+          false);
     }
   }
 
-  private void addBeneath(Object root, List<String> names) {
+  private void addBeneath(Object root, List<String> names, boolean isRootNamed) {
     List<Object> found = contents.beneath(root);
-    if (root != null
+    if (!isRootNamed
+        && root != null
         && kinds.constantFor(root) != null
         && (found.isEmpty() || found.getFirst() != root)) {
       kinds.addConstant(root, names);
@@ -58,7 +72,9 @@ final class Constants {
     for (int i = 0; i < found.size(); i++) {
       List<String> own = i == 0 ? names : suffixed(names, "#" + i);
       Marks.set(found.get(i), nameOf(own.getFirst()));
-      kinds.addConstant(found.get(i), own);
+      if (!isRootNamed || found.get(i) != root) {
+        kinds.addConstant(found.get(i), own);
+      }
     }
   }
 
