@@ -7,7 +7,6 @@ import baton.benchmarks.compiler.HopsCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.mix.MixCommand;
-import baton.benchmarks.study.StudyCommand;
 import baton.benchmarks.survey.SurveyCommand;
 import baton.cli.Mistake;
 import baton.workloads.Profile;
@@ -32,7 +31,6 @@ import picocli.CommandLine.ScopeType;
       MeasureCommand.class,
       CodecsCommand.class,
       HopsCommand.class,
-      StudyCommand.class,
       SurveyCommand.class
     })
 public final class Main {

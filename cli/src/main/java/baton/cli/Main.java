@@ -3,7 +3,6 @@ package baton.cli;
 import baton.cli.cluster.ClusterCommand;
 import baton.cli.compile.CompileCommand;
 import baton.cli.compile.ExplainCommand;
-import baton.cli.log.CondemnCommand;
 import baton.cli.log.LogCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.CallCommand;
@@ -49,7 +48,6 @@ import picocli.CommandLine.ScopeType;
       InspectCommand.class,
       DeployCommand.class,
       LeaveCommand.class,
-      CondemnCommand.class,
       HelpCommand.class,
     })
 public final class Main {
@@ -61,7 +59,7 @@ public final class Main {
       """
 
       To see it work:  demo
-      To measure it:   bench, measure, hops, study
+      To measure it:   bench, measure, hops, mix
       To test it:      faults, differ, simulate""";
 
   private Main() {}

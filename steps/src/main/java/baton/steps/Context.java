@@ -4,7 +4,6 @@ import baton.Entity;
 import baton.steps.journal.Journal;
 import baton.steps.meter.Meter;
 import baton.steps.values.Values;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,18 +11,15 @@ import java.util.List;
  * one for each runner, and a runner makes its own current for the length of a visit.
  */
 public class Context {
-  private static final int MOST_REFERENCES = 16;
   private static final ThreadLocal<Context> OF_OTHER_THREADS = new ThreadLocal<>();
 
   public final Meter meter = new Meter();
   public final Journal journal = new Journal(meter);
   public final Values values = new Values(this);
 
-  /** The first few shells made in this visit: a hint of where the transaction may go. */
-  public final List<Entity> references = new ArrayList<>();
-
   private final EntityType[] entityTypes;
   private final Shells shells;
+  private String referenceKey;
 
   public Context(List<EntityType> entityTypes, Shells shells) {
     this.entityTypes = entityTypes.toArray(EntityType[]::new);
@@ -63,10 +59,19 @@ public class Context {
 
   /** An instance that has its key and nothing else. It serves as a reference to that entity. */
   public final Entity shell(EntityType type, String key) {
-    Entity shell = shells.shell(type.number(), key);
-    if (references.size() < MOST_REFERENCES) {
-      references.add(shell);
-    }
-    return shell;
+    return shells.shell(type.number(), referenceKey == null ? key : referenceKey);
+  }
+
+  /** Until this is called again with null, every new shell gets that key instead of its own. */
+  public final void replaceKeysOfShells(String key) {
+    referenceKey = key;
+  }
+
+  /**
+   * A number that differs between transactions. It does not depend on the position, so a request
+   * that is tried again in a later batch makes the same state.
+   */
+  public long transactionName() {
+    return 0;
   }
 }

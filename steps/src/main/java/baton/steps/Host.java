@@ -6,7 +6,7 @@ package baton.steps;
  * <p>At any moment at most one cell is current, and steps touch no other entity's state. The host
  * charges to it whatever is journalled meanwhile, and takes an empty stretch of journal to mean
  * that it was only read. A visit begins and ends with no current cell. On entering a cell, the host
- * may decode state, and undo other transactions' stretches of the journal.
+ * may decode state.
  */
 public interface Host {
   /** This worker's number, which is the return address of the frames that park here. */
@@ -15,14 +15,14 @@ public interface Host {
   /** Makes that cell current. If it is on another worker, returns null and changes nothing. */
   Cell enter(EntityType type, String key);
 
+  /** Like {@link #enter}, when a constructor is about to run there. */
+  default Cell enterToCreate(EntityType type, String key) {
+    return enter(type, key);
+  }
+
   /**
    * Makes current a cell that this transaction entered before, or none if it is null: after a
    * nested call returns, and before a parked frame resumes.
    */
   void reenter(Cell cell);
-
-  /** Whether other workers may have this entity too, for as long as nobody writes it. */
-  default boolean hasCopies(Cell cell) {
-    return false;
-  }
 }

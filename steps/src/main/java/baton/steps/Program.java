@@ -17,6 +17,11 @@ public interface Program {
     return Catalogue.of(List.of(), List.of());
   }
 
+  /** The class and method of a logged call, for metrics. */
+  default String workflowOf(byte[] call) {
+    return "unknown";
+  }
+
   /** An entity's stored form as JSON, for people to read. Any thread may call it. */
   default String stateJson(EntityType type, String key, byte[] state) {
     return "{}";

@@ -29,14 +29,21 @@ public interface Runner {
   /** A later visit. If the message came from an {@link Outcome.Call}, its target is here. */
   Outcome resume(Parking parking, Facts facts, byte[] message);
 
-  /** Names some of the entities that the last visit's transaction had in hand, as a hint. */
-  default void forEachReference(Parking parking, BiConsumer<EntityType, String> action) {}
+  /**
+   * What the last visit's transaction had used when that visit ended.
+   *
+   * @param turns in all its visits so far
+   * @param allocatedBytes in the last visit alone
+   * @param exceededLimit whether the last visit was stopped by one of the {@link Limits}
+   * @param readTime whether the last visit asked for the time
+   */
+  record Usage(long turns, long allocatedBytes, boolean exceededLimit, boolean readTime) {
+    public static final Usage NONE = new Usage(0, 0, false, false);
+  }
 
-  /** Likewise for those that the last visit's message refers to. It may name one twice. */
-  default void forEachSentReference(BiConsumer<EntityType, String> action) {}
-
-  /** Likewise for those that an entity's state refers to. It costs as much as encoding it. */
-  default void forEachHeldReference(Entity entity, BiConsumer<EntityType, String> action) {}
+  default Usage usage() {
+    return Usage.NONE;
+  }
 
   Undo undo();
 
@@ -45,6 +52,15 @@ public interface Runner {
 
   /** Journals nothing and enters no cell. It may be called in the middle of a visit. */
   Entity decode(EntityType type, String key, byte[] state);
+
+  /**
+   * Like {@link #decode}, for the state of another entity of that class, which is to take this
+   * one's place in a guess. The entities that it refers to all get {@code referenceKey}, so that
+   * the host can tell them from real ones. Returns null if the state makes no sense that way.
+   */
+  default Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
+    return decode(type, key, state);
+  }
 
   /** Calls of entity methods and constructors so far, repeats included, for measuring work. */
   long callCount();

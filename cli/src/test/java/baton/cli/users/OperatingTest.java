@@ -67,7 +67,6 @@ class OperatingTest {
           deploy ~/src --url URL --token-file ~/call            | needs an admin token
           deploy ~/none --url URL --token-file ~/admin          | does not exist
           leave --url URL --token-file ~/admin                  | is the only worker
-          condemn 5 --dir ~                                     | not a folder of
           dev ~/src --dir ~/other --listen 0.0.0.0              | give --call-token-file, or --open
           dev ~/src --dir ~/other --tls-cert ~/wrong            | both --tls-cert and --tls-key
           """)

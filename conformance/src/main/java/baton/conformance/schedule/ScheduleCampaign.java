@@ -2,9 +2,10 @@ package baton.conformance.schedule;
 
 import baton.conformance.seeds.Findings;
 import baton.conformance.seeds.Seeds;
-import baton.engine.schedule.Counter;
+import baton.engine.schedule.metrics.Counter;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,21 +19,27 @@ public final class ScheduleCampaign implements Callable<Integer> {
 
   @Option(
       names = "--steady",
-      description = "Run long, steady traffic, from which the scheduler learns its shortcuts.")
+      description = "Run long, steady traffic, in which hosts keep copies from batch to batch.")
   private boolean isSteady;
 
-  public static Findings<Counter> runSteadily(Seeds seeds) {
+  @Option(names = "--trace", description = "Print every step of every worker. Use it with --seed.")
+  private boolean isTracing;
+
+  /** The trace may be null. */
+  public static Findings<Counter> runSteadily(Seeds seeds, Consumer<String> trace) {
     return seeds.run(
-        seed -> SeededRun.runSteadily(Scenarios.market(new SplittableRandom(~seed)), seed));
+        seed -> SeededRun.runSteadily(Scenarios.market(new SplittableRandom(~seed)), seed, trace));
   }
 
-  public static Findings<Counter> run(Seeds seeds) {
-    return seeds.run(seed -> SeededRun.run(Scenarios.of(seed), seed));
+  public static Findings<Counter> run(Seeds seeds, Consumer<String> trace) {
+    return seeds.run(seed -> SeededRun.run(Scenarios.of(seed), seed, trace));
   }
 
   @Override
   public Integer call() {
     String replay = "bin/baton simulate schedule" + (isSteady ? " --steady" : "") + " --seed";
-    return (isSteady ? runSteadily(seeds) : run(seeds)).print(replay, seeds + ", no mismatch");
+    Consumer<String> trace = isTracing ? System.out::println : null;
+    return (isSteady ? runSteadily(seeds, trace) : run(seeds, trace))
+        .print(replay, seeds + ", no mismatch");
   }
 }

@@ -1,152 +1,206 @@
 package baton.conformance.schedule;
 
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
 import baton.engine.batch.Submission;
-import baton.engine.schedule.Counter;
-import baton.engine.schedule.Policy;
 import baton.engine.schedule.Tuning;
+import baton.engine.schedule.metrics.Counter;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
+import baton.simulator.batch.BatchSimulator.Logged;
+import baton.simulator.batch.RandomTuning;
+import baton.steps.Limits;
 import baton.testkit.state.StateText;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
- * One seed. It runs a log twice, under different workers, batches and policies. Each run must equal
- * the serial run, and the two must agree to the byte.
+ * One seed. It sends a scenario's requests to clusters of changing size and tuning, which crash now
+ * and then. Every answer and the final state must equal the serial run of the log. A replay of that
+ * log on yet another cluster must then store the same bytes.
  */
 public final class SeededRun {
   private static final int MOST_WORKERS = 64;
 
-  private static final int[] SPRINTS_PER_WORKER = {0, new Tuning().sprintsPerWorker, 1000};
-
-  private record Result(long digest, Map<StateKey, byte[]> stored) {}
+  /** Far more than it takes, even if every request must go overdue on its own. */
+  private static final int MOST_BATCHES_FOR_A_REQUEST = 40;
 
   private final SplittableRandom random;
-  private final Scenario scenario;
+  private final BothForms forms;
+  private final Consumer<String> trace;
   private final SerialRun serial;
-  private final List<Submission> log;
+  private final List<Submission> submissions;
   private final Map<Counter, Long> totals = new EnumMap<>(Counter.class);
+  private final Map<StateKey, byte[]> stored = new HashMap<>();
+  private final List<Logged> log = new ArrayList<>();
+  private final List<Submission> unanswered = new ArrayList<>();
+  private BatchSimulator cluster;
+  private int batchesInSnapshot;
+  private long timeMillis;
 
-  private SeededRun(Scenario original, SplittableRandom random) {
-    this.random = random;
-    scenario = new Scenario(original.name(), original.forms(), withRetries(original.requests()));
-    serial = new SerialRun(scenario);
-    log = scenario.requests().stream().map(this::submissionOf).toList();
+  private SeededRun(Scenario scenario, long seed, Consumer<String> trace) {
+    this.trace = trace;
+    random = new SplittableRandom(seed);
+    forms = scenario.forms();
+    serial = new SerialRun(forms);
+    submissions = withRetries(scenario.requests()).stream().map(serial::submissionOf).toList();
   }
 
-  /** Returns what the schedulers counted, or throws an {@link AssertionError}. */
-  public static Map<Counter, Long> run(Scenario scenario, long seed) {
-    SeededRun seeded = new SeededRun(scenario, new SplittableRandom(seed));
-    requireEqual(seeded.runLog(), seeded.runLog());
-    return seeded.totals;
+  /**
+   * Returns what the schedulers counted, or throws an {@link AssertionError}. The trace may be
+   * null.
+   */
+  public static Map<Counter, Long> run(Scenario scenario, long seed, Consumer<String> trace) {
+    SeededRun seeded = new SeededRun(scenario, seed, trace);
+    int size = seeded.submissions.size();
+    int longestBatch = seeded.random.nextInt(3) == 0 ? size : 1 + seeded.random.nextInt(size);
+    return seeded.run(() -> longestBatch / 2 + 1 + seeded.random.nextInt(longestBatch));
   }
 
-  /** Like {@link #run}, but in many even batches, with all that is learnt from them kept. */
-  public static Map<Counter, Long> runSteadily(Scenario scenario, long seed) {
-    SeededRun seeded = new SeededRun(scenario, new SplittableRandom(seed));
-    seeded.runSteadily();
-    return seeded.totals;
+  /** Like {@link #run}, but in many even batches, so that copies are kept from one to the next. */
+  public static Map<Counter, Long> runSteadily(
+      Scenario scenario, long seed, Consumer<String> trace) {
+    SeededRun seeded = new SeededRun(scenario, seed, trace);
+    int batchSize = 10 + seeded.random.nextInt(30);
+    return seeded.run(() -> batchSize);
   }
 
-  private void runSteadily() {
-    Map<StateKey, byte[]> stored = new HashMap<>();
-    Tuning tuning = new Tuning();
-    tuning.tellingCount = 4;
-    tuning.sprintsPerWorker = random.nextInt(2);
-    if (random.nextBoolean()) {
-      tuning.policies = List.of(Policy.HUDDLE_EARLY);
-    }
-    Placement placement = Placement.even(2 + random.nextInt(30));
-    sometimesUseHubs(tuning, placement);
-    BatchSimulator cluster =
-        new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
-    int batchSize = 10 + random.nextInt(30);
-    for (int from = 0; from < log.size(); from += batchSize) {
-      runBatch(cluster, from, Math.min(log.size(), from + batchSize));
-      if (random.nextInt(12) == 0) {
-        byte[] lessons = cluster.lessons();
+  private Map<Counter, Long> run(IntSupplier batchSizes) {
+    recover();
+    for (int from = 0, to; from < submissions.size() || !unanswered.isEmpty(); from = to) {
+      to = Math.min(submissions.size(), from + batchSizes.getAsInt());
+      unanswered.addAll(submissions.subList(from, to));
+      cluster.submitAll(submissions.subList(from, to));
+      runBatch();
+      if (random.nextInt(24) == 0) {
+        cluster.applyCuts();
         retire(cluster);
-        cluster = new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
-        cluster.resume(lessons);
-      }
-    }
-    finish(cluster, stored);
-  }
-
-  /** Returns its digest. */
-  private long runBatch(BatchSimulator cluster, int from, int to) {
-    BatchSimulator.Result result = cluster.run(SerialRun.batchOf(from, to), log.subList(from, to));
-    for (int position = from; position < to; position++) {
-      serial.check(position, result.replies().get(position - from));
-    }
-    return result.digest();
-  }
-
-  private Result runLog() {
-    Map<StateKey, byte[]> stored = new HashMap<>();
-    long digest = 0;
-    int longestBatch = random.nextInt(3) == 0 ? log.size() : 1 + random.nextInt(log.size());
-    BatchSimulator cluster = newCluster(stored);
-    for (int from = 0, to; from < log.size(); from = to) {
-      to = Math.min(log.size(), from + longestBatch / 2 + 1 + random.nextInt(longestBatch));
-      digest += runBatch(cluster, from, to);
-      if (random.nextInt(16) == 0) {
-        retire(cluster);
-        cluster = newCluster(stored);
+        recover();
       } else if (random.nextInt(3) == 0) {
         cluster.cut();
+        batchesInSnapshot = log.size();
       }
     }
-    finish(cluster, stored);
-    return new Result(digest, stored);
-  }
-
-  private void finish(BatchSimulator cluster, Map<StateKey, byte[]> stored) {
+    cluster.snapshot();
     retire(cluster);
-    StateText.difference(serial.state(), scenario.forms().describe(stored))
+    StateText.difference(serial.state(), forms.describe(stored))
         .ifPresent(
             difference -> {
               throw new AssertionError("the final state differs at " + difference);
             });
+    requireSameAfterReplay();
+    return totals;
   }
 
-  /** By default only far larger clusters have them. */
-  private static void sometimesUseHubs(Tuning tuning, Placement placement) {
-    if (placement.workerCount() % 4 == 3) {
-      tuning.mostWorkersWithoutHubs = 1;
+  private void runBatch() {
+    if (log.size() > MOST_BATCHES_FOR_A_REQUEST * submissions.size()) {
+      throw new AssertionError(unanswered.getFirst().name() + " is never answered");
+    }
+    timeMillis += 1_000 * random.nextInt(2);
+    BatchSimulator.Result result = cluster.runBatch(timeMillis);
+    serial.check(result);
+    log.add(result.logged());
+    Set<Submission> answered = Collections.newSetFromMap(new IdentityHashMap<>());
+    result.answers().forEach(answer -> answered.add(answer.submission()));
+    int before = unanswered.size();
+    unanswered.removeIf(answered::contains);
+    if (before - unanswered.size() != result.answers().size()) {
+      throw new AssertionError("a submission was answered twice");
     }
   }
 
-  private BatchSimulator newCluster(Map<StateKey, byte[]> stored) {
+  /** As a new generation does: from the last snapshot, with the requests that were waiting. */
+  private void recover() {
+    cluster = newCluster(stored);
+    replay(cluster, log.subList(batchesInSnapshot, log.size()));
+    long position = log.isEmpty() ? 0 : log.getLast().endPosition();
+    cluster.serve(
+        new Batch(position, timeMillis, random.nextLong(), random.nextLong(), Limits.DEFAULT));
+    cluster.submitAll(unanswered);
+  }
+
+  private void requireSameAfterReplay() {
+    BatchSimulator other = newCluster(new HashMap<>());
+    replay(other, log);
+    Map<StateKey, byte[]> replayed = other.snapshot();
+    retire(other);
+    if (!replayed.keySet().equals(stored.keySet())) {
+      throw new AssertionError("a replay stored other keys than the first run");
+    }
+    stored.forEach(
+        (key, bytes) -> {
+          if (!Arrays.equals(bytes, replayed.get(key))) {
+            throw new AssertionError("a replay stored other bytes than the first run for " + key);
+          }
+        });
+  }
+
+  /** With all the logged keys it must miss none, and without some it must still come out right. */
+  private void replay(BatchSimulator target, List<Logged> batches) {
+    boolean losesKeys = random.nextInt(4) == 0;
+    for (int from = 0, to; from < batches.size(); from = to) {
+      to = Math.min(batches.size(), from + (random.nextBoolean() ? 1 : 1 + random.nextInt(4)));
+      List<Logged> joined = batches.subList(from, to);
+      long digest =
+          target.replay(losesKeys ? joined.stream().map(this::withFewerKeys).toList() : joined);
+      if (digest != joined.stream().mapToLong(Logged::digest).sum()) {
+        throw new AssertionError("a replay gave other replies than the first run");
+      }
+    }
+    if (!losesKeys && target.acrossWorkers(Counter.REPLAY_MISSES).getSum() > 0) {
+      throw new AssertionError("a replay needed a key that was not logged");
+    }
+  }
+
+  private Logged withFewerKeys(Logged logged) {
+    List<BatchPart> parts =
+        logged.parts().stream()
+            .map(
+                part ->
+                    new BatchPart(
+                        part.calls(),
+                        part.keys().stream().filter(_ -> random.nextInt(8) > 0).toList()))
+            .toList();
+    return new Logged(
+        logged.batch(), logged.endPosition(), parts, logged.digest(), logged.rounds());
+  }
+
+  private BatchSimulator newCluster(Map<StateKey, byte[]> state) {
     int workers = 1 + random.nextInt(random.nextInt(4) == 0 ? MOST_WORKERS : 8);
     Placement placement = new Placement(workers, _ -> random.nextInt(workers));
     Tuning tuning = new Tuning();
-    sometimesUseHubs(tuning, placement);
-    tuning.mostHuddles = 1 + random.nextInt(4);
-    if (random.nextInt(8) > 0) {
-      tuning.policies = List.of(Policy.values()[random.nextInt(Policy.values().length)]);
+    BatchSimulator.Options options = new BatchSimulator.Options();
+    options.trace = trace;
+    if (workers % 4 == 3) {
+      tuning.mostWorkersWithoutHubs = 1; // By default only far larger clusters have hubs.
     }
-    tuning.sprintsPerWorker = SPRINTS_PER_WORKER[random.nextInt(3)];
-    tuning.tellingCount = 1 + random.nextInt(20);
+    if (random.nextInt(4) > 0) {
+      RandomTuning.tighten(tuning, random);
+    }
     switch (random.nextInt(12)) {
-      case 0 -> tuning.prefixCount = 1 + random.nextInt(50);
-      case 1 -> tuning.prefixBytes = random.nextInt(50_000);
+      case 0 -> options.nanosPerLook = random.nextInt(20_000_000);
+      case 1 -> tuning.budgetBytes = 100_000 + random.nextInt(200_000);
       case 2 -> tuning.cacheBytes = random.nextInt(2_000);
       default -> {}
     }
-    return new BatchSimulator(scenario.forms().program(), placement, tuning, stored, random);
+    return new BatchSimulator(forms.program(), placement, tuning, state, random, options);
   }
 
-  private void retire(BatchSimulator cluster) {
-    cluster.snapshot();
+  private void retire(BatchSimulator ended) {
+    ended.discard();
     for (Counter counter : Counter.values()) {
-      totals.merge(counter, cluster.acrossWorkers(counter).getSum(), Long::sum);
+      totals.merge(counter, ended.acrossWorkers(counter).getSum(), Long::sum);
     }
   }
 
@@ -169,23 +223,5 @@ public final class SeededRun {
       }
     }
     return mixed;
-  }
-
-  private Submission submissionOf(Scenario.Request request) {
-    return request.call() == null
-        ? new Submission.Lookup(request.id())
-        : scenario.forms().submission(request.id(), request.call());
-  }
-
-  private static void requireEqual(Result first, Result second) {
-    if (first.digest != second.digest || first.stored.size() != second.stored.size()) {
-      throw new AssertionError("two runs of one log gave different replies or keys");
-    }
-    first.stored.forEach(
-        (key, bytes) -> {
-          if (!Arrays.equals(bytes, second.stored.get(key))) {
-            throw new AssertionError("two runs of one log stored different bytes for " + key);
-          }
-        });
   }
 }

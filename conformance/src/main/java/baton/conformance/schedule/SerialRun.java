@@ -1,87 +1,128 @@
 package baton.conformance.schedule;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
 import baton.engine.batch.Reply;
-import baton.engine.batch.Reply.Status;
+import baton.engine.batch.Submission;
+import baton.simulator.batch.BatchSimulator;
 import baton.steps.Limits;
+import baton.testkit.Call;
 import baton.testkit.Testkit;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.LongStream;
 
 /** What a log must give: the uncompiled classes, one request at a time, once for each ID. */
 public final class SerialRun {
-  /** The log's time and seed change this often, wherever the batches happen to end. */
-  private static final int SPAN_LENGTH = 37;
+  /** Where a new cluster starts. */
+  public static final Batch FIRST_BATCH = new Batch(0, 0, 11, 13, Limits.DEFAULT);
 
-  private record Expected(Status status, long position, baton.testkit.Reply outcome) {}
+  private record Expected(Call call, long position, long timeMillis, baton.testkit.Reply outcome) {}
 
-  private final Scenario scenario;
-  private final Testkit oracle;
-  private final List<Expected> expected = new ArrayList<>();
-
-  public SerialRun(Scenario scenario) {
-    this.scenario = scenario;
-    oracle = scenario.forms().plain().newTestkit();
-    Map<String, Integer> firstUses = new HashMap<>();
-    for (Scenario.Request request : scenario.requests()) {
-      int position = expected.size();
-      Integer first = firstUses.get(request.id());
-      if (first == null && request.call() == null) {
-        expected.add(new Expected(Status.UNKNOWN, position, null));
-      } else if (first == null) {
-        firstUses.put(request.id(), position);
-        expected.add(run(request, position));
-      } else if (request.call() == null || request.equals(scenario.requests().get(first))) {
-        expected.add(expected.get(first));
-      } else {
-        expected.add(new Expected(Status.CONFLICT, position, null));
-      }
+  /** A call's bytes, compared by content. */
+  private record Sent(String requestId, ByteBuffer call) {
+    Sent(Submission.Call submission) {
+      this(submission.requestId(), ByteBuffer.wrap(submission.call()));
     }
   }
 
-  /** A request's position is its index in the scenario. */
-  public static Batch batchOf(long from, long to) {
-    List<Batch.Span> spans =
-        LongStream.rangeClosed(from / SPAN_LENGTH, (to - 1) / SPAN_LENGTH)
-            .mapToObj(n -> new Batch.Span(Math.max(from, n * SPAN_LENGTH), 1000 * n, n, ~n))
-            .toList();
-    return new Batch(spans, to, Limits.DEFAULT, Set.of());
+  private final BothForms forms;
+  private final Testkit oracle;
+  private final Map<Sent, Call> sent = new HashMap<>();
+  private final Map<String, Expected> expected = new HashMap<>();
+  private long position;
+  private long timeMillis;
+
+  public SerialRun(BothForms forms) {
+    this.forms = forms;
+    oracle = forms.plain().newTestkit();
+  }
+
+  /** Every call that may be logged must be made here. A request with no call is a look-up. */
+  public Submission submissionOf(Scenario.Request request) {
+    if (request.call() == null) {
+      return new Submission.Lookup(request.id());
+    }
+    Submission.Call submission = forms.submission(request.id(), request.call());
+    sent.put(new Sent(submission), request.call());
+    return submission;
   }
 
   public SortedMap<String, String> state() {
     return oracle.state();
   }
 
-  public void check(int position, Reply actual) {
-    Expected wanted = expected.get(position);
-    baton.testkit.Reply outcome =
-        baton.testkit.Reply.of(actual.status() == Status.COMMITTED, actual.body());
-    boolean agrees =
-        actual.status() == wanted.status
-            && actual.position() == wanted.position
-            && actual.timeMillis() == wanted.position / SPAN_LENGTH * 1000
-            && (wanted.outcome == null || wanted.outcome.agreesWith(outcome));
-    if (!agrees) {
-      throw new AssertionError(
-          "position %d, %s%n  expected %s%n  but was  %s"
-              .formatted(
-                  position,
-                  scenario.requests().get(position),
-                  wanted,
-                  Arrays.asList(actual.status(), actual.position(), outcome)));
+  /** Runs the calls that the next batch logged, and checks every answer that it gave. */
+  public void check(BatchSimulator.Result result) {
+    Batch batch = result.logged().batch();
+    require(batch.firstPosition() == position, "a batch does not follow the last");
+    require(batch.timeMillis() >= timeMillis, "time went back");
+    timeMillis = batch.timeMillis();
+    for (BatchPart.LoggedCall logged : result.logged().callsInOrder()) {
+      String id = logged.call().requestId();
+      Call call = sent.get(new Sent(logged.call()));
+      require(call != null, id + " was logged, but never sent");
+      require(!expected.containsKey(id), id + " has taken effect twice");
+      require(
+          logged.position() >= position && logged.position() < result.logged().endPosition(),
+          id + " has a wrong position");
+      position = logged.position() + 1;
+      baton.testkit.Reply outcome = oracle.run(id, batch.factsAt(logged.position()), call);
+      expected.put(id, new Expected(call, logged.position(), timeMillis, outcome));
+    }
+    position = result.logged().endPosition();
+    result.answers().forEach(this::check);
+  }
+
+  private void check(BatchSimulator.Answer answer) {
+    Reply reply = answer.reply();
+    require(reply != null, answer.submission().name() + " was refused");
+    switch (answer.submission()) {
+      case Submission.Call call -> {
+        Expected first = expected.get(call.requestId());
+        require(first != null, call.requestId() + " was answered, but is not in the log");
+        if (first.call.equals(sent.get(new Sent(call)))) {
+          requireSame(call.requestId(), first, reply);
+        } else {
+          require(
+              reply.status() == Reply.Status.CONFLICT,
+              "another call with the ID " + call.requestId() + " was not refused");
+        }
+      }
+      case Submission.Lookup(String id) when reply.status() == Reply.Status.UNKNOWN ->
+          require(
+              !expected.containsKey(id) || expected.get(id).position > reply.position(),
+              "a look-up missed " + id);
+      case Submission.Lookup(String id) -> {
+        require(expected.containsKey(id), "a look-up found " + id + ", which is not in the log");
+        requireSame(id, expected.get(id), reply);
+      }
+      case Submission.Inspect _ ->
+          throw new IllegalArgumentException("an inspection has no serial meaning here");
     }
   }
 
-  private Expected run(Scenario.Request request, int position) {
+  private static void requireSame(String id, Expected wanted, Reply actual) {
     baton.testkit.Reply outcome =
-        oracle.run(
-            request.id(), batchOf(position, position + 1L).factsAt(position), request.call());
-    return new Expected(outcome.committed() ? Status.COMMITTED : Status.ABORTED, position, outcome);
+        baton.testkit.Reply.of(actual.status() == Reply.Status.COMMITTED, actual.body());
+    boolean agrees =
+        actual.status()
+                == (wanted.outcome.committed() ? Reply.Status.COMMITTED : Reply.Status.ABORTED)
+            && actual.position() == wanted.position
+            && actual.timeMillis() == wanted.timeMillis
+            && wanted.outcome.agreesWith(outcome);
+    if (!agrees) {
+      throw new AssertionError(
+          "%s%n  expected %s%n  but was  %s"
+              .formatted(id, wanted, Arrays.asList(actual.status(), actual.position(), outcome)));
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new AssertionError(otherwise);
+    }
   }
 }

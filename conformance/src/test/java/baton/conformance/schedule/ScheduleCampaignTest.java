@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.conformance.seeds.Findings;
 import baton.conformance.seeds.Seeds;
-import baton.engine.schedule.Counter;
+import baton.engine.schedule.metrics.Counter;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

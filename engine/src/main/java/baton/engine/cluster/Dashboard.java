@@ -4,9 +4,10 @@ import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.support.Environment;
-import baton.engine.schedule.Counter;
 import baton.engine.schedule.Scheduler;
-import baton.engine.schedule.SchedulerCounters;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class Dashboard {
 
   private final Household household;
   private final Environment environment;
+  private final Map<String, Long> earlierDeferrals = new HashMap<>();
 
   // A status is made at every tick, and these take time in proportion to the cluster.
   private long listedGeneration = -1;
@@ -36,6 +38,7 @@ final class Dashboard {
   /** Each generation has its own scheduler, and the totals must outlive it. */
   void ended(Generation generation) {
     addSchedulerCounters(generation, environment::count);
+    addDeferrals(generation, earlierDeferrals);
     environment.count("recoveries", 1);
   }
 
@@ -44,9 +47,18 @@ final class Dashboard {
     Map<String, Long> gauges = new TreeMap<>();
     gauges.put("queued_submissions", (long) household.admission().queuedCount());
     gauges.put("unanswered_submissions", (long) household.admission().heldCount());
-    gauges.put("median_round_work_nanos", household.fitness().medianRoundNanos());
     if (current.isEmpty()) {
-      return new Status(phase, room, -1, List.of(), List.of(), "", counters, gauges, List.of());
+      return new Status(
+          phase,
+          room,
+          -1,
+          List.of(),
+          List.of(),
+          "",
+          counters,
+          gauges,
+          List.of(),
+          Map.copyOf(earlierDeferrals));
     }
     Generation generation = current.get();
     Roster roster = generation.roster();
@@ -66,7 +78,8 @@ final class Dashboard {
         roster.code().hash(),
         counters,
         gauges,
-        countersOf(generation).map(SchedulerCounters::hottestKeys).orElse(List.of()));
+        countersOf(generation).map(SchedulerCounters::hottestKeys).orElse(List.of()),
+        addDeferrals(generation, new HashMap<>(earlierDeferrals)));
   }
 
   private void addGauges(Generation generation, Map<String, Long> gauges) {
@@ -86,9 +99,20 @@ final class Dashboard {
     gauges.put(
         "standby_snapshots_behind",
         snapshot.number() - household.shelf().lowestStamp(generation.share().standby()));
-    gauges.put(
-        "continuations_in_flight",
-        countersOf(generation).map(SchedulerCounters::continuationsInFlight).orElse(0L));
+    SchedulerCounters counters = countersOf(generation).orElseGet(SchedulerCounters::new);
+    gauges.put("continuations_in_flight", counters.continuationsInFlight());
+    gauges.put("most_attempts", (long) counters.mostAttempts());
+    gauges.put("longest_deferral_millis", counters.longestDeferralNanos() / 1_000_000);
+  }
+
+  private static Map<String, Long> addDeferrals(Generation generation, Map<String, Long> totals) {
+    countersOf(generation)
+        .ifPresent(
+            counters ->
+                counters
+                    .deferralsByWorkflow()
+                    .forEach((name, count) -> totals.merge(name, count, Long::sum)));
+    return totals;
   }
 
   private static void addSchedulerCounters(Generation generation, ObjLongConsumer<String> totals) {

@@ -1,8 +1,8 @@
 package baton.engine.cluster;
 
+import baton.engine.batch.Batch;
 import baton.engine.cluster.batching.Agenda;
 import baton.engine.cluster.batching.Scribe;
-import baton.engine.cluster.batching.Sealer;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -15,7 +15,6 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
-import baton.engine.schedule.Counter;
 import baton.engine.schedule.Scheduler;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +33,6 @@ final class Duties {
   private final Snapshot firstSnapshot;
   private final Agenda agenda;
   private final Scribe scribe;
-  private final Sealer sealer;
   private final Reports reports;
   private final DeltaWriter deltaWriter;
   private final BaseWriter baseWriter;
@@ -57,9 +55,8 @@ final class Duties {
     environment = household.environment();
     firstSnapshot = snapshot;
     latestSnapshot = snapshot;
-    agenda = new Agenda(environment, jobs, channel, household.admission());
     scribe = new Scribe(environment, jobs, channel);
-    sealer = new Sealer(channel, household.admission(), scribe, agenda);
+    agenda = new Agenda(environment, jobs, channel, household.admission(), scribe);
     reports = new Reports(environment, channel, () -> code.program().storedKinds());
     deltaWriter = new DeltaWriter(environment, jobs, channel, household.shelf(), reports);
     baseWriter = new BaseWriter(environment, jobs, channel, household.shelf(), reports);
@@ -86,6 +83,10 @@ final class Duties {
     return serving;
   }
 
+  boolean needsSnapshot() {
+    return scheduler.uncutBytes() > environment.settings.maxUncutBytes;
+  }
+
   boolean isDiskBehind() {
     return deltaWriter.awaitsDisk();
   }
@@ -105,15 +106,12 @@ final class Duties {
   }
 
   void close() {
-    if (going) {
-      household.library().keepLessons(channel.roster().code(), scheduler.lessons());
-    }
     scheduler().ifPresent(Scheduler::discard);
     baseWriter.close();
   }
 
   void flush() {
-    sealer.flush();
+    agenda.wantIfNeeded();
   }
 
   /** The disk or the library has got further. */
@@ -128,17 +126,15 @@ final class Duties {
   /** A broadcast has already been passed on. */
   void receive(int from, Message message) {
     switch (message) {
-      case Message.Packet(byte[] bytes) -> receivePacket(from, bytes);
-      case Message.Want(long sealNumber) -> sealer.want(sealNumber);
-      case Message.Seal(long sealNumber) -> sealer.seal(sealNumber, needsCut());
-      case Message.Offer offer -> sealer.offered(from, offer);
-      case Message.Open open -> sealer.open(open);
+      case Message.Packet(byte[] bytes) -> scheduler.receive(bytes);
+      case Message.Want(long afterNumber) -> agenda.want(afterNumber);
+      case Message.Open open -> agenda.open(open);
       case Message.Contribution contribution -> scribe.collect(contribution);
       case Message.Logged logged -> channel.sendUp(logged);
       case Message.Durable(long position) -> agenda.durable(position);
       case Message.Replay replay -> agenda.replay(replay);
-      case Message.Go(byte[] lessons) -> go(lessons);
-      case Message.Serve() -> agenda.between(this::serve);
+      case Message.Go() -> go();
+      case Message.Serve(Batch first) -> agenda.between(() -> serve(first));
       case Message.Cut(long number) -> agenda.between(() -> deltaWriter.cut(scheduler, number));
       case Message.Counted(Snapshot snapshot) -> {
         latestSnapshot = snapshot;
@@ -149,16 +145,6 @@ final class Duties {
       case Message.ProbeLog _, Message.Dismiss _ ->
           throw new IllegalStateException("not a duty: " + message);
       case Message.Report report -> reports.add(from, report);
-    }
-  }
-
-  /** The packet that ends a round sets off the work of the next. */
-  private void receivePacket(int from, byte[] packet) {
-    long roundsBefore = scheduler.counters().get(Counter.ROUNDS);
-    long startNanos = environment.effects.monotonicNanos();
-    scheduler.receive(from, packet);
-    if (scheduler.counters().get(Counter.ROUNDS) > roundsBefore) {
-      household.fitness().roundTook(environment.effects.monotonicNanos() - startNanos);
     }
   }
 
@@ -184,20 +170,13 @@ final class Duties {
     }
   }
 
-  private boolean needsCut() {
-    return !agenda.hasInterlude() && scheduler.uncutBytes() > environment.settings.maxUncutBytes;
-  }
-
-  private void go(byte[] lessons) {
-    if (lessons.length > 0) {
-      environment.count("lessons_resumed", 1);
-    }
-    scheduler.resume(lessons);
+  private void go() {
     going = true;
     agenda.go(scheduler);
   }
 
-  private void serve() {
+  private void serve(Batch first) {
+    scheduler.serve(first, household.admission().mostPieceSize());
     serving = true;
     household.standing().served();
     servingSince = environment.now();

@@ -17,14 +17,12 @@ import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
-import baton.engine.schedule.Errand;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
-import baton.steps.Runner;
+import baton.engine.schedule.rehearsal.Rehearser;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** This worker's membership of one generation. It routes events, and all of it ends together. */
 final class Generation implements Channel, Scheduler.Effects {
@@ -204,8 +202,7 @@ final class Generation implements Channel, Scheduler.Effects {
 
   @Override
   public void closing() {
-    long endPosition = duties.agenda().runningEndPosition();
-    asLeader(leader -> leader.closing(endPosition));
+    asLeader(Leadership::closing);
   }
 
   @Override
@@ -214,23 +211,32 @@ final class Generation implements Channel, Scheduler.Effects {
   }
 
   @Override
-  public OptionalLong sluggishness() {
-    return household.fitness().sluggishness();
+  public long monotonicNanos() {
+    return environment.effects.monotonicNanos();
   }
 
   @Override
-  public void hostsLargeHuddle() {
-    household.fitness().hostsLargeHuddle();
+  public boolean needsSnapshot() {
+    return duties.needsSnapshot();
   }
 
   @Override
-  public <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
-    return household.environment().effects.assist(work, spare);
+  public void run(Rehearser.Lane lane, Supplier<Runnable> work) {
+    environment.effects.rehearse(
+        lane,
+        () -> {
+          Runnable done = work.get();
+          return () -> {
+            if (!closed) {
+              done.run();
+            }
+          };
+        });
   }
 
   @Override
   public void settled(Settlement settlement) {
-    asLeader(leader -> leader.settled(settlement, duties.agenda().runningNanos()));
+    asLeader(leader -> leader.settled(settlement));
     duties.agenda().settled(settlement);
     defer(duties.agenda()::advance);
   }

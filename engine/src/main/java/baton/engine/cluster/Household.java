@@ -2,7 +2,6 @@ package baton.engine.cluster;
 
 import baton.engine.cluster.batching.Admission;
 import baton.engine.cluster.code.Library;
-import baton.engine.cluster.health.Fitness;
 import baton.engine.cluster.membership.Standing;
 import baton.engine.cluster.storage.Shelf;
 import baton.engine.cluster.support.Environment;
@@ -15,5 +14,4 @@ record Household(
     Admission admission,
     Shelf shelf,
     Library library,
-    Standing standing,
-    Fitness fitness) {}
+    Standing standing) {}

@@ -32,7 +32,6 @@ final class Leadership {
   private final Every handover;
 
   private final long firstPosition;
-  private final byte[] lessons;
   private boolean going;
 
   Leadership(Household household, Jobs jobs, Channel channel, Charter charter) {
@@ -40,7 +39,6 @@ final class Leadership {
     post = household.post();
     this.channel = channel;
     chain = charter.chain();
-    lessons = household.library().lessonsOf(charter.roster().code());
     firstPosition = charter.snapshot().position();
     Marks marks = new Marks(charter.snapshot());
     sequencer =
@@ -63,11 +61,7 @@ final class Leadership {
 
   void receive(Message.Upward message) {
     switch (message) {
-      case Message.Want(long sealNumber) -> sequencer.wanted(sealNumber);
-      case Message.Offer offer -> {
-        sequencer.offered(offer);
-        archivist.cutIfDue();
-      }
+      case Message.Want(long afterNumber) -> sequencer.wanted(afterNumber);
       case Message.Logged logged -> sequencer.logged(logged, archivist::advance);
       case Message.Report report -> {
         switch (report.task()) {
@@ -84,23 +78,22 @@ final class Leadership {
     drainForPlan();
   }
 
-  void closing(long endPosition) {
-    sequencer.closing(endPosition);
+  void closing() {
+    sequencer.closing();
   }
 
-  void settled(Settlement settlement, long runNanos) {
-    sequencer.settled(settlement, runNanos);
-    archivist.advance();
+  void settled(Settlement settlement) {
+    sequencer.settled(settlement, archivist::advance);
+    archivist.cutIfDue();
   }
 
   void tick(Monitor monitor) {
     chain.tick();
-    long durable = sequencer.durablePosition();
-    doctor.noteBatches(!going || durable < sequencer.openedPosition(), durable);
+    doctor.noteBatches(!going || sequencer.hasUndurableBatches(), sequencer.durablePosition());
     doctor.tick(monitor, archivist.isLate());
     if (going) {
       archivist.tick();
-      steward.tick(archivist.latest(), sequencer.openedPosition() - firstPosition);
+      steward.tick(archivist.latest(), sequencer.settledPosition() - firstPosition);
       drainForPlan();
     }
   }
@@ -125,8 +118,8 @@ final class Leadership {
 
   private void go() {
     going = true;
-    channel.send(Tree.LEADER, new Message.Go(lessons));
-    channel.send(Tree.LEADER, new Message.Serve());
+    channel.send(Tree.LEADER, new Message.Go());
+    channel.send(Tree.LEADER, new Message.Serve(sequencer.firstServed()));
     sequencer.allowBatches(true);
   }
 }

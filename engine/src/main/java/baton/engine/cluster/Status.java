@@ -1,7 +1,7 @@
 package baton.engine.cluster;
 
 import baton.engine.cluster.port.Member;
-import baton.engine.schedule.SchedulerCounters.HotKey;
+import baton.engine.schedule.metrics.SchedulerCounters.HotKey;
 import java.util.List;
 import java.util.Map;
 
@@ -15,6 +15,7 @@ import java.util.Map;
  * @param codeHash empty until the code is known
  * @param counters totals since the process began, by names fit for metrics
  * @param gauges present levels, likewise
+ * @param deferralsByWorkflow how often this worker's requests have been struck from a batch
  */
 public record Status(
     Phase phase,
@@ -25,7 +26,8 @@ public record Status(
     String codeHash,
     Map<String, Long> counters,
     Map<String, Long> gauges,
-    List<HotKey> hottestKeys) {
+    List<HotKey> hottestKeys,
+    Map<String, Long> deferralsByWorkflow) {
   public enum Phase {
     /** Looking for the leader, or warming up until the leader takes it in. */
     JOINING,

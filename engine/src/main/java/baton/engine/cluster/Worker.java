@@ -8,7 +8,6 @@ import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.code.Deployer;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
-import baton.engine.cluster.health.Fitness;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Standing;
 import baton.engine.cluster.port.Member;
@@ -55,9 +54,7 @@ public final class Worker {
     library = new Library(environment, code, this::progressed);
     deployer = new Deployer(environment, post);
     Standing standing = new Standing(environment);
-    Household household =
-        new Household(
-            environment, post, admission, shelf, library, standing, new Fitness(environment));
+    Household household = new Household(environment, post, admission, shelf, library, standing);
     dashboard = new Dashboard(household);
     career = new Career(household, dashboard::ended);
     leaveReminder = new Every(environment);
@@ -104,10 +101,12 @@ public final class Worker {
   /**
    * Calls back once, with a reply for each submission in order. A null reply means "retry": the
    * submission was refused or timed out, and may or may not run.
+   *
+   * @param client tells its connection from the others, with which it shares each batch fairly
    */
-  public void submit(List<Submission> submissions, Consumer<Reply[]> replies) {
+  public void submit(long client, List<Submission> submissions, Consumer<Reply[]> replies) {
     if (room() > 0 && !submissions.isEmpty()) {
-      admission.admit(submissions, replies);
+      admission.admit(client, submissions, replies);
     } else {
       environment.count("submissions_refused", submissions.size());
       replies.accept(new Reply[submissions.size()]);

@@ -34,7 +34,6 @@ public final class Exchange {
     final int[][] earlyCounts = new int[senderCounts.length][];
 
     final List<ByteReader> reports = new ArrayList<>();
-    final Queue<Parcel> atOnce = new ArrayDeque<>();
     int awaitedLeg;
 
     Round(long number) {
@@ -64,6 +63,7 @@ public final class Exchange {
   private final boolean isHub;
   private final ByteWriter[] outgoing;
   private final BitSet written = new BitSet();
+  private final Queue<Parcel> atOnce = new ArrayDeque<>();
   private final ByteWriter scratch = new ByteWriter();
   private ByteWriter broadcasts = new ByteWriter();
   private ByteWriter report = new ByteWriter();
@@ -119,34 +119,30 @@ public final class Exchange {
 
   public void receive(byte[] bytes) {
     Packet packet = Packet.decode(bytes);
-    if (packet.round() != present.number && packet.round() != next.number) {
+    if (packet.leg() == Packet.AT_ONCE) {
+      Parcel parcel = packet.parcels().getFirst();
+      if (parcel.addressee() == self) {
+        atOnce.add(parcel);
+      } else {
+        sender.send(grid.towards(self, parcel.addressee()), bytes);
+      }
+    } else if (packet.round() == present.number || packet.round() == next.number) {
+      arrive(packet.round() == present.number ? present : next, packet);
+    } else {
       throw new IllegalStateException(
           "a packet of round " + packet.round() + " in round " + present.number);
     }
-    Round round = packet.round() == present.number ? present : next;
-    if (packet.leg() != Packet.AT_ONCE) {
-      arrive(round, packet);
-      return;
-    }
-    Parcel parcel = packet.parcels().getFirst();
-    if (parcel.addressee() == self) {
-      round.atOnce.add(parcel);
-    } else {
-      sender.send(grid.towards(self, parcel.addressee()), bytes);
-    }
   }
 
-  /** Sends a message now. Some worker must hold the round open until it has been handled. */
+  /** Sends a message that belongs to no round. The worker may be this one. */
   public void sendAtOnce(int worker, ByteWriter message) {
     List<Parcel> parcels = List.of(Parcel.of(worker, message));
-    post(
-        grid.towards(self, worker),
-        new Packet(present.number, Packet.AT_ONCE, 0, Tally.ZERO, parcels));
+    post(grid.towards(self, worker), new Packet(0, Packet.AT_ONCE, 0, Tally.ZERO, parcels));
   }
 
-  /** Returns a message that was sent at once in this round, or null. */
+  /** Returns the next message that was sent at once, or null. */
   public ByteReader pollAtOnce() {
-    return present.atOnce.isEmpty() ? null : present.atOnce.remove().open();
+    return atOnce.isEmpty() ? null : atOnce.remove().open();
   }
 
   /** Returns the round's delivery and begins the next round, or null if packets are missing. */

@@ -4,34 +4,38 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 
 /**
- * What each worker says about a round. Every worker receives the same total.
+ * What each worker says about a round. Every worker receives the same total, and so all can take
+ * the same decision with no coordinator.
  *
- * @param messageCount summed
- * @param alarmBits joined
- * @param foundTypeBits joined
- * @param peakWork the greatest
+ * @param count summed
+ * @param subcount summed
+ * @param flags joined
+ * @param peak the greatest
  * @param digest summed, wrapping around
  */
-public record Tally(
-    long messageCount, int alarmBits, long foundTypeBits, long peakWork, long digest) {
+public record Tally(long count, long subcount, int flags, long peak, long digest) {
   public static final Tally ZERO = new Tally(0, 0, 0, 0, 0);
+
+  public boolean has(int flag) {
+    return (flags & flag) != 0;
+  }
 
   Tally plus(Tally other) {
     return new Tally(
-        messageCount + other.messageCount,
-        alarmBits | other.alarmBits,
-        foundTypeBits | other.foundTypeBits,
-        Math.max(peakWork, other.peakWork),
+        count + other.count,
+        subcount + other.subcount,
+        flags | other.flags,
+        Math.max(peak, other.peak),
         digest + other.digest);
   }
 
   void writeTo(ByteWriter out) {
-    out.writeUnsigned(messageCount).writeByte(alarmBits).writeUnsigned(foundTypeBits);
-    out.writeUnsigned(peakWork).writeUnsigned(digest);
+    out.writeUnsigned(count).writeUnsigned(subcount).writeByte(flags);
+    out.writeUnsigned(peak).writeUnsigned(digest);
   }
 
   static Tally readFrom(ByteReader in) {
     return new Tally(
-        in.readUnsigned(), in.readByte(), in.readUnsigned(), in.readUnsigned(), in.readUnsigned());
+        in.readUnsigned(), in.readUnsigned(), in.readByte(), in.readUnsigned(), in.readUnsigned());
   }
 }

@@ -1,152 +1,238 @@
 package baton.engine.schedule;
 
+import baton.engine.batch.Batch;
 import baton.engine.batch.Reply;
-import baton.engine.batch.Reply.Status;
 import baton.engine.batch.Submission;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Report;
+import baton.engine.schedule.plan.Strike;
+import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
+import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.calls.CallBytes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * Keeps each request ID to one effect. A transaction sets off at once, while its claim goes to the
- * keeper of that ID's record. The lowest position wins, and the others are cancelled everywhere.
+ * Keeps each request ID to one effect. A transaction sets off at once, while its ID goes to the
+ * worker that keeps that ID's record. A retry is answered from the record. Of several with a new ID
+ * the earliest may run, and the others are deferred, since the earliest may yet be struck.
  */
 final class Ledger {
-  record Asker(int transaction, int origin) {}
+  private enum Kind {
+    CALL,
+    LOOKUP,
+    INSPECTION
+  }
 
-  private record Question(Asker asker, StateKey name, Kind kind, long fingerprint) {}
+  private record Question(int transaction, Kind kind, StateKey name, long fingerprint) {}
 
+  private static final List<Kind> KINDS = List.of(Kind.values());
   private static final byte[] NO_BODY = {};
 
-  private final Worksite site;
-  private final Window window;
-  private final Outbox outbox;
+  /**
+   * A reply of this size is always sent, so that retries of large ones cannot crowd out the rest.
+   */
+  private static final int SMALL_REPLY_BYTES = 1024;
+
+  private final Mail mail;
+  private final Order order;
+  private final Batch batch;
+  private final Overlay overlay;
+  private final Budget budget;
+  private final SchedulerCounters counters;
+  private final List<Question> questions = new ArrayList<>();
+  private final Int2ObjectMap<Question> allowed = new Int2ObjectOpenHashMap<>();
+  private final IntArrayList answered = new IntArrayList();
+  private final IntArrayList duplicates = new IntArrayList();
+  private final IntArrayList unreached = new IntArrayList();
+  private final List<StateKey> recordNames = new ArrayList<>();
+  private final List<byte[]> records = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
-  private final List<Question> unjudged = new ArrayList<>();
-  private final Int2ObjectMap<Question> winners = new Int2ObjectOpenHashMap<>();
 
-  /** Their answers depend on how this prefix ends. */
-  private final List<Question> waiting = new ArrayList<>();
-
-  Ledger(Worksite site, Window window, Outbox outbox) {
-    this.site = site;
-    this.window = window;
-    this.outbox = outbox;
+  Ledger(
+      Mail mail,
+      Order order,
+      Batch batch,
+      Overlay overlay,
+      Budget budget,
+      SchedulerCounters counters) {
+    this.mail = mail;
+    this.order = order;
+    this.batch = batch;
+    this.overlay = overlay;
+    this.budget = budget;
+    this.counters = counters;
   }
 
-  /** Sends one of this worker's own submissions to whoever must rule on it. */
-  void submit(Submission submission, int transaction) {
-    switch (submission) {
+  /** Returns the worker that it went to. */
+  static int sendQuestion(Mail mail, int tag, Submission submission) {
+    return switch (submission) {
       case Submission.Call(String id, byte[] call) ->
-          outbox.claim(site.placement().ownerOf(id), transaction, id, fingerprintOf(call));
-      case Submission.Lookup(String id) ->
-          outbox.lookup(site.placement().ownerOf(id), transaction, id);
-      case Submission.Inspect inspect ->
-          outbox.inspect(site.placement().ownerOf(inspect.key()), transaction, inspect);
+          send(mail, tag, Kind.CALL, id, out -> out.writeLong(RequestRecord.fingerprintOf(call)));
+      case Submission.Lookup(String id) -> send(mail, tag, Kind.LOOKUP, id, _ -> {});
+      case Submission.Inspect(String typeName, String key) ->
+          send(mail, tag, Kind.INSPECTION, key, out -> out.writeString(typeName));
+    };
+  }
+
+  private static int send(Mail mail, int tag, Kind kind, String key, Consumer<ByteWriter> rest) {
+    int owner = mail.ownerOf(key);
+    rest.accept(
+        mail.to(owner, MessageKind.QUESTION)
+            .writeUnsigned(tag)
+            .writeByte(kind.ordinal())
+            .writeString(key));
+    return owner;
+  }
+
+  void receiveQuestion(ByteReader in) {
+    int transaction = order.numberOf((int) in.readUnsigned());
+    Kind kind = KINDS.get(in.readByte());
+    String key = in.readString();
+    StateKey name =
+        kind == Kind.INSPECTION ? new StateKey(in.readString(), key) : StateKey.ofRequest(key);
+    questions.add(new Question(transaction, kind, name, kind == Kind.CALL ? in.readLong() : 0));
+  }
+
+  /**
+   * All questions arrive in one round, and are answered as of the start of the batch.
+   *
+   * @param inspector gives an entity's stored form, or null if there is no such entity
+   */
+  void judge(Function<StateKey, byte[]> inspector) {
+    // Retries of one request share one read of its record, however large that is.
+    Map<String, Question> firsts = HashMap.newHashMap(questions.size());
+    Map<String, List<Question>> repeats = new HashMap<>();
+    List<Question> distinct = new ArrayList<>(questions.size());
+    for (Question question : questions) {
+      if (question.kind == Kind.INSPECTION) {
+        inspect(question, inspector);
+      } else if (firsts.putIfAbsent(question.name.key(), question) == null) {
+        distinct.add(question);
+      } else {
+        repeats.computeIfAbsent(question.name.key(), _ -> new ArrayList<>()).add(question);
+      }
     }
+    for (int from = 0; from < distinct.size(); from += OwnedObjects.KEYS_IN_A_READ) {
+      List<Question> some =
+          distinct.subList(from, Math.min(distinct.size(), from + OwnedObjects.KEYS_IN_A_READ));
+      List<StateKey> names = new ArrayList<>(some.size());
+      some.forEach(question -> names.add(question.name));
+      byte[][] stored = overlay.readAll(names);
+      for (int i = 0; i < stored.length; i++) {
+        judge(
+            some.get(i), repeats.isEmpty() ? null : repeats.get(some.get(i).name.key()), stored[i]);
+      }
+    }
+    questions.clear();
   }
 
-  void claim(Asker asker, String requestId, long fingerprint) {
-    unjudged.add(new Question(asker, StateKey.ofRequest(requestId), Kind.CLAIM, fingerprint));
+  void report(Report report) {
+    answered.forEach(report::answered);
+    duplicates.forEach((int transaction) -> report.struck(transaction, Strike.DUPLICATE));
+    unreached.forEach((int transaction) -> report.struck(transaction, Strike.NO_ROOM));
   }
 
-  void lookup(Asker asker, String requestId) {
-    unjudged.add(new Question(asker, StateKey.ofRequest(requestId), Kind.LOOKUP, 0));
+  static void sendOutcome(
+      Mail mail, int ledger, int transaction, boolean hasCommitted, byte[] body) {
+    mail.to(ledger, MessageKind.OUTCOME)
+        .writeUnsigned(transaction)
+        .writeBoolean(hasCommitted)
+        .writeBytes(body);
   }
 
-  void inspect(Asker asker, StateKey name) {
-    waiting.add(new Question(asker, name, Kind.INSPECT, 0));
+  void receiveOutcome(ByteReader in) {
+    int transaction = (int) in.readUnsigned();
+    Question question = allowed.get(transaction);
+    if (question == null) {
+      throw new IllegalStateException(
+          "transaction " + transaction + " ran without the right to its ID");
+    }
+    recordNames.add(question.name);
+    records.add(
+        new RequestRecord(question.fingerprint, Outcomes.readReply(in, batch, transaction))
+            .encode(scratch));
   }
 
-  /** All of a prefix's questions arrive in the same round, so one call decides them. */
-  void judge() {
-    if (unjudged.isEmpty()) {
+  /** Those that survive the verdict will be sent again. */
+  void forgetOutcomes() {
+    recordNames.clear();
+    records.clear();
+  }
+
+  void commit() {
+    for (int i = 0; i < records.size(); i++) {
+      overlay.write(recordNames.get(i), records.get(i));
+    }
+    counters.add(Counter.TRANSACTIONS, records.size());
+  }
+
+  /** {@code others} have the same ID, and may be null. */
+  private void judge(Question first, List<Question> others, byte[] stored) {
+    if (stored == null && others == null && first.kind == Kind.CALL) {
+      allowed.put(first.transaction, first);
       return;
     }
-    unjudged.sort(Comparator.comparingInt(question -> question.asker.transaction));
-    byte[][] records = site.overlay().readAll(unjudged.stream().map(Question::name).toList());
-    Map<StateKey, Question> claimed = HashMap.newHashMap(records.length);
-    for (int i = 0; i < records.length; i++) {
-      judge(unjudged.get(i), records[i], claimed);
+    List<Question> all = others == null ? new ArrayList<>() : others;
+    all.add(first);
+    all.sort(Comparator.comparingInt(Question::transaction));
+    RequestRecord record = stored == null ? null : RequestRecord.decode(stored);
+    boolean isTaken = false;
+    for (Question question : all) {
+      if (record != null) {
+        boolean isMisuse =
+            question.kind == Kind.CALL && record.fingerprint() != question.fingerprint;
+        counters.add(Counter.DUPLICATE_REQUESTS, question.kind == Kind.CALL ? 1 : 0);
+        answer(
+            question,
+            isMisuse ? replyOf(question, Reply.Status.CONFLICT, NO_BODY) : record.reply());
+      } else if (isTaken) {
+        duplicates.add(question.transaction);
+      } else if (question.kind == Kind.CALL) {
+        allowed.put(question.transaction, question);
+        isTaken = true;
+      } else {
+        answer(question, replyOf(question, Reply.Status.UNKNOWN, NO_BODY));
+      }
     }
-    unjudged.clear();
   }
 
-  void record(int transaction, Reply reply) {
-    Question claim = winners.remove(transaction);
-    if (claim == null) {
-      throw new IllegalStateException("position " + reply.position() + " ended without a claim");
-    }
-    site.counters().increment(Counter.TRANSACTIONS);
-    site.overlay().write(claim.name, new RequestRecord(claim.fingerprint, reply).encode(scratch));
+  private void inspect(Question question, Function<StateKey, byte[]> inspector) {
+    byte[] stored = inspector.apply(question.name);
+    answer(
+        question,
+        stored == null
+            ? replyOf(question, Reply.Status.UNKNOWN, NO_BODY)
+            : replyOf(question, Reply.Status.INSPECTED, stored));
   }
 
-  void reply(int transaction, Reply reply) {
-    window.setReply(transaction, reply);
-  }
-
-  boolean hasWaiting() {
-    return !waiting.isEmpty();
-  }
-
-  /** Once every outcome is recorded and every lent object is home. */
-  void answerWaiting() {
-    if (!winners.isEmpty()) {
-      throw new IllegalStateException("a settled transaction has no outcome: " + winners.values());
-    }
-    for (Question question : waiting) {
-      boolean isInspection = question.kind == Kind.INSPECT;
-      answer(
-          question,
-          isInspection
-              ? site.timelines().inspect(question.name)
-              : site.overlay().read(question.name));
-    }
-    waiting.clear();
-  }
-
-  private void judge(Question question, byte[] record, Map<StateKey, Question> claimed) {
-    boolean isClaim = question.kind == Kind.CLAIM;
-    if (record == null && isClaim && claimed.putIfAbsent(question.name, question) == null) {
-      winners.put(question.asker.transaction, question);
-      return;
-    }
-    if (isClaim) {
-      site.counters().increment(Counter.DUPLICATE_REQUESTS);
-      outbox.duplicate(question.asker.transaction);
-    }
-    if (record == null && claimed.containsKey(question.name)) {
-      waiting.add(question);
+  private void answer(Question question, Reply reply) {
+    int origin = order.originOf(question.transaction);
+    if (reply.body().length <= SMALL_REPLY_BYTES
+        || order.isExemptFromBudgets(question.transaction)
+        || (budget.hasMemory() && budget.canSendTo(origin))) {
+      budget.send(origin, reply.body().length);
+      Piece.sendAnswer(mail, order, question.transaction, reply);
+      answered.add(question.transaction);
     } else {
-      answer(question, record);
+      unreached.add(question.transaction);
     }
   }
 
-  private void answer(Question question, byte[] stored) {
-    outbox.reply(question.asker.origin, question.asker.transaction, replyTo(question, stored));
-  }
-
-  private Reply replyTo(Question question, byte[] stored) {
-    int transaction = question.asker.transaction;
-    if (stored == null) {
-      return window.replyOf(transaction, Status.UNKNOWN, NO_BODY);
-    }
-    if (question.kind == Kind.INSPECT) {
-      return window.replyOf(transaction, Status.INSPECTED, stored);
-    }
-    RequestRecord record = RequestRecord.decode(stored);
-    boolean isMisuse = question.kind == Kind.CLAIM && record.fingerprint() != question.fingerprint;
-    return isMisuse ? window.replyOf(transaction, Status.CONFLICT, NO_BODY) : record.reply();
-  }
-
-  private static long fingerprintOf(byte[] call) {
-    return Fingerprint.of(0, CallBytes.identity(call));
+  private Reply replyOf(Question question, Reply.Status status, byte[] body) {
+    return new Reply(
+        status, batch.firstPosition() + question.transaction, batch.timeMillis(), body);
   }
 }

@@ -1,48 +1,51 @@
 package baton.engine.schedule;
 
+import baton.engine.batch.Batch;
+import baton.engine.batch.Reply;
+import baton.engine.schedule.plan.Order;
 import baton.steps.Outcome;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import baton.steps.bytes.ByteReader;
 
-/** What the scheduler needs to know about how a visit ended. */
+/** Sends each outcome to its origin and its ledger, and adds up their digest. */
 final class Outcomes {
-  static final Outcome CONDEMNED =
-      new Outcome.Aborted(
-          "{\"type\":\"baton.LimitExceeded\",\"message\":\"aborted by an operator\"}"
-              .getBytes(StandardCharsets.UTF_8));
+  private final Mail mail;
+  private final Order order;
+  private final Batch batch;
+  private long digest;
 
-  private Outcomes() {}
-
-  /** Whether the other workers would do just as they did before. */
-  static boolean saysTheSame(Outcome before, Outcome now) {
-    return switch (now) {
-      case Outcome.Call call ->
-          before instanceof Outcome.Call old
-              && old.type().number() == call.type().number()
-              && old.key().equals(call.key())
-              && Arrays.equals(old.message(), call.message());
-      case Outcome.Return answer ->
-          before instanceof Outcome.Return old && Arrays.equals(old.message(), answer.message());
-      default -> before != null && before.getClass() == now.getClass();
-    };
+  Outcomes(Mail mail, Order order, Batch batch) {
+    this.mail = mail;
+    this.order = order;
+    this.batch = batch;
   }
 
-  /** The input of the next visit, or null if the chain ends here. */
-  static Visit.Input nextInput(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Call call -> new Visit.Call(call.type(), call.key(), call.message());
-      case Outcome.Return answer -> new Visit.Return(answer.message());
-      default -> null;
-    };
+  /** Only for one that has committed or aborted. */
+  static byte[] bodyOf(Outcome outcome) {
+    return outcome instanceof Outcome.Committed committed
+        ? committed.resultJson()
+        : ((Outcome.Aborted) outcome).errorJson();
   }
 
-  static int sizeBytes(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Call call -> call.message().length;
-      case Outcome.Return answer -> answer.message().length;
-      case Outcome.Committed committed -> committed.resultJson().length;
-      case Outcome.Aborted aborted -> aborted.errorJson().length;
-      case Outcome.Stranded _ -> 0;
-    };
+  static long digestOf(long position, Outcome outcome) {
+    return Fingerprint.of(
+        position << 1 | (outcome instanceof Outcome.Committed ? 1 : 0), bodyOf(outcome));
+  }
+
+  static Reply readReply(ByteReader in, Batch batch, int transaction) {
+    Reply.Status status = in.readBoolean() ? Reply.Status.COMMITTED : Reply.Status.ABORTED;
+    return new Reply(
+        status, batch.firstPosition() + transaction, batch.timeMillis(), in.readBytes());
+  }
+
+  void send(int transaction, int ledger, Outcome outcome) {
+    boolean hasCommitted = outcome instanceof Outcome.Committed;
+    byte[] body = bodyOf(outcome);
+    Piece.sendResult(mail, order, transaction, hasCommitted, body);
+    Ledger.sendOutcome(mail, ledger, transaction, hasCommitted, body);
+    digest += digestOf(batch.firstPosition() + transaction, outcome);
+  }
+
+  long digest() {
+    return digest;
   }
 }

@@ -1,160 +1,223 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
-import baton.engine.batch.Piece;
-import baton.engine.batch.Reply;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.Request;
 import baton.engine.grid.Delivery;
 import baton.engine.grid.Exchange;
 import baton.engine.grid.Grid;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.RunAhead;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.rehearsal.Fetches;
+import baton.engine.schedule.rehearsal.Rehearser;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
 import baton.engine.state.Store;
+import baton.steps.EntityType;
 import baton.steps.Program;
-import baton.steps.Runner;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * One worker's part in running batches, for one generation. It has no way to survive a lost packet
- * or a lost worker: a new generation makes a new scheduler, and replays.
+ * or a lost worker: a new generation makes a new scheduler, and replays the batches that count.
  */
 public final class Scheduler {
-  public interface Effects {
+  public interface Effects extends Rehearser.Background {
     /** Never to this worker. The packet must arrive exactly once, in any order. */
     void send(int worker, byte[] packet);
 
-    /** The batch is probably within three rounds of its end: a good moment to seal the next. */
+    /** Decides only how much of a batch is run, and never a result. */
+    long monotonicNanos();
+
+    /** The batch is within a few rounds of its end: a good moment to open the next. */
     default void closing() {}
 
     default void roundEnded() {}
 
-    /** How slow this worker is, in any unit that all share. Empty if it should host no more. */
-    default OptionalLong sluggishness() {
-      return OptionalLong.empty();
+    /** Whether this worker holds so many changes that batches should wait for a snapshot. */
+    default boolean needsSnapshot() {
+      return false;
     }
 
-    default void hostsLargeHuddle() {}
-
-    /**
-     * Offers work to one other thread, which alone uses the spare runner, and may never come to it.
-     */
-    default <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
-      return Errand.unshared(work);
+    /** Where a line goes for each step of a batch, if anywhere. */
+    default Optional<Consumer<String>> trace() {
+      return Optional.empty();
     }
 
     /** May call {@link #begin} and {@link #cut}. */
     void settled(Settlement settlement);
   }
 
-  private static final int PREFIXES_WITHOUT_COPIES = 64;
-  private static final int ROUNDS_TO_SETTLE = 2;
-
   private final Tuning tuning;
+  private final Program program;
   private final Effects effects;
+  private final Consumer<String> trace;
   private final SchedulerCounters counters = new SchedulerCounters();
-  private final Exchange exchange;
-  private final PolicyChooser chooser;
-  private final PrefixSizer sizer;
-  private final Horizon horizon;
-  private final Finale finale = new Finale();
-  private final Worksite site;
-  private int prefixesUntilCopies;
-  private boolean isAdvancing;
+  private final Workspace space;
+  private final Fetches fetches;
+  private final Map<Rehearser.Lane, Rehearser> rehearsers = new EnumMap<>(Rehearser.Lane.class);
+  private final Backlog backlog;
+  private final ReservationTurns turns = new ReservationTurns();
+  private final BatchRun.Surroundings surroundings = new Surroundings();
 
-  // The running batch. The prefix is null between batches.
-  private Prefix prefix;
-  private Window window;
-  private long digest;
-  private int roundCount;
-  private long work;
-  private int fittingCount;
-  private boolean isClosing;
+  /** Null until it serves. */
+  private PieceLimit pieceLimit;
+
+  /** The running batch or else the last, with the position at which the next begins. */
+  private Batch batch;
+
+  private long nextPosition;
+
+  // At most one is set.
+  private BatchRun run;
+  private Replay replay;
+
+  private long countedCalls;
+  private boolean isAdvancing;
 
   public Scheduler(
       Tuning tuning, Program program, Placement placement, int self, Store store, Effects effects) {
     this.tuning = tuning;
+    this.program = program;
     this.effects = effects;
+    trace = effects.trace().orElse(null);
     Grid grid = Grid.of(placement.workerCount(), tuning.mostWorkersWithoutHubs);
-    exchange = new Exchange(grid, self, this::send, reports -> prefix.drawPlan(reports));
-    chooser = new PolicyChooser(tuning.policies, tuning.tellingCount, placement.workerCount());
-    sizer = new PrefixSizer(tuning.prefixCount, tuning.tellingCount, placement.workerCount());
-    horizon = new Horizon(tuning.tellingCount / 4);
-    site = Worksite.of(program, self, placement, new Overlay(store), tuning, effects, counters);
+    Exchange exchange = new Exchange(grid, self, this::send, reports -> run.summarise(reports));
+    Mail mail = new Mail(self, placement, exchange);
+    Overlay overlay = new Overlay(store);
+    StepExecutor executor = new StepExecutor(program, self);
+    RunAhead runAhead = new RunAhead(program.entityTypes().size());
+    OwnedObjects owned = new OwnedObjects(overlay, executor, runAhead, tuning.cacheBytes);
+    KeptCopies kept = new KeptCopies(tuning.keptBytes);
+    space =
+        new Workspace(
+            mail,
+            exchange,
+            overlay,
+            executor,
+            owned,
+            kept,
+            runAhead,
+            new ByteWriter(),
+            counters,
+            trace != null);
+    fetches =
+        new Fetches(
+            self,
+            placement,
+            exchange,
+            executor,
+            owned,
+            slot -> {
+              // It leaves with the first round of the next batch.
+              KeptCopies.sendRevocation(mail, slot);
+              counters.increment(Counter.KEPT_COPIES_REVOKED);
+            });
+    for (Rehearser.Lane lane : Rehearser.Lane.values()) {
+      rehearsers.put(
+          lane, new Rehearser(lane, program, fetches, this::runInBackground, tuning.budgetBytes));
+    }
+    backlog =
+        new Backlog(
+            tuning,
+            program,
+            counters,
+            rehearsers.get(Rehearser.Lane.PLAIN),
+            rehearsers.get(Rehearser.Lane.RESERVING));
   }
 
   /**
-   * Every worker begins the same batch, with whichever of its pieces it holds. With one worker, the
-   * batch has settled by the time this returns.
+   * Runs logged batches again, as one. Every worker must be given the same batches, and between
+   * them all their parts.
    */
-  public void begin(Batch batch, List<Piece> pieces) {
+  public void replay(List<Batch> batches, long endPosition, List<BatchPart> parts) {
     requireBetweenBatches();
-    int count = Math.toIntExact(batch.endPosition() - batch.firstPosition());
-    digest = 0;
-    roundCount = 0;
-    work = 0;
-    isClosing = false;
-    window = new Window(batch, pieces, new ByTransaction<>(count), batch.firstPosition(), 0);
-    fittingCount = count;
-    startPrefix(batch.firstPosition(), sizer.nextCount(count));
+    replay = new Replay(space, batches, endPosition);
+    replay.start(parts);
+    advance();
+  }
+
+  /**
+   * Ends the replay.
+   *
+   * @param first the position, the least time, the seed and the limits of what follows
+   */
+  public void serve(Batch first, int mostPieceSize) {
+    requireBetweenBatches();
+    batch = first;
+    nextPosition = first.firstPosition();
+    pieceLimit = new PieceLimit(tuning.firstPieceSize, mostPieceSize);
+  }
+
+  /** Whether requests that were struck are waiting for a batch. */
+  public boolean needsBatch() {
+    return backlog.needsBatch(turns.areFree());
+  }
+
+  /**
+   * Every worker must begin each batch, with the same time. With one worker, the batch has settled
+   * by the time this returns.
+   *
+   * @param takeFresh gives up to that many requests that this scheduler does not have yet
+   */
+  public void begin(long timeMillis, IntFunction<List<Request>> takeFresh) {
+    requireBetweenBatches();
+    batch =
+        batch.movedTo(
+            nextPosition,
+            turns.isClockHeld() ? batch.timeMillis() : Math.max(batch.timeMillis(), timeMillis));
+    run =
+        new BatchRun(
+            surroundings, space, tuning, batch, backlog.nextPiece(pieceLimit.count(), takeFresh));
+    run.start();
     advance();
   }
 
   /** The packet may be for a batch that has not begun here yet. */
-  public void receive(int fromWorker, byte[] packet) {
-    exchange.receive(packet);
+  public void receive(byte[] packet) {
+    space.exchange().receive(packet);
     advance();
   }
 
   /** Between batches: all that changed here since the last cut. Another thread may read it. */
   public List<Change> cut() {
     requireBetweenBatches();
-    site.timelines().flushAndEvictIdle();
-    return site.overlay().cut();
+    space.owned().flushAndEvictIdle();
+    return space.overlay().cut();
   }
 
   /** The store now has the oldest cut that it lacked, so memory can let go of it. */
   public void stored() {
-    site.overlay().dropOldestCut();
+    space.overlay().dropOldestCut();
   }
 
   /** Roughly the size of the next cut, leaving out busy entities that are held decoded. */
   public long uncutBytes() {
-    return site.overlay().uncutBytes();
+    return space.overlay().uncutBytes();
   }
 
-  /** Frees what the running batch has parked. The scheduler cannot be used afterwards. */
+  /** Frees what unfinished transactions have parked. The scheduler cannot be used afterwards. */
   public void discard() {
-    if (prefix != null) {
-      prefix.discard();
-      prefix = null;
+    if (run != null) {
+      run.discard();
     }
-  }
-
-  /** What it has learnt about the traffic, for the next generation. */
-  public byte[] lessons() {
-    ByteWriter out = new ByteWriter().writeBytes(chooser.lessons());
-    horizon.writeTo(out);
-    out.writeUnsigned(sizer.lesson());
-    out.writeBytes(site.timelines().changedTypes().toByteArray());
-    return out.writeSigned(finale.expectedRound()).toByteArray();
-  }
-
-  /** Before the first batch, and with the same lessons, or none, on every worker. */
-  public void resume(byte[] lessons) {
-    ByteReader in = new ByteReader(lessons);
-    if (in.hasMore()) {
-      chooser.resume(in.readBytes());
-      horizon.readFrom(in);
-      sizer.resume(in.readBelow(Integer.MAX_VALUE));
-      site.timelines().changedTypes().or(BitSet.valueOf(in.readBytes()));
-      finale.expect((int) in.readSigned());
-    }
+    rehearsers.values().forEach(Rehearser::discard);
+    run = null;
+    replay = null;
   }
 
   public SchedulerCounters counters() {
@@ -166,101 +229,58 @@ public final class Scheduler {
       return; // The effects called back, and the loop below will carry on.
     }
     isAdvancing = true;
-    while (prefix != null && advanceOnce()) {}
+    while (advanceOnce()) {}
     isAdvancing = false;
   }
 
   private boolean advanceOnce() {
-    if (exchange.pollAtOnce() instanceof ByteReader sprint) {
-      prefix.sprint(sprint);
+    if (space.exchange().pollAtOnce() instanceof ByteReader message) {
+      fetches.receive(
+          message, run != null, (lane, id, copies) -> rehearsers.get(lane).receive(id, copies));
       return true;
     }
-    if (exchange.poll() instanceof Delivery delivery) {
-      roundCount++;
-      counters.increment(Counter.ROUNDS);
-      effects.roundEnded();
-      react(prefix.advance(delivery));
-      return true;
+    Delivery delivery = run == null && replay == null ? null : space.exchange().poll();
+    if (delivery == null) {
+      return false;
     }
-    return false;
+    counters.increment(Counter.ROUNDS);
+    effects.roundEnded();
+    if (replay != null) {
+      if (replay.advance(delivery) instanceof Settlement settlement) {
+        replay = null;
+        settle(settlement);
+      }
+    } else if (run.advance(delivery)) {
+      Settlement settlement = run.commit(backlog);
+      pieceLimit.adjust(run.pieceSize(), run.peakPercent());
+      run = null;
+      fetches.batchEnded();
+      settle(settlement);
+    }
+    return true;
   }
 
-  private void react(Prefix.Progress progress) {
-    switch (progress) {
-      case RUNNING -> {}
-      case CLOSING -> {
-        if (window.endsBatch() && !isClosing) {
-          isClosing = true;
-          effects.closing();
-        }
-      }
-      case SPOILED -> {
-        counters.increment(Counter.SPOILED_PREFIXES);
-        horizon.failed();
-        prefixesUntilCopies = PREFIXES_WITHOUT_COPIES;
-        startPrefix(window.firstPosition(), window.count());
-      }
-      case OVERFULL -> {
-        counters.increment(Counter.OVERFULL_PREFIXES);
-        sizer.overfilled(window.count());
-        fittingCount = window.count() / 2;
-        startPrefix(window.firstPosition(), fittingCount);
-      }
-      case SETTLED -> settlePrefix();
-    }
-  }
-
-  private void startPrefix(long position, int mostTransactions) {
-    window = window.startingAt(position, mostTransactions);
-    window = window.startingAt(position, chooser.pick(window.count()));
-    Approach approach =
-        new Approach(
-            chooser.choice(window.count()),
-            horizon.newGuess(window.count()),
-            finale.expectedRound(),
-            prefixesUntilCopies == 0);
-    prefix = new Prefix(site, window, exchange, tuning, approach);
-    prefix.start();
-  }
-
-  private void settlePrefix() {
-    finale.learn(prefix.lastBusyRound());
-    // Whether an early offer saved one is luck, and no merit of the policy or the guess.
-    int rounds = prefix.lastBusyRound() + ROUNDS_TO_SETTLE;
-    chooser.learn(window.count(), rounds, prefix.labour().total(), prefix.guess().hasHuddled());
-    counters.add(Counter.CRITICAL_PATH_WORK, prefix.labour().total());
-    prefixesUntilCopies = Math.max(0, prefixesUntilCopies - 1);
-    sizer.learn(
-        window.count(), prefix.wasTiedByChance(), prefix.labour(), rounds * chooser.workPerRound());
-    if (!prefix.beganWithRepair()) { // That comes to objects in other rounds than a guess does.
-      horizon.learn(prefix.guess(), window.count(), rounds);
-    }
-    counters.add(Counter.SHORT_GUESSES, prefix.guess().wasCutShort() ? 1 : 0);
-    counters.add(Counter.SHORTCUTS, prefix.guess().tookShortcut() ? 1 : 0);
-    site.wanderers().prefixSettled();
-    site.replicas().prefixSettled();
-    digest += prefix.digest();
-    work += prefix.labour().total();
-    if (!window.endsBatch()) {
-      int remainingCount = (int) (window.batch().endPosition() - window.endPosition());
-      startPrefix(window.endPosition(), Math.min(fittingCount, sizer.nextCount(remainingCount)));
-      return;
-    }
-    List<List<Reply>> replies = window.pieces().stream().map(this::repliesTo).toList();
-    Settlement.Effort effort = new Settlement.Effort(work, chooser.favoursRepair());
-    Settlement settlement = new Settlement(window.batch(), replies, digest, roundCount, effort);
-    prefix = null;
-    window = null;
+  private void settle(Settlement settlement) {
+    nextPosition = settlement.endPosition();
     counters.increment(Counter.BATCHES);
+    counters.add(Counter.ENTITY_CALLS, space.executor().callCount() - countedCalls);
+    countedCalls = space.executor().callCount();
     effects.settled(settlement);
   }
 
-  /** {@link List#of} refuses nulls, so a missing reply stops the worker here. */
-  private List<Reply> repliesTo(Piece piece) {
-    int from = (int) (piece.firstPosition() - window.batch().firstPosition());
-    Reply[] replies = new Reply[piece.submissions().size()];
-    Arrays.setAll(replies, index -> window.batchReplies().get(from + index));
-    return List.of(replies);
+  /**
+   * A rehearsal may then have fetched something from this very worker, which no packet announces.
+   */
+  private void runInBackground(Rehearser.Lane lane, Supplier<Runnable> work) {
+    effects.run(
+        lane,
+        () -> {
+          Runnable done = work.get();
+          return () -> {
+            done.run();
+            advance();
+          };
+        });
   }
 
   private void send(int worker, byte[] packet) {
@@ -270,8 +290,60 @@ public final class Scheduler {
   }
 
   private void requireBetweenBatches() {
-    if (prefix != null) {
+    if (run != null || replay != null) {
       throw new IllegalStateException("a batch is running");
+    }
+  }
+
+  private final class Surroundings implements BatchRun.Surroundings {
+    @Override
+    public void ordered(List<PieceHeader> headers) {
+      ReservationTurns.Change change = turns.follow(headers);
+      if (change == ReservationTurns.Change.RELEASED) {
+        fetches.releaseAll();
+        backlog.reservationsReleased();
+      } else if (change == ReservationTurns.Change.GRANTED
+          && turns.areHeldBy(space.mail().self())) {
+        backlog.rehearseOverdue(batch);
+      }
+    }
+
+    @Override
+    public boolean isReserved(Slot slot) {
+      return fetches.isReserved(slot);
+    }
+
+    @Override
+    public byte[] inspect(StateKey name) {
+      for (EntityType type : program.entityTypes()) {
+        if (type.name().equals(name.typeName())) {
+          byte[] stored = space.owned().readBeforeBatch(type, name.key());
+          return stored == Slot.ABSENT ? null : stored;
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void closing() {
+      effects.closing();
+    }
+
+    @Override
+    public boolean needsSnapshot() {
+      return effects.needsSnapshot();
+    }
+
+    @Override
+    public long nanos() {
+      return effects.monotonicNanos();
+    }
+
+    @Override
+    public void trace(Supplier<String> line) {
+      if (trace != null) {
+        trace.accept(line.get());
+      }
     }
   }
 }

@@ -1,21 +1,39 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
 import baton.engine.batch.Reply;
+import baton.engine.batch.Request;
 import java.util.List;
 
 /**
- * A batch that has run to its end.
+ * A batch that has run to its end, as one worker sees it. Nothing of it may be released until its
+ * manifest counts.
  *
- * @param replies one list for each of this worker's pieces
- * @param digest of every first reply; the same on all workers and under any placement, and the
- *     wrapping sum of the digests of the batches that were joined into this one
+ * @param answers for some of this worker's requests, from this batch or an earlier one
+ * @param returned fresh requests for which there was no room, to be queued again
+ * @param logPart this worker's {@link BatchPart}, which may be empty
+ * @param totals the same on every worker
  */
 public record Settlement(
-    Batch batch, List<List<Reply>> replies, long digest, int rounds, Effort effort) {
+    Batch batch,
+    long endPosition,
+    List<Answer> answers,
+    List<Request> returned,
+    byte[] logPart,
+    Totals totals) {
+  /** The reply is null if the request cannot run on this cluster. */
+  public record Answer(Request request, Reply reply) {}
+
   /**
-   * @param work of the busiest worker, added up round by round
-   * @param favoursRepair whether this traffic is usually run without huddles
+   * @param digest of every outcome; a replay arrives at the same, under any placement
+   * @param memoryBytes roughly what the batch took on all workers together
+   * @param needsSnapshot whether any worker holds so many changes that no batch should follow yet
    */
-  public record Effort(long work, boolean favoursRepair) {}
+  public record Totals(long digest, int rounds, long memoryBytes, boolean needsSnapshot) {}
+
+  static Settlement ofReplay(Batch last, long endPosition, long digest, int rounds) {
+    return new Settlement(
+        last, endPosition, List.of(), List.of(), new byte[0], new Totals(digest, rounds, 0, false));
+  }
 }

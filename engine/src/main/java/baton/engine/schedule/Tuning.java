@@ -2,52 +2,84 @@ package baton.engine.schedule;
 
 import baton.engine.grid.Grid;
 import baton.engine.settings.Agreed;
+import baton.steps.Limits;
 import baton.steps.Range;
-import java.util.List;
 
 /**
  * Settings that change the speed and never a result. Set them before making a scheduler, and then
  * leave them.
  */
 public final class Tuning {
-  /** Those to choose from, with the one to start on first. */
-  @Agreed
-  public List<Policy> policies =
-      List.of(Policy.HUDDLE_EARLY, Policy.REPAIR_ALONE, Policy.REPAIR_LATE, Policy.HUDDLE_FIRST);
-
-  /** After this many in one prefix, repair alone finishes it. */
-  @Agreed
-  @Range(min = 0, max = 64)
-  public int mostHuddles = 4;
-
-  /** With fewer messages than this for each worker, hops skip the rounds. */
-  @Agreed
-  @Range(min = 0, max = 1_000)
-  public int sprintsPerWorker = 2;
-
   /** With more workers than this, rounds go through one hub in each row of the grid. */
   @Agreed
   @Range(min = 1)
   public int mostWorkersWithoutHubs = Grid.MOST_WORKERS_WITHOUT_HUBS;
 
-  /**
-   * A prefix with fewer transactions teaches nothing about how to run the next. It also scales what
-   * counts as a large huddle, and the size of an errand.
-   */
+  /** Continuations hop at least this often, unless all end sooner. */
   @Agreed
-  @Range(min = 2, max = 1 << 20)
-  public int tellingCount = 256;
+  @Range(min = 1, max = 10_000)
+  public int leastHops = 3;
 
-  /** The most transactions to run at once. */
   @Agreed
-  @Range(min = 1, max = 1 << 24)
-  public int prefixCount = 1 << 22;
+  @Range(min = 1, max = 10_000)
+  public int mostHops = 32;
 
-  /** A prefix that holds more than this on one worker starts again at half the size. */
-  @Range(min = 1 << 10, max = 1L << 40)
-  public long prefixBytes = 1L << 30;
+  /** Hopping goes on while this share of the batch is under way and has met no conflict. */
+  @Agreed
+  @Range(min = 0, max = 100)
+  public int hoppingPercent = 25;
 
-  /** The encoded size of the entities that stay decoded between batches, and of the replicas. */
+  /** How long a worker may spend on one batch's huddle, or on all its hops. One hop gets half. */
+  @Range(min = 1, max = 600_000)
+  public int budgetMillis = 150;
+
+  /** The memory for one batch's hops on a worker. Its huddle, and rehearsals, get as much again. */
+  @Range(min = 1 << 10, max = Range.HEAP)
+  public long budgetBytes = 128 << 20;
+
+  /** A request that needs more loop turns than this is rehearsed outside the batches. */
+  @Range(min = 1)
+  public long budgetTurns = 200_000;
+
+  /** Likewise for calls between entities. */
+  @Range(min = 1)
+  public int budgetCalls = 4_096;
+
+  /** Likewise for the bytes that it allocates. */
+  @Range(min = 1)
+  public long budgetAllocatedBytes = 2 << 20;
+
+  /** The loop turns that a host may spend in one batch on requests whose rehearsal went stale. */
+  @Range(min = 1)
+  public long mostRepeatedTurns = 50_000_000;
+
+  /** After this many misses a request is rehearsed, to find the rest of its keys. */
+  @Range(min = 1, max = 1_000)
+  public int missesBeforeRehearsal = 2;
+
+  /** After this many strikes a request is overdue, and has its objects reserved. */
+  @Range(min = 1, max = 1_000)
+  public int strikesBeforeOverdue = 6;
+
+  /** A worker's first piece in a generation. Cold code is slow, so it starts small. */
+  @Range(min = 1)
+  public int firstPieceSize = 256;
+
+  /** The encoded size of its own entities that a worker keeps decoded between batches. */
   @Range(min = 0, max = Range.HEAP)
   public long cacheBytes = 32 << 20;
+
+  /** Likewise for the copies that it keeps of other workers' entities. Zero keeps none. */
+  @Range(min = 0, max = Range.HEAP)
+  public long keptBytes = 32 << 20;
+
+  /** What a request may use when it has not been rehearsed. */
+  Limits budgetWithin(Limits limits) {
+    return new Limits(
+        Math.min(limits.calls(), budgetCalls),
+        limits.depth(),
+        Math.min(limits.loopTurns(), budgetTurns),
+        Math.min(limits.allocatedBytes(), budgetAllocatedBytes),
+        limits.valueBytes());
+  }
 }

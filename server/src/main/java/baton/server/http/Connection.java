@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
       Executor parsers,
       HttpLimits limits) {}
 
+  private static final AtomicLong NUMBERS = new AtomicLong();
+
+  private final long number = NUMBERS.incrementAndGet();
   private final Shared shared;
   private final Channel channel;
   private final MeteredTls tls;
@@ -132,7 +136,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
     if (part instanceof HttpRequest head && takesRequests) {
       arriving =
           new Exchange(
-              head, context.executor(), shared.parsers(), shared.budget(), this::responded);
+              head, number, context.executor(), shared.parsers(), shared.budget(), this::responded);
       unanswered.add(arriving);
       awaitRestOfRequest();
     }

@@ -6,19 +6,17 @@ import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
-import baton.engine.schedule.Errand;
+import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
-import baton.steps.Runner;
 import baton.steps.RunnerThread;
 import java.security.SecureRandom;
+import java.util.EnumMap;
 import java.util.Locale;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +24,12 @@ import org.slf4j.LoggerFactory;
 final class ProcessEffects implements Effects {
   private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
 
-  private static final int MOST_WAITING_ERRANDS = 16;
-
   private final Engine engine;
   private final BiConsumer<String, byte[]> sender;
   private final SecureRandom random = new SecureRandom();
   private final RecentEvents events = new RecentEvents();
   private final Executor jobs;
-  private final Executor assistant = newAssistant();
+  private final Map<Rehearser.Lane, Executor> lanes = new EnumMap<>(Rehearser.Lane.class);
   private final Releases releases;
 
   ProcessEffects(Engine engine, BiConsumer<String, byte[]> sender, Releases releases) {
@@ -49,21 +45,6 @@ final class ProcessEffects implements Effects {
                 .factory());
   }
 
-  private static Executor newAssistant() {
-    return new ThreadPoolExecutor(
-        1,
-        1,
-        0,
-        TimeUnit.SECONDS,
-        new ArrayBlockingQueue<>(MOST_WAITING_ERRANDS),
-        errands -> {
-          Thread thread = new RunnerThread("assistant", errands);
-          thread.setDaemon(true);
-          return thread;
-        },
-        new ThreadPoolExecutor.DiscardOldestPolicy());
-  }
-
   RecentEvents events() {
     return events;
   }
@@ -75,18 +56,31 @@ final class ProcessEffects implements Effects {
 
   @Override
   public void start(Job job) {
-    jobs.execute(
+    run(job, jobs);
+  }
+
+  /** A lane has one job at a time, and one more for each generation that has ended meanwhile. */
+  @Override
+  public void rehearse(Rehearser.Lane lane, Job job) {
+    run(
+        job,
+        lanes.computeIfAbsent(
+            lane, _ -> Executors.newSingleThreadExecutor(this::newRehearsalThread)));
+  }
+
+  private Thread newRehearsalThread(Runnable task) {
+    Thread thread = new RunnerThread("rehearsal", task);
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler((_, problem) -> engine.fail(problem));
+    return thread;
+  }
+
+  private void run(Job job, Executor threads) {
+    threads.execute(
         () -> {
           Runnable result = job.run();
           engine.post(_ -> result.run());
         });
-  }
-
-  @Override
-  public <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
-    SharedErrand<T> errand = new SharedErrand<>(work);
-    assistant.execute(() -> errand.runUnlessTaken(spare));
-    return errand;
   }
 
   @Override

@@ -14,7 +14,8 @@ public final class Sizes {
     settings.maxUnconfirmedBytes = Math.min(settings.maxUnconfirmedBytes, HEAP_BYTES / 32);
     settings.maxUncutBytes = HEAP_BYTES / 24;
     settings.maxHeldSubmissions = Math.clamp(HEAP_BYTES >> 13, 10_000, settings.maxHeldSubmissions);
-    settings.tuning.prefixBytes = HEAP_BYTES / 4;
+    settings.tuning.budgetBytes = HEAP_BYTES / 16;
+    settings.tuning.keptBytes = HEAP_BYTES / 64;
     settings.tuning.cacheBytes = HEAP_BYTES / 32;
     return settings;
   }

@@ -2,7 +2,7 @@ package baton.server.worker;
 
 import baton.engine.cluster.Status;
 import baton.engine.cluster.port.Member;
-import baton.engine.schedule.SchedulerCounters.HotKey;
+import baton.engine.schedule.metrics.SchedulerCounters.HotKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;

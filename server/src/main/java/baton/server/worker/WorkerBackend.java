@@ -66,7 +66,7 @@ final class WorkerBackend implements Backend {
     engine.post(
         worker -> {
           inInbox.addAndGet(-count);
-          worker.submit(parcel.submissions(), replies -> answer(parcel, replies));
+          worker.submit(parcel.client(), parcel.submissions(), replies -> answer(parcel, replies));
         });
     return true;
   }

@@ -52,6 +52,18 @@ final class WorkerMetrics {
     for (String name : status.gauges().keySet()) {
       gauge(name, now -> now.gauges().getOrDefault(name, 0L), registry);
     }
+    for (String workflow : status.deferralsByWorkflow().keySet()) {
+      if (registered.add("deferrals of " + workflow)) {
+        FunctionCounter.builder(
+                "baton.deferrals",
+                engine,
+                each -> each.status().deferralsByWorkflow().get(workflow))
+            .description(
+                "Times that a request of this worker was struck from a batch, and tried again")
+            .tag("workflow", workflow)
+            .register(registry);
+      }
+    }
     hottest.register(
         status.hottestKeys().stream()
             .filter(key -> key.name().length() <= MAX_LABEL_CHARS)

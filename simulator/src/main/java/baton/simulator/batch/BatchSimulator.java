@@ -1,44 +1,65 @@
 package baton.simulator.batch;
 
 import baton.engine.batch.Batch;
-import baton.engine.batch.Piece;
+import baton.engine.batch.BatchPart;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
-import baton.engine.schedule.Counter;
+import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import baton.engine.schedule.Tuning;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.Program;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
-/** Runs batches on a cluster of schedulers. Whatever is pending may happen next, by the seed. */
+/**
+ * Runs batches on a cluster of schedulers. Whatever is pending may happen next, by the seed, and
+ * that includes rehearsals, which go on from batch to batch.
+ */
 public final class BatchSimulator {
-  public record Result(List<Reply> replies, long digest, int rounds) {}
-
-  /** A batch took more rounds than it was allowed. */
-  public static final class Unsettled extends AssertionError {
-    private static final long serialVersionUID = 1;
-
-    Unsettled() {
-      super("the batch does not settle");
+  /** A batch as the log would have it. */
+  public record Logged(
+      Batch batch, long endPosition, List<BatchPart> parts, long digest, int rounds) {
+    public List<BatchPart.LoggedCall> callsInOrder() {
+      return parts.stream()
+          .flatMap(part -> part.calls().stream())
+          .sorted(Comparator.comparingLong(BatchPart.LoggedCall::position))
+          .toList();
     }
   }
 
-  /** Enough for the longest transaction that the default limits allow, many times over. */
-  private static final long MOST_ROUNDS = 2_000_000;
+  /** The reply is null if the request was refused. */
+  public record Answer(Submission submission, Reply reply) {}
+
+  public record Result(Logged logged, List<Answer> answers) {}
+
+  /** What a run may vary besides its tuning. */
+  public static final class Options {
+    /** Gets a line for each step that each worker takes, or is null. */
+    public Consumer<String> trace;
+
+    /** Time passes by this much whenever a worker looks at its clock. At zero it never runs out. */
+    public long nanosPerLook;
+
+    public int mostPieceSize = 1 << 22;
+  }
 
   private final RandomGenerator random;
+  private final Options options;
   private final Map<StateKey, byte[]> stored;
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<Runnable> pending = new ArrayList<>();
+  private int unansweredCount;
+  private int nextWorker;
 
   /** Starts from the state in {@code stored}, and applies its snapshots there. */
   public BatchSimulator(
@@ -46,11 +67,12 @@ public final class BatchSimulator {
       Placement placement,
       Tuning tuning,
       Map<StateKey, byte[]> stored,
-      RandomGenerator random) {
+      RandomGenerator random,
+      Options options) {
     this.random = random;
+    this.options = options;
     this.stored = stored;
     for (int number = 0; number < placement.workerCount(); number++) {
-      int sender = number;
       workers.add(
           new SimulatedWorker(
               tuning,
@@ -58,44 +80,80 @@ public final class BatchSimulator {
               placement,
               number,
               stored,
-              (packet, to) ->
-                  pending.add(() -> workers.get(to).scheduler.receive(sender, packet))));
+              options,
+              pending::add,
+              (packet, to) -> pending.add(() -> workers.get(to).scheduler().receive(packet))));
     }
   }
 
-  /** Deals the submissions out in pieces, and returns their replies in order. */
-  public Result run(Batch batch, List<Submission> submissions) {
-    return run(batch, submissions, MOST_ROUNDS);
+  /** Runs logged batches again, as one, and returns their digest. Only before {@link #serve}. */
+  public long replay(List<Logged> joined) {
+    List<Batch> batches = joined.stream().map(Logged::batch).toList();
+    List<List<BatchPart>> shares =
+        workers.stream().<List<BatchPart>>map(_ -> new ArrayList<>()).toList();
+    joined.forEach(
+        logged ->
+            logged.parts.forEach(part -> shares.get(random.nextInt(shares.size())).add(part)));
+    for (int number = 0; number < workers.size(); number++) {
+      Scheduler scheduler = workers.get(number).scheduler();
+      List<BatchPart> share = shares.get(number);
+      pending.add(() -> scheduler.replay(batches, joined.getLast().endPosition, share));
+    }
+    return settle().getFirst().totals().digest();
   }
 
-  /** The simulator cannot be used again after it has thrown {@link Unsettled}. */
-  public Result run(Batch batch, List<Submission> submissions, long mostRounds) {
-    List<List<Piece>> pieces = deal(batch.firstPosition(), submissions);
-    for (int number = 0; number < workers.size(); number++) {
-      SimulatedWorker worker = workers.get(number);
-      List<Piece> own = pieces.get(number);
-      pending.add(() -> worker.scheduler.begin(batch, own));
+  public void serve(Batch first) {
+    workers.forEach(worker -> worker.scheduler().serve(first, options.mostPieceSize));
+  }
+
+  public void submit(int worker, Submission submission) {
+    unansweredCount++;
+    workers.get(worker).submit(submission);
+  }
+
+  /** Deals them out to the workers in turn, which keeps them roughly in order. */
+  public void submitAll(List<? extends Submission> submissions) {
+    for (Submission submission : submissions) {
+      submit(nextWorker, submission);
+      nextWorker = (nextWorker + 1) % workers.size();
+    }
+  }
+
+  public int unansweredCount() {
+    return unansweredCount;
+  }
+
+  /** Waits until some worker needs a batch, and runs one. Something must be unanswered. */
+  public Result runBatch(long timeMillis) {
+    while (workers.stream().noneMatch(SimulatedWorker::needsBatch)) {
+      step("requests are unanswered, but nobody asks for a batch");
+    }
+    for (SimulatedWorker worker : workers) {
+      pending.add(() -> worker.begin(timeMillis));
       if (random.nextBoolean()) {
         pending.add(worker::applyOldestCut);
       }
     }
-    long lastRound = workers.getFirst().scheduler.counters().get(Counter.ROUNDS) + mostRounds;
-    while (!pending.isEmpty()) {
-      Collections.swap(pending, random.nextInt(pending.size()), pending.size() - 1);
-      pending.removeLast().run();
-      if (workers.getFirst().scheduler.counters().get(Counter.ROUNDS) > lastRound) {
-        throw new Unsettled();
-      }
+    List<Settlement> settlements = settle();
+    List<BatchPart> parts = new ArrayList<>();
+    List<Answer> answers = new ArrayList<>();
+    for (Settlement settlement : settlements) {
+      parts.add(BatchPart.decode(settlement.logPart()));
+      settlement
+          .answers()
+          .forEach(
+              answer -> answers.add(new Answer(answer.request().submission(), answer.reply())));
     }
-    return gather(batch, pieces);
-  }
-
-  public byte[] lessons() {
-    return workers.getFirst().scheduler.lessons();
-  }
-
-  public void resume(byte[] lessons) {
-    workers.forEach(worker -> worker.scheduler.resume(lessons));
+    unansweredCount -= answers.size();
+    Settlement first = settlements.getFirst();
+    return new Result(
+        new Logged(
+            first.batch(),
+            first.endPosition(),
+            parts,
+            first.totals().digest(),
+            first.totals().rounds()),
+        answers);
   }
 
   /** Cuts a snapshot, which the stores apply at some later time. */
@@ -106,51 +164,59 @@ public final class BatchSimulator {
   /** Brings the stores up to date, and returns all that they hold. */
   public Map<StateKey, byte[]> snapshot() {
     cut();
+    applyCuts();
+    return stored;
+  }
+
+  /** Brings the stores up to the last cut. */
+  public void applyCuts() {
     for (SimulatedWorker worker : workers) {
       while (worker.applyOldestCut()) {}
     }
-    return stored;
+  }
+
+  /** Ends the cluster, as a crash would. Only its counters can be used afterwards. */
+  public void discard() {
+    pending.clear();
+    workers.forEach(worker -> worker.scheduler().discard());
+    while (!pending.isEmpty()) {
+      pending.removeLast().run();
+    }
   }
 
   public LongSummaryStatistics acrossWorkers(Counter counter) {
     return workers.stream()
-        .mapToLong(worker -> worker.scheduler.counters().get(counter))
+        .mapToLong(worker -> worker.scheduler().counters().get(counter))
         .summaryStatistics();
   }
 
-  public long countAt(int worker, Counter counter) {
-    return workers.get(worker).scheduler.counters().get(counter);
+  public List<SchedulerCounters> counters() {
+    return workers.stream().map(worker -> worker.scheduler().counters()).toList();
   }
 
-  private List<List<Piece>> deal(long firstPosition, List<Submission> submissions) {
-    List<List<Piece>> pieces =
-        IntStream.range(0, workers.size()).<List<Piece>>mapToObj(_ -> new ArrayList<>()).toList();
-    int longestPiece = Math.ceilDiv(2 * submissions.size(), workers.size());
-    int worker = random.nextInt(workers.size());
-    for (int from = 0, to; from < submissions.size(); from = to) {
-      to = Math.min(submissions.size(), from + 1 + random.nextInt(longestPiece));
-      pieces.get(worker).add(new Piece(firstPosition + from, submissions.subList(from, to)));
-      worker = (worker + 1) % workers.size();
+  private List<Settlement> settle() {
+    for (SimulatedWorker worker : workers) {
+      while (!worker.hasSettled()) {
+        step("a batch does not settle");
+      }
     }
-    return pieces;
-  }
-
-  private Result gather(Batch batch, List<List<Piece>> pieces) {
-    Reply[] replies = new Reply[(int) (batch.endPosition() - batch.firstPosition())];
     List<Settlement> settlements = workers.stream().map(SimulatedWorker::takeSettlement).toList();
     Settlement first = settlements.getFirst();
-    for (int number = 0; number < workers.size(); number++) {
-      Settlement settlement = settlements.get(number);
-      if (settlement.digest() != first.digest() || settlement.rounds() != first.rounds()) {
-        throw new AssertionError("workers 0 and " + number + " settled differently");
-      }
-      for (int i = 0; i < settlement.replies().size(); i++) {
-        int at = (int) (pieces.get(number).get(i).firstPosition() - batch.firstPosition());
-        for (Reply reply : settlement.replies().get(i)) {
-          replies[at++] = reply;
-        }
+    for (Settlement other : settlements) {
+      if (!other.totals().equals(first.totals())
+          || !other.batch().equals(first.batch())
+          || other.endPosition() != first.endPosition()) {
+        throw new AssertionError("two workers settled differently");
       }
     }
-    return new Result(Arrays.asList(replies), first.digest(), first.rounds());
+    return settlements;
+  }
+
+  private void step(String ifNothingIsPending) {
+    if (pending.isEmpty()) {
+      throw new AssertionError(ifNothingIsPending);
+    }
+    Collections.swap(pending, random.nextInt(pending.size()), pending.size() - 1);
+    pending.removeLast().run();
   }
 }

@@ -1,32 +1,40 @@
 package baton.simulator.batch;
 
-import baton.engine.schedule.Counter;
-import baton.engine.schedule.Errand;
+import baton.engine.batch.Request;
+import baton.engine.batch.Submission;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import baton.engine.schedule.Tuning;
+import baton.engine.schedule.rehearsal.Rehearser;
 import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.Program;
-import baton.steps.Runner;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** A scheduler, and the snapshots that it has cut but its store has not yet applied. */
+/** A scheduler, its queue, and the snapshots that it has cut but its store has not yet applied. */
 final class SimulatedWorker implements Scheduler.Effects {
-  final Scheduler scheduler;
+  private record Queued(Submission submission) implements Request {}
+
+  private final Scheduler scheduler;
   private final int number;
   private final Placement placement;
   private final Map<StateKey, byte[]> stored;
+  private final BatchSimulator.Options options;
+  private final Consumer<Runnable> later;
   private final ObjIntConsumer<byte[]> network;
+  private final Deque<Request> queue = new ArrayDeque<>();
   private final Deque<List<Change>> unappliedCuts = new ArrayDeque<>();
   private Settlement settlement;
+  private long nanos;
 
   /** All workers share {@code stored}, and each may use only the keys that it owns. */
   SimulatedWorker(
@@ -35,13 +43,35 @@ final class SimulatedWorker implements Scheduler.Effects {
       Placement placement,
       int number,
       Map<StateKey, byte[]> stored,
+      BatchSimulator.Options options,
+      Consumer<Runnable> later,
       ObjIntConsumer<byte[]> network) {
     this.number = number;
     this.placement = placement;
     this.stored = stored;
+    this.options = options;
+    this.later = later;
     this.network = network;
     scheduler =
         new Scheduler(tuning, program, placement, number, key -> stored.get(own(key)), this);
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  void submit(Submission submission) {
+    queue.add(new Queued(submission));
+  }
+
+  boolean needsBatch() {
+    return !queue.isEmpty() || scheduler.needsBatch();
+  }
+
+  void begin(long timeMillis) {
+    scheduler.begin(
+        timeMillis,
+        most -> Stream.generate(queue::remove).limit(Math.min(most, queue.size())).toList());
   }
 
   @Override
@@ -49,32 +79,34 @@ final class SimulatedWorker implements Scheduler.Effects {
     network.accept(packet, worker);
   }
 
-  /** Changes with every round, so that large huddles move about. Some workers do not bid. */
   @Override
-  public OptionalLong sluggishness() {
-    long bid = (31 * number + 17 * scheduler.counters().get(Counter.ROUNDS)) % 23;
-    return bid % 4 == 0 ? OptionalLong.empty() : OptionalLong.of(bid);
-  }
-
-  /** Half of the workers have their errands done at once, and the rest as late as can be. */
-  @Override
-  public <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
-    if (number % 2 == 1) {
-      return Errand.unshared(work);
-    }
-    T result = work.apply(spare);
-    return _ -> result;
+  public long monotonicNanos() {
+    nanos += options.nanosPerLook;
+    return nanos;
   }
 
   @Override
-  public void settled(Settlement settlement) {
-    this.settlement = settlement;
+  public void run(Rehearser.Lane lane, Supplier<Runnable> work) {
+    later.accept(() -> later.accept(work.get()));
+  }
+
+  @Override
+  public Optional<Consumer<String>> trace() {
+    return Optional.ofNullable(options.trace)
+        .map(out -> line -> out.accept("worker " + number + ": " + line));
+  }
+
+  @Override
+  public void settled(Settlement ended) {
+    settlement = ended;
+    ended.returned().reversed().forEach(queue::addFirst);
+  }
+
+  boolean hasSettled() {
+    return settlement != null;
   }
 
   Settlement takeSettlement() {
-    if (settlement == null) {
-      throw new AssertionError("worker " + number + " did not settle");
-    }
     Settlement taken = settlement;
     settlement = null;
     return taken;

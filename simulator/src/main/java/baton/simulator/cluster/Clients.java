@@ -43,7 +43,6 @@ final class Clients {
   private final Map<String, Reply> firstReplies = new HashMap<>();
   private final List<Question> sent = new ArrayList<>();
   private long highestAnsweredPosition = -1;
-  private long highestSeenPosition = -1;
   private int openCount;
 
   Clients(Cluster cluster, Truth truth, List<Submission.Call> calls) {
@@ -91,11 +90,6 @@ final class Clients {
         .orElse(0);
   }
 
-  /** The latest transaction whose outcome any client has learnt. */
-  long highestSeenPosition() {
-    return highestSeenPosition;
-  }
-
   private void askAfter(long micros, List<Question> questions) {
     openCount += questions.size();
     timeline.after(
@@ -128,8 +122,14 @@ final class Clients {
     SimulatedProcess process = cluster.anyMachine().process().orElse(null);
     timeline.after(process == null ? 200 * MILLI : timeline.span(TIMEOUT / 100, TIMEOUT), retry);
     if (process != null) {
-      process.post(worker -> worker.submit(submissions, replies -> answered(open, replies)));
+      process.post(
+          worker -> worker.submit(clientOf(open), submissions, replies -> answered(open, replies)));
     }
+  }
+
+  /** A few clients, so that some have several calls waiting. */
+  private static long clientOf(List<Question> questions) {
+    return questions.getFirst().requestId.hashCode() % 3;
   }
 
   private void answered(List<Question> questions, Reply[] replies) {
@@ -174,7 +174,6 @@ final class Clients {
     require(verdict.isRight().test(reply), id + " has another result than the serial run");
     Reply first = firstReplies.computeIfAbsent(id, _ -> reply);
     require(Arrays.equals(first.body(), reply.body()), "a retry of " + id + " got another reply");
-    highestSeenPosition = Math.max(highestSeenPosition, reply.position());
     if (question.submission instanceof Submission.Call) {
       require(
           reply.position() > question.mustFollowPosition,

@@ -28,7 +28,7 @@ public enum Fault {
   JOIN,
   LEAVE,
   DEPLOY,
-  CONDEMN,
+  STOP_ALL_WORKERS,
   CLOCK_JUMP,
   BUSY_THREAD,
   COLLECTOR_PAUSE;

@@ -4,6 +4,7 @@ import static baton.simulator.cluster.Timeline.SECOND;
 import static baton.simulator.cluster.Truth.require;
 
 import baton.engine.cluster.port.Settings;
+import baton.simulator.batch.RandomTuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,9 +43,9 @@ public final class FaultSimulation {
     if (extras.nextInt(4) == 0) {
       cluster.settings.harmlessPieceSize = 1 << extras.nextInt(4);
     }
-    if (seed % 4 == 0) {
-      // Such small batches then count, so policies have trials and generations hand on lessons.
-      cluster.settings.tuning.tellingCount = 2;
+    if (seed % 4 < 2) {
+      // From a generator of its own, so that it changes no seed's faults.
+      RandomTuning.tighten(cluster.settings.tuning, new SplittableRandom(~seed));
     }
     ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);

@@ -3,7 +3,6 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 
-import baton.engine.cluster.Operator;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.port.Streams;
 import java.util.List;
@@ -85,7 +84,8 @@ final class Saboteur {
       case JOIN -> (cluster.machines.size() < mostMachines ? cluster.addMachine() : victim).start();
       case LEAVE -> leave(victim);
       case DEPLOY -> deploy(victim);
-      case CONDEMN -> condemn(micros);
+      case STOP_ALL_WORKERS ->
+          cluster.machines.forEach(each -> restart(each, soonAfter(micros), 0, true));
       case CLOCK_JUMP -> victim.wallSkewMillis = timeline.random.nextLong(-3_600_000, 3_600_000);
       case BUSY_THREAD -> victim.process().ifPresent(process -> process.occupy(micros / 2));
       case COLLECTOR_PAUSE -> pauseBriefly(victim);
@@ -191,20 +191,6 @@ final class Saboteur {
                               timeline.count(
                                   refusal.isPresent() ? "deploys_refused" : "deploys_confirmed", 1);
                             })));
-  }
-
-  /**
-   * As an operator would: with the workers stopped, and on a request that nobody has an answer to.
-   */
-  private void condemn(long micros) {
-    cluster.machines.forEach(machine -> restart(machine, soonAfter(micros), 0, true));
-    long position = truth.lastTransactionPosition();
-    if (position > clients.highestSeenPosition()
-        && cluster.log.isHealthy()
-        && Operator.condemn(cluster.log.connect(() -> false, () -> {}), position).isEmpty()) {
-      timeline.count("positions_condemned", 1);
-      truth.condemn(position);
-    }
   }
 
   private void pauseBriefly(Machine machine) {

@@ -16,6 +16,7 @@ import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Pulse;
+import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -106,6 +107,12 @@ final class SimulatedProcess implements Effects {
   @Override
   public void start(Job job) {
     timeline.after(cluster.jobMicros(), () -> whenThawed(() -> run(job)));
+  }
+
+  /** A lane has one job at a time, so the order in which these run does not matter. */
+  @Override
+  public void rehearse(Rehearser.Lane lane, Job job) {
+    start(job);
   }
 
   @Override

@@ -1,10 +1,9 @@
 package baton.simulator.cluster;
 
 import baton.engine.batch.Batch;
-import baton.engine.batch.Piece;
+import baton.engine.batch.BatchPart;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
-import baton.engine.cluster.batching.Pieces;
 import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Entry;
@@ -16,7 +15,6 @@ import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Log;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,20 +33,15 @@ final class Truth {
   /** The first use of a request ID. */
   record Verdict(Facts facts, Predicate<Reply> isRight) {}
 
-  private record Transaction(String requestId, int release, Facts facts) {}
-
   private final Timeline timeline;
   private final SimulatedLog log;
   private final Workload workload;
   private final Map<String, Integer> callIndexes = new HashMap<>();
-  private final List<Transaction> transactions = new ArrayList<>();
   private final Map<String, Verdict> verdicts = new HashMap<>();
-  private final Set<Long> condemned = new HashSet<>();
   private final Set<Integer> releasesRun = new HashSet<>();
-  private Workload.Reference reference;
+  private final Workload.Reference reference;
   private long generation = -1;
   private long lastCounted = -1;
-  private boolean fenced;
   private long position;
   private long timeMillis;
   private int release = -1;
@@ -93,33 +86,19 @@ final class Truth {
     return snapshot != null && snapshot.position() == position;
   }
 
-  /** Of the last request that was the first with its ID, or -1. */
-  long lastTransactionPosition() {
-    return transactions.isEmpty() ? -1 : transactions.getLast().facts().position();
-  }
-
-  /** Runs everything again without that position. */
-  void condemn(long condemnedPosition) {
-    condemned.add(condemnedPosition);
-    reference = workload.newReference();
-    transactions.forEach(this::run);
-  }
-
   private void landed(ControlRecord record, long offset) {
     switch (record) {
       case ControlRecord.Claim claim when claim.deposes() == generation -> {
         generation = lastCounted = offset;
-        fenced = false;
       }
       case ControlRecord.Link link
-          when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
+          when link.generation() == generation && link.previous() == lastCounted -> {
         lastCounted = offset;
         link.entries().forEach(this::counted);
       }
       case ControlRecord.Link link ->
           timeline.count(
               link.generation() < generation ? "links_of_deposed_leaders" : "links_repeated", 1);
-      case ControlRecord.Condemn _ -> fenced = true;
       case ControlRecord.Claim _, ControlRecord.Knock _ -> {}
     }
   }
@@ -145,41 +124,31 @@ final class Truth {
   }
 
   private void take(Manifest manifest) {
-    require(manifest.span().firstPosition() == position, "a manifest does not follow the last");
-    require(manifest.span().timeMillis() >= timeMillis, "time went back");
-    timeMillis = manifest.span().timeMillis();
-    Batch batch =
-        new Batch(List.of(manifest.span()), manifest.endPosition(), manifest.limits(), Set.of());
-    List<Piece> pieces =
-        manifest.pieces().stream()
-            .flatMap(filing -> Pieces.decode(bytesOf(filing)).stream())
-            .sorted(Comparator.comparingLong(Piece::firstPosition))
+    Batch batch = manifest.batch();
+    require(batch.firstPosition() == position, "a manifest does not follow the last");
+    require(batch.timeMillis() >= timeMillis, "time went back");
+    timeMillis = batch.timeMillis();
+    List<BatchPart.LoggedCall> calls =
+        manifest.parts().stream()
+            .flatMap(filing -> BatchPart.decode(bytesOf(filing)).calls().stream())
+            .sorted(Comparator.comparingLong(BatchPart.LoggedCall::position))
             .toList();
-    for (Piece piece : pieces) {
-      require(piece.firstPosition() == position, "the pieces of a batch are not dense");
-      piece.submissions().forEach(submission -> take(submission, batch.factsAt(position++)));
+    for (BatchPart.LoggedCall logged : calls) {
+      require(logged.position() >= position, "two calls have one position");
+      require(logged.position() < manifest.endPosition(), "a call lies beyond its batch");
+      position = logged.position() + 1;
+      run(logged.call(), batch.factsAt(logged.position()));
     }
-    require(position == manifest.endPosition(), "the pieces do not fill their batch");
+    position = manifest.endPosition();
   }
 
-  private void take(Submission submission, Facts facts) {
-    if (submission instanceof Submission.Call call && !verdicts.containsKey(call.requestId())) {
-      byte[] sent = workload.calls().get(callIndexes.get(call.requestId())).call();
-      require(Arrays.equals(call.call(), sent), "a request is not what its client sent");
-      transactions.add(new Transaction(call.requestId(), release, facts));
-      run(transactions.getLast());
-    }
-  }
-
-  private void run(Transaction transaction) {
-    Predicate<Reply> isRight =
-        condemned.contains(transaction.facts().position())
-            ? reply -> reply.status() == Reply.Status.ABORTED
-            : reference.run(
-                callIndexes.get(transaction.requestId()),
-                transaction.release(),
-                transaction.facts());
-    verdicts.put(transaction.requestId(), new Verdict(transaction.facts(), isRight));
+  private void run(Submission.Call call, Facts facts) {
+    require(!verdicts.containsKey(call.requestId()), "a request ID has taken effect twice");
+    int index = callIndexes.get(call.requestId());
+    require(
+        Arrays.equals(call.call(), workload.calls().get(index).call()),
+        "a request is not what its client sent");
+    verdicts.put(call.requestId(), new Verdict(facts, reference.run(index, release, facts)));
   }
 
   private byte[] bytesOf(Filing filing) {

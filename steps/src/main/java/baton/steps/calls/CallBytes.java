@@ -5,9 +5,7 @@ import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The logged form of a call. It has names and no class or field numbers, so it outlives a deploy.
@@ -58,26 +56,6 @@ public final class CallBytes {
     } catch (MalformedBytes e) {
       return call; // It will abort when it runs.
     }
-  }
-
-  /** The strings among the arguments, if there are that many different ones, and else none. */
-  public static Set<String> listedStrings(byte[] call, int leastCount) {
-    Set<String> strings = new LinkedHashSet<>();
-    try {
-      ByteReader in = atArguments(call);
-      while (in.hasMore()) {
-        switch (in.readBelow(OBJECT + 1)) {
-          case INTEGER -> in.readSigned();
-          case DOUBLE -> in.readLong();
-          case DECIMAL -> in.readString();
-          case STRING -> strings.add(in.readString());
-          default -> {}
-        }
-      }
-    } catch (MalformedBytes e) {
-      return Set.of(); // It will abort when it runs.
-    }
-    return strings.size() < leastCount ? Set.of() : strings;
   }
 
   private static ByteReader atArguments(byte[] call) {

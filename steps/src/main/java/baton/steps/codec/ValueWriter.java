@@ -5,7 +5,6 @@ import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.journal.Marks;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 
 /**
  * Writes values, keeping the sharing among them, and measures them by {@link Sizes} as it goes.
@@ -39,7 +38,6 @@ public final class ValueWriter {
   private boolean entersConstants;
   private boolean isForStorage;
   private Walk walk;
-  private Consumer<Entity> referenceListener;
 
   /** Strings and objects with an identity are numbered in the order that they are first written. */
   private int nextNumber;
@@ -81,15 +79,7 @@ public final class ValueWriter {
     return this;
   }
 
-  /** From now on, tells the listener of each entity that a written value refers to. */
-  public void listen(Consumer<Entity> listener) {
-    referenceListener = listener;
-  }
-
   void writeReference(Entity entity) {
-    if (referenceListener != null) {
-      referenceListener.accept(entity);
-    }
     writeString(entity.key());
   }
 

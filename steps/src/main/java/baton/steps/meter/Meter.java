@@ -78,6 +78,14 @@ public final class Meter {
     return limits;
   }
 
+  public long turns() {
+    return (tickLimit() - ticksLeft) / TICKS_PER_TURN;
+  }
+
+  public long allocatedBytes() {
+    return byteLimit() - bytesLeft;
+  }
+
   public int depthLimit() {
     return depthLimit;
   }

@@ -19,7 +19,7 @@ final class Arrival extends Frame {
     int endpoint = execution.transaction.endpoint;
     if (!execution.program.endpoint(endpoint).isStatic()) {
       Entity target = (Entity) arguments[0];
-      if (!execution.moveTo(execution.typeOf(target), target.key())) {
+      if (!execution.moveTo(execution.typeOf(target), target.key(), false)) {
         execution.suspendWith(new Arrival(arguments));
         return null;
       }

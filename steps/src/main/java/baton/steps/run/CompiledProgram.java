@@ -9,6 +9,7 @@ import baton.steps.Program;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.StaleCall;
 import baton.steps.codec.Dictionary;
 import baton.steps.codec.KindTable;
 import baton.steps.codec.RetiredFields;
@@ -130,6 +131,16 @@ final class CompiledProgram implements Program {
   @Override
   public Catalogue catalogue() {
     return catalogue;
+  }
+
+  @Override
+  public String workflowOf(byte[] call) {
+    try {
+      Endpoint endpoint = catalogue.open(call).endpoint();
+      return endpoint.owner().getSimpleName() + "." + endpoint.method().getName();
+    } catch (StaleCall removed) {
+      return Program.super.workflowOf(call);
+    }
   }
 
   @Override

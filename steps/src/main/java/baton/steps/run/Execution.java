@@ -85,7 +85,6 @@ public final class Execution extends Context {
 
   void beginVisit(Facts facts) {
     values.beginVisit(facts);
-    references.clear();
     localInputs = 0;
     depth = 0;
     suspended = false;
@@ -102,6 +101,11 @@ public final class Execution extends Context {
   /** The calls and look-ups so far, each of which may have ended a visit. */
   public long possibleHops() {
     return (long) transaction.calls + transaction.lookups;
+  }
+
+  @Override
+  public long transactionName() {
+    return transaction.name();
   }
 
   @Override
@@ -148,7 +152,7 @@ public final class Execution extends Context {
 
   /** Starts a call into another entity. If it returns false, the caller must {@link #call}. */
   public boolean enter(CompiledEntity target) {
-    return enter(target.batonTypeNumber, target.key());
+    return enter(target.batonTypeNumber, target.key(), false);
   }
 
   public boolean enterToCreate(int typeNumber, String key) {
@@ -157,15 +161,16 @@ public final class Execution extends Context {
     }
     // A key that is too long aborts at super(key), after whatever the constructor does before that.
     // It runs in a cell that stays empty, so that the host never holds such a key whole.
-    return enter(typeNumber, key.substring(0, Math.min(key.length(), Entity.MAX_KEY_LENGTH + 1)));
+    return enter(
+        typeNumber, key.substring(0, Math.min(key.length(), Entity.MAX_KEY_LENGTH + 1)), true);
   }
 
-  private boolean enter(int typeNumber, String key) {
+  private boolean enter(int typeNumber, String key, boolean creates) {
     int limit = meter.limits().calls();
     if (++transaction.calls > limit) {
       throw meter.limitExceeded("over " + limit + " calls between entities");
     }
-    boolean isHere = moveTo(entityType(typeNumber), key);
+    boolean isHere = moveTo(entityType(typeNumber), key, creates);
     callCount += isHere ? 1 : 0;
     return isHere;
   }
@@ -175,14 +180,14 @@ public final class Execution extends Context {
     if (++transaction.lookups > limit) {
       throw meter.limitExceeded("over " + limit + " look-ups of entities");
     }
-    return moveTo(type, key);
+    return moveTo(type, key, false);
   }
 
   /** Makes that cell current if it is on this worker, and otherwise notes it as the target. */
-  boolean moveTo(EntityType type, String key) {
+  boolean moveTo(EntityType type, String key, boolean creates) {
     values.leave(sender());
     try {
-      if (arriveAt(type, key)) {
+      if (arriveAt(creates ? host.enterToCreate(type, key) : host.enter(type, key))) {
         return true;
       }
     } catch (RuntimeException | Error failure) {
@@ -195,7 +200,10 @@ public final class Execution extends Context {
 
   /** Makes that cell current if it is on this worker. */
   boolean arriveAt(EntityType type, String key) {
-    Cell entered = host.enter(type, key);
+    return arriveAt(host.enter(type, key));
+  }
+
+  private boolean arriveAt(Cell entered) {
     if (entered != null) {
       cell = entered;
       unchecked.entered(entered);

@@ -4,9 +4,6 @@ import baton.Entity;
 import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.codec.ValueWriter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** Writes the fields of frames into a message. {@link FrameReader} reads them. */
 public final class FrameWriter {
@@ -14,12 +11,8 @@ public final class FrameWriter {
   static final int REQUEST_ID = 1;
   static final int OTHER_TEXT = 2;
 
-  private static final int MOST_NAMED = 16;
-
   private final Execution execution;
   private final ByteWriter out = new ByteWriter(1024);
-  private final List<Entity> named = new ArrayList<>();
-  private final Consumer<Entity> noting = this::note;
   private ValueWriter values;
 
   FrameWriter(Execution execution) {
@@ -29,19 +22,7 @@ public final class FrameWriter {
   /** Starts a new message. */
   ByteWriter begin() {
     forgetValues();
-    named.clear();
     return out.clear();
-  }
-
-  /** The first few entities that the message refers to, perhaps more than once. */
-  List<Entity> named() {
-    return named;
-  }
-
-  private void note(Entity entity) {
-    if (named.size() < MOST_NAMED) {
-      named.add(entity);
-    }
   }
 
   /** What is written next can be read without reading what came before. */
@@ -89,7 +70,6 @@ public final class FrameWriter {
     if (entity == null) {
       out.writeUnsigned(NULL);
     } else {
-      note(entity);
       out.writeUnsigned(((CompiledEntity) entity).batonTypeNumber + 1L).writeString(entity.key());
     }
   }
@@ -97,7 +77,6 @@ public final class FrameWriter {
   public void writeObject(Object value) {
     if (values == null) {
       values = execution.values.writer(out);
-      values.listen(noting);
     }
     values.writeValue(value);
   }

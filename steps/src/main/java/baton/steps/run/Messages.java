@@ -1,12 +1,10 @@
 package baton.steps.run;
 
-import baton.Entity;
 import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import java.util.List;
 
 /**
  * The messages between visits, and the choice of which frames go in them.
@@ -60,11 +58,6 @@ final class Messages {
     }
     write(out, rest.next);
     return new Outcome.Call(execution.targetType, execution.targetKey, out.toByteArray());
-  }
-
-  /** Some of the entities that the last message refers to. */
-  List<Entity> named() {
-    return writer.named();
   }
 
   private static int siteOf(Frame top) {

@@ -1,11 +1,8 @@
 package baton.steps.run;
 
-import baton.Entity;
 import baton.steps.Cell;
 import baton.steps.Runner;
 import baton.steps.values.Originals;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The frames that one transaction has left on this worker, newest first. */
 final class ParkedFrames implements Runner.Parking {
@@ -15,26 +12,10 @@ final class ParkedFrames implements Runner.Parking {
    */
   record Segment(ReturnAddress address, Cell cell, Frame top, ReturnAddress next, Segment older) {}
 
-  private static final int MOST_REFERENCES = 16;
-
   /** Null unless an entity here has shown something. */
   Originals originals;
 
   private Segment newest;
-  private List<Entity> references = List.of();
-
-  /** Notes what a visit had in hand, since parked frames may hold it. The earliest are kept. */
-  void remember(List<Entity> inHand) {
-    if (references.isEmpty() && newest != null) {
-      references = new ArrayList<>(inHand);
-    } else if (newest != null && references.size() < MOST_REFERENCES) {
-      references.addAll(inHand);
-    }
-  }
-
-  List<Entity> references() {
-    return references;
-  }
 
   void park(ReturnAddress address, Cell cell, Frame top, ReturnAddress next) {
     newest = new Segment(address, cell, top, next, newest);
@@ -58,7 +39,6 @@ final class ParkedFrames implements Runner.Parking {
   @Override
   public void clear() {
     originals = null;
-    references = List.of();
     for (; newest != null; newest = newest.older) {
       FiberFrame.discardAll(newest.top);
     }

@@ -23,7 +23,9 @@ public final class Requests {
   }
 
   public static Instant time() {
-    return Instant.ofEpochMilli(transaction().facts.timeMillis());
+    Transaction transaction = transaction();
+    transaction.hasReadTime = true;
+    return Instant.ofEpochMilli(transaction.facts.timeMillis());
   }
 
   public static RandomGenerator random() {

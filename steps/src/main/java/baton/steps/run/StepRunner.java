@@ -2,6 +2,7 @@ package baton.steps.run;
 
 import baton.Abort;
 import baton.Entity;
+import baton.LimitExceeded;
 import baton.steps.Context;
 import baton.steps.EntityType;
 import baton.steps.Facts;
@@ -12,12 +13,12 @@ import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.calls.StateJson;
 import baton.steps.codec.Unencodable;
+import baton.steps.meter.Meter;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
 final class StepRunner implements Runner {
@@ -27,6 +28,7 @@ final class StepRunner implements Runner {
   private final Closing closing;
   private final Continuation rest = new Continuation();
   private final boolean usesFibers;
+  private long allocatedBeforeVisit;
 
   StepRunner(CompiledProgram program, Host host) {
     execution = new Execution(program, host);
@@ -50,6 +52,7 @@ final class StepRunner implements Runner {
       execution.unchecked.clear();
       execution.meter.begin(facts.limits());
       execution.meter.limitDepth(execution.program.depthLimit());
+      allocatedBeforeVisit = 0;
       rest.top = new Entry(call);
       return run((ParkedFrames) parking);
     } finally {
@@ -62,6 +65,7 @@ final class StepRunner implements Runner {
     Context outer = beginVisit(facts, ((ParkedFrames) parking).originals);
     try {
       messages.receive(facts, message, rest);
+      allocatedBeforeVisit = execution.meter.allocatedBytes();
       if (rest.top != null) {
         enterTarget();
       }
@@ -73,7 +77,7 @@ final class StepRunner implements Runner {
 
   private Context beginVisit(Facts facts, Originals originals) {
     execution.beginVisit(facts);
-    showings.beginVisit(facts.position(), execution.host, originals);
+    showings.beginVisit(execution.host, originals);
     return Context.install(execution);
   }
 
@@ -130,9 +134,7 @@ final class StepRunner implements Runner {
   /** A workflow's arguments are the only values that reach a message without having crossed. */
   private Outcome depart(ParkedFrames parking) {
     try {
-      Outcome call = messages.call(rest, parking);
-      parking.remember(execution.references);
-      return call;
+      return messages.call(rest, parking);
     } catch (Unencodable problem) {
       String reason = "an argument cannot be sent to another worker: " + problem.getMessage();
       return closing.close(Finish.aborted(execution, execution.meter.unsupported(reason)));
@@ -204,28 +206,13 @@ final class StepRunner implements Runner {
   }
 
   @Override
-  public void forEachReference(Parking parking, BiConsumer<EntityType, String> action) {
-    Stream.concat(((ParkedFrames) parking).references().stream(), execution.references.stream())
-        .distinct()
-        .forEach(entity -> action.accept(execution.typeOf(entity), entity.key()));
-  }
-
-  @Override
-  public void forEachSentReference(BiConsumer<EntityType, String> action) {
-    for (Entity entity : messages.named()) {
-      action.accept(execution.typeOf(entity), entity.key());
-    }
-  }
-
-  @Override
-  public void forEachHeldReference(Entity entity, BiConsumer<EntityType, String> action) {
-    Context outer = Context.install(execution);
-    try {
-      execution.values.forEachReference(
-          entity, held -> action.accept(execution.typeOf(held), held.key()));
-    } finally {
-      Context.install(outer);
-    }
+  public Usage usage() {
+    Meter meter = execution.meter;
+    return new Usage(
+        meter.turns(),
+        meter.allocatedBytes() - allocatedBeforeVisit,
+        meter.pending() instanceof LimitExceeded,
+        execution.transaction.hasReadTime);
   }
 
   @Override
@@ -245,14 +232,29 @@ final class StepRunner implements Runner {
 
   @Override
   public Entity decode(EntityType type, String key, byte[] state) {
+    return decode(type, key, state, null);
+  }
+
+  @Override
+  public Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
+    try {
+      return decode(type, key, state, referenceKey);
+    } catch (RuntimeException duplicateKeys) {
+      return null; // A set of entities cannot always hold several with one key.
+    }
+  }
+
+  private Entity decode(EntityType type, String key, byte[] state, String referenceKey) {
     Context outer = Context.install(execution);
     int depth = execution.depth;
     execution.depth = 0;
     try {
       Entity entity = execution.shell(type, key);
+      execution.replaceKeysOfShells(referenceKey);
       execution.values.decode(entity, state);
       return entity;
     } finally {
+      execution.replaceKeysOfShells(null);
       execution.depth = depth;
       Context.install(outer);
     }

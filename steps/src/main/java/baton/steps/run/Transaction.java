@@ -14,6 +14,9 @@ final class Transaction {
   long lookups;
   final LogBuffer log = new LogBuffer();
 
+  /** Whether this visit has asked for the time. */
+  boolean hasReadTime;
+
   /** The message that this visit came in, which starts with the encoded request ID; or null. */
   private byte[] received;
 
@@ -29,16 +32,25 @@ final class Transaction {
     calls = 0;
     log.clear();
     lookups = 0;
+    hasReadTime = false;
     draws = 0;
     random = null;
   }
 
   long nextRandom() {
-    if (random == null) {
-      random = new RequestRandom(facts, draws);
-    }
     draws++;
-    return random.nextLong();
+    return random(draws - 1).nextLong();
+  }
+
+  long name() {
+    return random(draws).streamName();
+  }
+
+  private RequestRandom random(long earlierDraws) {
+    if (random == null) {
+      random = new RequestRandom(facts, requestId, earlierDraws);
+    }
+    return random;
   }
 
   /** A number that differs for each of the transaction's hops, and is the same on a re-run. */

@@ -6,7 +6,6 @@ import baton.steps.Host;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.journal.Marks;
-import baton.steps.journal.Restorable;
 import baton.steps.util.Node;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -34,8 +33,6 @@ public final class Showings {
   /** Bounds a message. More pins than this are rounded up, and more changes are refused. */
   private static final int MOST_RUNS = 256;
 
-  private static final Restorable NO_CHANGE = (_, _, _) -> {};
-
   private final Context context;
   private final Ranges pinned = new Ranges();
   private final Ranges outdated = new Ranges();
@@ -48,7 +45,6 @@ public final class Showings {
   private boolean hasStrayCopies;
 
   private Host host;
-  private long position;
   private Originals originals;
 
   /** What this visit has frozen and must thaw, and the cells for which it has done that. */
@@ -62,8 +58,7 @@ public final class Showings {
   }
 
   /** The originals are what the transaction's last visit to this worker left, or null. */
-  public void beginVisit(long position, Host host, Originals originals) {
-    this.position = position;
+  public void beginVisit(Host host, Originals originals) {
     this.host = host;
     this.originals = originals;
   }
@@ -113,10 +108,7 @@ public final class Showings {
 
   private void freezeAgain(Cell cell) {
     Map<Long, Object> shown = originals == null ? null : originals.byCell.get(cell);
-    if (shown == null && host.hasCopies(cell)) {
-      // It may have shown things on another worker. A write makes the host give up its copies.
-      context.journal.record(NO_CHANGE, 0, 0, null);
-    } else if (shown != null && frozenCells.add(cell)) {
+    if (shown != null && frozenCells.add(cell)) {
       shown.forEach(this::freeze);
     }
   }
@@ -277,11 +269,11 @@ public final class Showings {
   }
 
   private long nameOf(long number) {
-    return (Marks.name(position, 0) + number) | Long.MIN_VALUE;
+    return (context.transactionName() + number) | Long.MIN_VALUE;
   }
 
   private long numberOf(long mark) {
-    return (mark - Marks.name(position, 0)) & Long.MAX_VALUE;
+    return (mark - context.transactionName()) & Long.MAX_VALUE;
   }
 
   private static long bitOf(Cell cell) {

@@ -18,7 +18,6 @@ import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * Everything that one runner does with values: passing them between entities, writing them into
@@ -201,18 +200,6 @@ public final class Values {
         .forStorage()
         .writeState(entity);
     return stateBytes.toByteArray();
-  }
-
-  /** Names the entities that this one's state refers to. It costs as much as encoding it. */
-  public void forEachReference(Entity entity, Consumer<Entity> action) {
-    stateWriter.listen(action);
-    try {
-      stateWriter.begin(stateBytes.clear(), Walk.PLAIN, Long.MAX_VALUE).writeState(entity);
-    } catch (Unencodable _) {
-      // A guess leaves the writes of aborted transactions in place. Those named so far will do.
-    } finally {
-      stateWriter.listen(null);
-    }
   }
 
   /** Fills in a shell. It journals nothing and runs none of the application's code. */

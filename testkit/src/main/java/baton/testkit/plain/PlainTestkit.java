@@ -30,7 +30,8 @@ final class PlainTestkit extends Testkit {
   @Override
   public Reply run(String requestId, Facts facts, Call call) {
     Method workflow = application.workflow(call);
-    world.beginRequest(requestId, Instant.ofEpochMilli(facts.timeMillis()), facts.random());
+    world.beginRequest(
+        requestId, Instant.ofEpochMilli(facts.timeMillis()), facts.random(requestId));
     World outer = world.enter();
     int entityCount = world.entities().size();
     Reply reply = null;

@@ -1,27 +1,49 @@
 package baton.engine.cluster.batching;
 
 import baton.engine.batch.Reply;
+import baton.engine.batch.Request;
 import baton.engine.batch.Submission;
-import baton.engine.cluster.batching.Ticket.Slice;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
+import baton.engine.schedule.Settlement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The submissions that this worker owes an answer. It outlives generations: whatever was in a batch
  * when one ends is queued again, which request IDs make safe, so a failover is only a wait.
+ *
+ * <p>Each client has a queue of its own, and they take turns. So a client that sends ten thousand
+ * dear calls waits for them itself, and the others hardly do.
  */
 public final class Admission {
+  /** A call of the usual size gets into one batch whole, since it is answered only as a whole. */
+  private static final int TURN_COUNT = 128;
+
+  /** One client's queue counts for no more than this towards refusing the others. */
+  private static final int MOST_COUNTED_FOR_A_CLIENT = 1_024;
+
+  /** A ticket may always hold this much in replies, however much the others hold. */
+  private static final int ASSURED_REPLY_BYTES = 1 << 20;
+
   private final Environment environment;
-  private final ArrayDeque<Slice> queued = new ArrayDeque<>();
-  private final ArrayDeque<List<Slice>> taken = new ArrayDeque<>();
+  private final Set<Ticket> tickets = new LinkedHashSet<>();
+
+  /** The client whose turn is next comes first. No queue is empty. */
+  private final LinkedHashMap<Long, ArrayDeque<Ticket.Line>> queues = new LinkedHashMap<>();
+
   private int queuedCount;
-  private int offeredCount;
+  private int countedCount;
   private int heldCount;
   private long heldBytes;
+  private long replyBytes;
   private Quotas quotas;
 
   public Admission(Environment environment) {
@@ -33,6 +55,11 @@ public final class Admission {
     quotas = Quotas.of(environment.settings, workerCount);
   }
 
+  /** The most submissions that this worker may put into one batch. */
+  public int mostPieceSize() {
+    return quotas.pieceCount();
+  }
+
   /**
    * How many more submissions it would take. A long wait is no reason to refuse what the next batch
    * has room for, since a batch that is short of work takes nearly as long as a full one.
@@ -42,18 +69,21 @@ public final class Admission {
     if (heldBytes >= settings.maxHeldBytes) {
       return 0;
     }
-    boolean isStale = oldestWaitMillis() > settings.maxQueueMillis;
+    boolean isStale =
+        !queues.isEmpty() && waitMillis(queues.firstEntry().getValue()) > settings.maxQueueMillis;
     int mostQueued = isStale ? quotas.shareCount() : quotas.queueCount();
-    return Math.max(0, Math.min(mostQueued - queuedCount, settings.maxHeldSubmissions - heldCount));
+    return Math.max(
+        0, Math.min(mostQueued - countedCount, settings.maxHeldSubmissions - heldCount));
   }
 
-  public void admit(List<Submission> submissions, Consumer<Reply[]> callback) {
-    Ticket ticket = new Ticket(submissions, callback, environment.realMillis());
-    queued.add(new Slice(ticket, 0, submissions.size()));
-    queuedCount += submissions.size();
+  /** {@code client} is any number that tells its connection from the others. */
+  public void admit(long client, List<Submission> submissions, Consumer<Reply[]> callback) {
+    Ticket ticket = new Ticket(client, submissions, callback, environment.realMillis());
+    tickets.add(ticket);
     heldCount += submissions.size();
-    heldBytes += ticket.bytes;
-    if (queuedCount >= quotas.queueCount()) {
+    heldBytes += ticket.bytes();
+    enqueue(ticket);
+    if (countedCount >= quotas.queueCount()) {
       environment.count("queues_filled", 1);
     }
   }
@@ -72,104 +102,145 @@ public final class Admission {
   }
 
   public void tick() {
-    while (offeredCount == 0 && oldestWaitMillis() > environment.settings.giveUpMillis) {
-      handBack(queued.remove());
-    }
+    handBackWhile(queue -> waitMillis(queue) > environment.settings.giveUpMillis);
   }
 
-  /** Queues again everything that is in a batch. */
+  /** Queues again everything that is in a batch, or deferred. */
   public void generationEnded() {
-    while (!taken.isEmpty()) {
-      for (Slice slice : taken.removeLast().reversed()) {
-        queued.addFirst(slice);
-        queuedCount += slice.size();
-        environment.count("submissions_requeued", slice.size());
-      }
-    }
-    offeredCount = 0;
+    int wasQueued = queuedCount;
+    queues.clear();
+    queuedCount = 0;
+    countedCount = 0;
+    tickets.forEach(this::enqueue);
+    environment.count("submissions_requeued", queuedCount - wasQueued);
   }
 
   /** Tells every waiting client to try elsewhere. No batch may be holding any. */
   public void handBackAll() {
-    while (!queued.isEmpty()) {
-      handBack(queued.remove());
-    }
+    handBackWhile(_ -> true);
   }
 
-  boolean hasUnoffered() {
-    return queuedCount > offeredCount;
-  }
-
-  /** Promises that many submissions to the next {@link #take}. */
-  int offer() {
-    long bytes = 0;
-    offeredCount = 0;
-    for (Slice slice : queued) {
-      if (bytes > quotas.pieceBytes() || offeredCount >= quotas.pieceCount()) {
-        break;
+  /** Takes up to that many, and puts them in an order that has one from each client in turn. */
+  List<Request> take(int mostCount) {
+    List<List<Ticket.Line>> turns = new ArrayList<>();
+    int count = 0;
+    for (long bytes = 0; !queues.isEmpty() && count < mostCount && bytes <= quotas.pieceBytes(); ) {
+      Map.Entry<Long, ArrayDeque<Ticket.Line>> next = queues.pollFirstEntry();
+      ArrayDeque<Ticket.Line> queue = next.getValue();
+      List<Ticket.Line> turn = new ArrayList<>(Math.min(queue.size(), TURN_COUNT));
+      while (!queue.isEmpty()
+          && turn.size() < TURN_COUNT
+          && count < mostCount
+          && bytes <= quotas.pieceBytes()) {
+        Ticket.Line line = dequeue(queue);
+        if (line.ticket().isFull()) {
+          resolve(line, null);
+        } else {
+          turn.add(line);
+          bytes += Ticket.bytesOf(line);
+          count++;
+        }
       }
-      offeredCount += slice.size();
-      bytes += slice.ticket().bytes * slice.size() / slice.ticket().submissions.size();
+      if (!queue.isEmpty()) {
+        queues.put(next.getKey(), queue);
+      }
+      turns.add(turn);
     }
-    offeredCount = Math.min(offeredCount, quotas.pieceCount());
-    if (offeredCount < Math.min(queuedCount, quotas.batchCount())) {
+    if (!queues.isEmpty()) {
       environment.count("pieces_capped", 1);
     }
-    return offeredCount;
+    return interleave(turns, count);
   }
 
-  /** Unless the count is zero, one later call of {@link #answer} belongs to this one. */
-  List<Submission> take(int count) {
-    offeredCount = 0;
-    queuedCount -= count;
-    List<Submission> submissions = new ArrayList<>(count);
-    List<Slice> slices = new ArrayList<>();
-    while (submissions.size() < count) {
-      Slice slice = queued.remove();
-      int end = Math.min(slice.to(), slice.from() + count - submissions.size());
-      if (end < slice.to()) {
-        queued.addFirst(new Slice(slice.ticket(), end, slice.to()));
+  /** Those for which their batch had no room go first among their own clients'. */
+  void requeue(List<Request> requests) {
+    for (Request request : requests.reversed()) {
+      Ticket.Line line = (Ticket.Line) request;
+      ArrayDeque<Ticket.Line> queue = queueOf(line.ticket());
+      countIn(queue);
+      queue.addFirst(line);
+    }
+  }
+
+  void answer(List<Settlement.Answer> answers) {
+    for (Settlement.Answer answer : answers) {
+      Ticket.Line line = (Ticket.Line) answer.request();
+      Ticket ticket = line.ticket();
+      // The replies are stored, so a client that is told to retry gets the same ones later.
+      if (replyBytes > environment.settings.maxHeldBytes
+          && ticket.replyBytes() > ASSURED_REPLY_BYTES) {
+        ticket.markFull();
       }
-      slices.add(new Slice(slice.ticket(), slice.from(), end));
-      submissions.addAll(slices.getLast().submissions());
+      resolve(line, ticket.isFull() ? null : answer.reply());
     }
-    if (count > 0) {
-      taken.add(slices);
+    environment.count("submissions_answered", answers.size());
+  }
+
+  private static List<Request> interleave(List<List<Ticket.Line>> turns, int count) {
+    List<Request> requests = new ArrayList<>(count);
+    for (int index = 0; requests.size() < count; index++) {
+      int depth = index;
+      turns.removeIf(turn -> turn.size() <= depth);
+      turns.forEach(turn -> requests.add(turn.get(depth)));
     }
-    return submissions;
+    return requests;
   }
 
-  /** Answers the oldest piece that was taken. */
-  void answer(List<Reply> replies) {
-    int next = 0;
-    for (Slice slice : taken.remove()) {
-      for (int i = slice.from(); i < slice.to(); i++) {
-        slice.ticket().replies[i] = replies.get(next++);
-      }
-      resolve(slice);
+  private void enqueue(Ticket ticket) {
+    ArrayDeque<Ticket.Line> queue = queueOf(ticket);
+    ticket.forEachUnresolved(
+        line -> {
+          countIn(queue);
+          queue.add(line);
+        });
+  }
+
+  private ArrayDeque<Ticket.Line> queueOf(Ticket ticket) {
+    return queues.computeIfAbsent(ticket.client(), _ -> new ArrayDeque<>());
+  }
+
+  /** Call it before adding to the queue. */
+  private void countIn(ArrayDeque<Ticket.Line> queue) {
+    queuedCount++;
+    countedCount += queue.size() < MOST_COUNTED_FOR_A_CLIENT ? 1 : 0;
+  }
+
+  private Ticket.Line dequeue(ArrayDeque<Ticket.Line> queue) {
+    queuedCount--;
+    countedCount -= queue.size() <= MOST_COUNTED_FOR_A_CLIENT ? 1 : 0;
+    return queue.remove();
+  }
+
+  private long waitMillis(ArrayDeque<Ticket.Line> queue) {
+    return environment.realMillis() - queue.getFirst().ticket().admittedMillis();
+  }
+
+  private void handBackWhile(Predicate<ArrayDeque<Ticket.Line>> condition) {
+    List<Ticket.Line> lines = new ArrayList<>();
+    queues
+        .values()
+        .removeIf(
+            queue -> {
+              while (!queue.isEmpty() && condition.test(queue)) {
+                lines.add(dequeue(queue));
+              }
+              return queue.isEmpty();
+            });
+    if (!lines.isEmpty()) {
+      environment.count("submissions_handed_back", lines.size());
+      lines.forEach(line -> resolve(line, null));
     }
-    environment.count("submissions_answered", replies.size());
   }
 
-  private long oldestWaitMillis() {
-    return queued.isEmpty()
-        ? 0
-        : environment.realMillis() - queued.getFirst().ticket().admittedMillis;
-  }
-
-  private void handBack(Slice slice) {
-    queuedCount -= slice.size();
-    environment.count("submissions_handed_back", slice.size());
-    resolve(slice);
-  }
-
-  private void resolve(Slice slice) {
-    Ticket ticket = slice.ticket();
-    heldCount -= slice.size();
-    ticket.unresolved -= slice.size();
-    if (ticket.unresolved == 0) {
-      heldBytes -= ticket.bytes;
-      ticket.callback.accept(ticket.replies);
+  private void resolve(Ticket.Line line, Reply reply) {
+    Ticket ticket = line.ticket();
+    heldCount--;
+    replyBytes += reply == null ? 0 : reply.body().length;
+    if (ticket.resolve(line, reply)) {
+      tickets.remove(ticket);
+      heldBytes -= ticket.bytes();
+      replyBytes -= ticket.replyBytes();
+      ticket.callBack();
     }
   }
 }

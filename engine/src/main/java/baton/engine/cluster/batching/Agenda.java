@@ -1,65 +1,73 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.batch.Batch;
-import baton.engine.batch.Piece;
-import baton.engine.batch.Reply;
+import baton.engine.batch.BatchPart;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
-import baton.engine.cluster.wire.Message.Replay;
+import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Feeds the scheduler one batch at a time, in the order that the leader sent them, and holds each
  * batch's replies until it is durable.
+ *
+ * <p>A worker chooses its piece only when the batch begins. So the piece has the requests that the
+ * last batch deferred, and those that have arrived since the leader opened it.
  */
 public final class Agenda {
-  private static final int REPLAYS_READ_AHEAD = 2;
+  private static final int REPLAYS_READ_AHEAD = 4;
 
   private sealed interface Item {}
 
   /** Something to do between two batches. */
   private record Interlude(Runnable action) implements Item {}
 
-  private static final class Run implements Item {
-    final Batch batch;
-    final boolean isReplay;
-    List<Filing> unread;
-    List<Piece> pieces;
+  private record NewBatch(long timeMillis) implements Item {}
 
-    Run(Batch batch, boolean isReplay) {
-      this.batch = batch;
-      this.isReplay = isReplay;
+  private static final class LoggedBatches implements Item {
+    final Message.Replay replay;
+    boolean isReadStarted;
+
+    /** Null until this worker has read its share. */
+    List<BatchPart> parts;
+
+    LoggedBatches(Message.Replay replay) {
+      this.replay = replay;
     }
   }
 
-  private record Answers(long endPosition, List<Reply> replies, long settledNanos) {}
+  private record Answers(long endPosition, List<Settlement.Answer> answers, long settledNanos) {}
 
   private final Environment environment;
   private final Jobs jobs;
   private final Channel channel;
   private final Admission admission;
+  private final Scribe scribe;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private final ArrayDeque<Answers> undurable = new ArrayDeque<>();
   private Scheduler scheduler;
-  private Run running;
+  private Item running;
   private long runningSinceNanos;
   private RoundTimes roundTimes;
   private long settledPosition;
   private long durablePosition;
+  private long openedNumber;
+  private long wantedAfterNumber = -1;
+  private int unbegunCount;
 
-  public Agenda(Environment environment, Jobs jobs, Channel channel, Admission admission) {
+  public Agenda(
+      Environment environment, Jobs jobs, Channel channel, Admission admission, Scribe scribe) {
     this.environment = environment;
     this.jobs = jobs;
     this.channel = channel;
     this.admission = admission;
+    this.scribe = scribe;
   }
 
   /** Nothing runs before this. */
@@ -68,28 +76,16 @@ public final class Agenda {
     advance();
   }
 
-  void run(Batch batch, List<Piece> pieces) {
-    Run run = new Run(batch, false);
-    run.pieces = pieces;
-    items.add(run);
+  public void open(Message.Open open) {
+    openedNumber = open.number();
+    unbegunCount++;
+    items.add(new NewBatch(open.timeMillis()));
     advance();
   }
 
-  /** Each worker reads its own stretch of the pieces. */
-  public void replay(Replay replay) {
-    Batch batch =
-        new Batch(
-            replay.spans(), replay.endPosition(), replay.limits(), Set.copyOf(replay.condemned()));
-    long count = replay.pieces().size();
-    long workers = channel.roster().size();
-    Run run = new Run(batch, true);
-    run.unread =
-        replay
-            .pieces()
-            .subList(
-                (int) (count * channel.self() / workers),
-                (int) (count * (channel.self() + 1) / workers));
-    items.add(run);
+  public void replay(Message.Replay replay) {
+    openedNumber++;
+    items.add(new LoggedBatches(replay));
     advance();
   }
 
@@ -98,21 +94,26 @@ public final class Agenda {
     advance();
   }
 
-  public boolean hasInterlude() {
-    return items.stream().anyMatch(Interlude.class::isInstance);
+  /** Asks for another batch if this worker has something that none of those opened will take. */
+  public void wantIfNeeded() {
+    if (scheduler != null
+        && unbegunCount == 0
+        && (admission.queuedCount() > 0 || scheduler.needsBatch())) {
+      want(openedNumber);
+    }
+  }
+
+  /** For this worker or one beneath it. Only the first want after each batch is passed up. */
+  public void want(long afterNumber) {
+    if (afterNumber > wantedAfterNumber) {
+      wantedAfterNumber = afterNumber;
+      channel.sendUp(new Message.Want(afterNumber));
+    }
   }
 
   /** Zero until a batch has settled in this generation. */
   public long settledPosition() {
     return settledPosition;
-  }
-
-  public long runningEndPosition() {
-    return running.batch.endPosition();
-  }
-
-  public long runningNanos() {
-    return environment.effects.monotonicNanos() - runningSinceNanos;
   }
 
   /** A worker that is told of rounds reports its slow batches. One such worker is enough. */
@@ -123,19 +124,23 @@ public final class Agenda {
   /** Call {@link #advance} once the scheduler has returned. */
   public void settled(Settlement settlement) {
     long nanos = environment.effects.monotonicNanos();
-    environment.count(running.isReplay ? "replay_nanos" : "run_nanos", nanos - runningSinceNanos);
+    environment.count(
+        running instanceof NewBatch ? "run_nanos" : "replay_nanos", nanos - runningSinceNanos);
     if (!roundTimes.isEmpty()) {
-      long count = running.batch.endPosition() - running.batch.firstPosition();
+      long count = settlement.endPosition() - settlement.batch().firstPosition();
       environment.took(
           Delay.RUN,
           (nanos - runningSinceNanos) / 1_000_000,
           () -> count + " requests in " + roundTimes);
     }
-    if (!running.isReplay && !running.pieces.isEmpty()) {
-      undurable.add(
-          new Answers(running.batch.endPosition(), settlement.replies().getFirst(), nanos));
+    if (running instanceof NewBatch) {
+      scribe.contribute(settlement.batch().firstPosition(), settlement.logPart());
+      admission.requeue(settlement.returned());
     }
-    settledPosition = running.batch.endPosition();
+    if (!settlement.answers().isEmpty()) {
+      undurable.add(new Answers(settlement.endPosition(), settlement.answers(), nanos));
+    }
+    settledPosition = settlement.endPosition();
     running = null;
     durable(durablePosition);
   }
@@ -147,11 +152,11 @@ public final class Agenda {
       environment.count("pieces_answered", 1);
       environment.count(
           "durability_wait_nanos", environment.effects.monotonicNanos() - answers.settledNanos());
-      admission.answer(answers.replies());
+      admission.answer(answers.answers());
     }
   }
 
-  /** Begins at most one batch, so that what was deferred meanwhile gets its turn. */
+  /** Begins at most one batch, so that other events get their turn. */
   public void advance() {
     readAhead();
     if (scheduler == null || running != null) {
@@ -161,14 +166,21 @@ public final class Agenda {
       items.remove();
       action.run();
     }
-    if (items.peek() instanceof Run run && run.pieces != null) {
-      items.remove();
-      running = run;
-      runningSinceNanos = environment.effects.monotonicNanos();
-      roundTimes = new RoundTimes(environment.realMillis());
+    if (items.peek() instanceof NewBatch(long timeMillis)) {
+      begin();
+      unbegunCount--;
+      scheduler.begin(timeMillis, admission::take);
+    } else if (items.peek() instanceof LoggedBatches logged && logged.parts != null) {
+      begin();
       readAhead();
-      scheduler.begin(run.batch, run.pieces);
+      scheduler.replay(logged.replay.batches(), logged.replay.endPosition(), logged.parts);
     }
+  }
+
+  private void begin() {
+    running = items.remove();
+    runningSinceNanos = environment.effects.monotonicNanos();
+    roundTimes = new RoundTimes(environment.realMillis());
   }
 
   private void readAhead() {
@@ -177,26 +189,31 @@ public final class Agenda {
       if (seen++ == REPLAYS_READ_AHEAD) {
         break;
       }
-      if (item instanceof Run run && run.unread != null) {
-        read(run);
+      if (item instanceof LoggedBatches logged && !logged.isReadStarted) {
+        read(logged);
       }
     }
   }
 
-  private void read(Run run) {
-    List<Filing> filings = run.unread;
-    run.unread = null;
-    if (filings.isEmpty()) {
-      run.pieces = List.of();
+  /**
+   * Each worker reads its own stretch of the parts. Who reads the first changes, to share the work.
+   */
+  private void read(LoggedBatches logged) {
+    logged.isReadStarted = true;
+    List<Filing> all = logged.replay.parts();
+    long workers = channel.roster().size();
+    long place = Math.floorMod(channel.self() + logged.replay.endPosition(), workers);
+    List<Filing> own =
+        all.subList(
+            (int) (all.size() * place / workers), (int) (all.size() * (place + 1) / workers));
+    if (own.isEmpty()) {
+      logged.parts = List.of();
       return;
     }
     jobs.insist(
-        _ ->
-            Blobs.readFiled(environment.log, filings).stream()
-                .flatMap(bytes -> Pieces.decode(bytes).stream())
-                .toList(),
-        pieces -> {
-          run.pieces = pieces;
+        _ -> Blobs.readFiled(environment.log, own).stream().map(BatchPart::decode).toList(),
+        parts -> {
+          logged.parts = parts;
           advance();
         });
   }

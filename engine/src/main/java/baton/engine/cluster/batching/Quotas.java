@@ -10,7 +10,7 @@ import baton.engine.cluster.port.Settings;
  * @param batchCount in one batch, from all workers together
  * @param shareCount one worker's even share of a full batch
  * @param pieceCount the most that one worker puts into a batch
- * @param pieceBytes about the most, likewise. A scribe has to hold the pieces of its whole group
+ * @param pieceBytes about the most, likewise
  * @param queueCount a worker with this many waiting for a batch refuses more
  */
 record Quotas(int batchCount, int shareCount, int pieceCount, long pieceBytes, int queueCount) {

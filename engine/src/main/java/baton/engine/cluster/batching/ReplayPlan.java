@@ -5,75 +5,67 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Halt;
-import baton.engine.cluster.wire.Message.Replay;
+import baton.engine.cluster.wire.Message;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 
-/**
- * Joins the logged batches after a snapshot into a few large ones, and checks how they come out.
- */
+/** Joins small logged batches for a replay, and checks how each comes out. */
 final class ReplayPlan {
+  /** Joined batches run on one worker, which pays only while they are shorter than their rounds. */
+  private static final int MOST_JOINED_POSITIONS = 4_096;
+
+  private static final long MOST_JOINED_BYTES = 8 << 20;
+
   private static final Comparator<Receipt> IN_LOG_ORDER =
       Comparator.nullsFirst(
           Comparator.comparingInt(Receipt::stream)
               .thenComparing(receipt -> receipt.offsets().getFirst()));
 
-  private final History history;
-  private final TreeMap<Long, Long> loggedDigests = new TreeMap<>();
+  private final List<Manifest> manifests;
+  private final Map<Long, Long> loggedDigests = new HashMap<>();
 
   ReplayPlan(History history) {
-    this.history = history;
-    history
-        .manifests()
-        .forEach(
-            manifest -> loggedDigests.put(manifest.settledPosition(), manifest.settledDigest()));
-  }
-
-  /** Nothing new may run before the replay has got here and been found the same. */
-  long checkedPosition() {
-    return loggedDigests.isEmpty() ? 0 : loggedDigests.lastKey();
+    manifests = history.manifests();
+    manifests.forEach(manifest -> loggedDigests.put(manifest.endPosition(), manifest.digest()));
   }
 
   void check(long position, long digest) {
-    if (loggedDigests.getOrDefault(position, digest) != digest) {
+    if (loggedDigests.get(position) != digest) {
       throw new Halt(
           "Replaying the log up to position %d gave other results than the first run did. Baton stops rather than contradict its replies; check that the JDK and Baton versions are unchanged."
               .formatted(position));
     }
   }
 
-  List<Replay> batches(long targetSize) {
-    List<Replay> batches = new ArrayList<>();
-    List<Manifest> manifests = history.manifests();
-    for (int first = 0, end = 1; end <= manifests.size(); end++) {
-      Manifest last = manifests.get(end - 1);
-      long size = last.endPosition() - manifests.get(first).span().firstPosition();
-      if (end == manifests.size()
-          || size >= targetSize
-          || last.endPosition() == checkedPosition()
-          || !last.limits().equals(manifests.get(end).limits())) {
-        batches.add(join(manifests.subList(first, end)));
-        first = end;
+  List<Message.Replay> replays() {
+    List<Message.Replay> replays = new ArrayList<>();
+    for (int first = 0, end; first < manifests.size(); first = end) {
+      long firstPosition = manifests.get(first).batch().firstPosition();
+      long bytes = manifests.get(first).memoryBytes();
+      for (end = first + 1; end < manifests.size(); end++) {
+        bytes += manifests.get(end).memoryBytes();
+        if (bytes > MOST_JOINED_BYTES
+            || manifests.get(end).endPosition() - firstPosition > MOST_JOINED_POSITIONS) {
+          break;
+        }
       }
+      replays.add(join(manifests.subList(first, end)));
     }
-    return batches;
+    return replays;
   }
 
-  /** Pieces are in the log's order, so that each worker's stretch is one sequential read. */
-  private Replay join(List<Manifest> manifests) {
-    List<Filing> pieces =
-        manifests.stream()
-            .flatMap(manifest -> manifest.pieces().stream())
+  /** Parts are in the log's order, so that each worker's stretch is one sequential read. */
+  private static Message.Replay join(List<Manifest> joined) {
+    List<Filing> parts =
+        joined.stream()
+            .flatMap(manifest -> manifest.parts().stream())
             .sorted(Comparator.comparing(ReplayPlan::receiptOf, IN_LOG_ORDER))
             .toList();
-    return new Replay(
-        manifests.stream().map(Manifest::span).toList(),
-        manifests.getLast().endPosition(),
-        manifests.getLast().limits(),
-        List.copyOf(history.condemned()),
-        pieces);
+    return new Message.Replay(
+        joined.stream().map(Manifest::batch).toList(), joined.getLast().endPosition(), parts);
   }
 
   private static Receipt receiptOf(Filing filing) {

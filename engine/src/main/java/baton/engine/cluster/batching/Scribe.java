@@ -1,6 +1,5 @@
 package baton.engine.cluster.batching;
 
-import baton.engine.batch.Piece;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.format.Receipt;
@@ -13,7 +12,6 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Message.Contribution;
 import baton.engine.cluster.wire.Message.Logged;
-import baton.engine.cluster.wire.Message.Open;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,9 +19,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Gets the pieces of a group of workers into the log with one append, and tells the leader. If that
+ * Gets the parts of a group of workers into the log with one append, and tells the leader. If that
  * is slow, it races a second one on another stream, which probably has another broker. No manifest
- * names the loser, so it is never read. The pieces of a small batch go in its manifest instead.
+ * names the loser, so it is never read. The parts of a small batch go in its manifest instead.
  */
 public final class Scribe {
   /** So a log that is slow for everyone is not given twice the work. */
@@ -35,16 +33,14 @@ public final class Scribe {
 
   private static final class Append {
     final long batchStart;
-    final int count;
-    final byte[] pieces;
+    final byte[] parts;
     final int choice;
     final long startedAt;
     boolean isHedged;
 
-    Append(long batchStart, List<Contribution> group, int choice, long startedAt) {
+    Append(long batchStart, byte[] parts, int choice, long startedAt) {
       this.batchStart = batchStart;
-      count = countOf(group);
-      pieces = join(group);
+      this.parts = parts;
       this.choice = choice;
       this.startedAt = startedAt;
     }
@@ -53,6 +49,8 @@ public final class Scribe {
   private final Environment environment;
   private final Jobs jobs;
   private final Channel channel;
+  private final int groupSize;
+  private final int groupCount;
   private final Map<Long, List<Contribution>> contributionsByBatch = new HashMap<>();
   private final List<Append> unfinished = new ArrayList<>();
   private long usualMillis;
@@ -65,21 +63,14 @@ public final class Scribe {
     this.jobs = jobs;
     this.channel = channel;
     choice = channel.tree().groupOf(channel.self());
+    int workerCount = channel.roster().size();
+    groupSize = Math.min(channel.tree().groupSize(), workerCount - channel.self());
+    groupCount = Math.ceilDiv(workerCount, channel.tree().groupSize());
   }
 
-  /** A worker whose piece is its group's only one is its own scribe, which saves a hop. */
-  void contribute(Open open, Piece piece, int groupCount) {
-    long batchStart = open.span().firstPosition();
-    int batchCount = (int) (open.endPosition() - batchStart);
-    int count = piece.submissions().size();
-    Contribution contribution =
-        new Contribution(batchStart, count, groupCount, batchCount, Pieces.encode(piece));
-    int scribe = channel.tree().scribeOf(channel.self());
-    if (scribe == channel.self() || (count == groupCount && channel.tree().isFlat())) {
-      collect(contribution);
-    } else {
-      channel.send(scribe, contribution);
-    }
+  /** Every worker contributes to every batch, so that its scribe knows when it has them all. */
+  void contribute(long batchStart, byte[] part) {
+    channel.send(channel.tree().scribeOf(channel.self()), new Contribution(batchStart, part));
   }
 
   public void collect(Contribution contribution) {
@@ -87,15 +78,14 @@ public final class Scribe {
     List<Contribution> group =
         contributionsByBatch.computeIfAbsent(batchStart, _ -> new ArrayList<>());
     group.add(contribution);
-    if (countOf(group) < contribution.groupCount()) {
+    if (group.size() < groupSize) {
       return;
     }
-    contributionsByBatch.remove(batchStart);
-    if (fitsInManifest(group)) {
-      Filing enclosure = new Filing.Enclosure(join(group));
-      channel.send(Tree.LEADER, new Logged(batchStart, countOf(group), enclosure));
+    byte[] parts = join(contributionsByBatch.remove(batchStart));
+    if (fitsInManifest(parts)) {
+      channel.send(Tree.LEADER, new Logged(batchStart, groupSize, new Filing.Enclosure(parts)));
     } else {
-      Append append = new Append(batchStart, group, choice, environment.now());
+      Append append = new Append(batchStart, parts, choice, environment.now());
       unfinished.add(append);
       // A retry moves on to another stream too.
       jobs.insist(failures -> write(append, failures), written -> finish(append, written));
@@ -115,39 +105,31 @@ public final class Scribe {
   }
 
   /** Each group has its share of the room, and one link may carry every open batch's manifest. */
-  private boolean fitsInManifest(List<Contribution> group) {
+  private boolean fitsInManifest(byte[] parts) {
     Settings settings = environment.settings;
     long roomBytes =
         Math.min(
             settings.maxEnclosedBytes, Log.MAX_RECORD_BYTES / 4 / settings.maxUndurableBatches);
-    return bytesOf(group) <= roomBytes * countOf(group) / group.getFirst().batchCount();
+    return parts.length <= roomBytes / groupCount;
   }
 
   /** Runs in a job. */
   private Written write(Append append, int streamsOn) {
     int tried = append.choice + streamsOn;
-    return new Written(tried, Blobs.write(environment.log, Streams.input(tried), append.pieces));
+    return new Written(tried, Blobs.write(environment.log, Streams.input(tried), append.parts));
   }
 
   private void finish(Append append, Written written) {
     if (unfinished.remove(append)) {
       choice = written.choice();
       usualMillis += (environment.now() - append.startedAt - usualMillis) / APPENDS_AVERAGED;
-      channel.send(Tree.LEADER, new Logged(append.batchStart, append.count, written.receipt()));
+      channel.send(Tree.LEADER, new Logged(append.batchStart, groupSize, written.receipt()));
     }
   }
 
-  private static int countOf(List<Contribution> group) {
-    return group.stream().mapToInt(Contribution::count).sum();
-  }
-
-  private static int bytesOf(List<Contribution> group) {
-    return group.stream().mapToInt(each -> each.piece().length).sum();
-  }
-
   private static byte[] join(List<Contribution> group) {
-    ByteWriter out = new ByteWriter(bytesOf(group));
-    group.forEach(each -> out.writeRaw(each.piece(), 0, each.piece().length));
+    ByteWriter out = new ByteWriter(group.stream().mapToInt(each -> each.part().length).sum());
+    group.forEach(each -> out.writeRaw(each.part(), 0, each.part().length));
     return out.array();
   }
 }

@@ -13,43 +13,31 @@ import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
-import baton.engine.cluster.wire.Message.Durable;
-import baton.engine.cluster.wire.Message.Logged;
-import baton.engine.cluster.wire.Message.Offer;
-import baton.engine.cluster.wire.Message.Open;
-import baton.engine.cluster.wire.Message.Seal;
+import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Settlement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** The leader's part in batches: when to seal, the facts of each batch, and its manifest. */
+/** The leader's part in batches: when to open each, its time, and its manifest. */
 public final class Sequencer {
+  /** Where the batches have got to once one has settled. The digest is that of all so far. */
+  public record Progress(long position, long timeMillis, long digest) {}
+
   private static final int REQUESTS_FOR_A_GAP_MILLI = 100;
 
-  /** Beyond this part of a full batch, rounds cost little, and chance ties more into one huddle. */
-  private static final int REPLAY_BATCH_DIVISOR = 2;
-
-  /**
-   * A generation starts with small batches. After a stall, clients that hear nothing for the whole
-   * of a full one give up and send again, and all of that work is then done twice.
-   */
-  private static final int FIRST_BATCH_DIVISOR = 8;
-
-  /** A batch whose pieces are on their way to the log. */
+  /** A batch that some worker has settled, and whose parts are on their way to the log. */
   private static final class Unlogged {
-    final Open open;
-    final long openedNanos;
-    final List<Filing> pieces = new ArrayList<>();
-    int missingCount;
-    long loggedNanos;
+    final List<Filing> parts = new ArrayList<>();
+    int loggedWorkers;
 
-    Unlogged(Open open, long openedNanos) {
-      this.open = open;
-      this.openedNanos = openedNanos;
-      missingCount = open.grantCount();
-    }
+    // Set once the leader has settled it too.
+    Settlement settlement;
+    long digest;
+    long settledNanos;
   }
 
   private final Environment environment;
@@ -58,27 +46,23 @@ public final class Sequencer {
   private final Chain chain;
   private final Marks marks;
   private final ReplayPlan replay;
-  private final int fullBatchCount;
-  private final SizeLadder sizes;
+  private final int replayCount;
+  private final Batch firstServed;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
+  private final Map<Long, Consumer<Progress>> awaitedByNumber = new HashMap<>();
 
-  /** By settled position, the sum of all digests up to there. */
-  private final TreeMap<Long, Long> digests = new TreeMap<>();
+  // Batches are numbered from one in each generation, the replayed ones first.
+  private long openedNumber;
+  private long closingNumber;
+  private long settledNumber;
+  private long durableNumber;
+  private long cutNumber;
+  private long wantedAfterNumber = -1;
 
-  // Positions, from the furthest ahead. Settling and becoming durable may come in either order.
-  private long opened;
-  private long closing;
-  private long settled;
-  private long durable;
-  private long snapshotted;
-
-  private long timeMillis;
-  private int mostInBatch;
-  private int undurableCount;
-  private long sealNumber;
-  private long wantedAfterSeal = -1;
-  private long sealedNanos;
-  private boolean sealing;
+  private Progress settled;
+  private long durablePosition;
+  private long snapshotPosition;
+  private long lastBatchSize;
   private boolean leavingGap;
   private boolean allowed;
   private boolean needsCut;
@@ -96,202 +80,204 @@ public final class Sequencer {
     this.channel = channel;
     this.chain = chain;
     this.marks = marks;
-    replay = new ReplayPlan(history);
-    fullBatchCount = Quotas.of(environment.settings, channel.roster().size()).batchCount();
-    sizes = new SizeLadder(fullBatchCount);
-    mostInBatch = Math.ceilDiv(fullBatchCount, FIRST_BATCH_DIVISOR);
-    opened = closing = settled = snapshotted = snapshot.position();
-    digests.put(settled, snapshot.digest());
-    timeMillis = snapshot.timeMillis();
+    settled = new Progress(snapshot.position(), snapshot.timeMillis(), snapshot.digest());
+    snapshotPosition = snapshot.position();
+    durablePosition = snapshot.position();
+    long timeMillis = snapshot.timeMillis();
     for (Manifest manifest : history.manifests()) {
-      opened = manifest.endPosition();
-      timeMillis = manifest.span().timeMillis();
-      manifest.pieces().forEach(marks::note);
+      durablePosition = manifest.endPosition();
+      timeMillis = manifest.batch().timeMillis();
+      manifest.parts().forEach(marks::note);
     }
-    durable = opened;
-    replay
-        .batches(Math.ceilDiv(fullBatchCount, REPLAY_BATCH_DIVISOR))
-        .forEach(batch -> channel.send(Tree.LEADER, batch));
-    if (opened > snapshotted) {
-      environment.count("positions_replayed", opened - snapshotted);
-      environment.notice(Notice.REPLAYING, "positions %d to %d".formatted(snapshotted, opened));
+    firstServed =
+        new Batch(
+            durablePosition,
+            timeMillis,
+            environment.effects.secretRandom(),
+            environment.effects.secretRandom(),
+            environment.settings.limits);
+    replay = new ReplayPlan(history);
+    List<Message.Replay> replays = replay.replays();
+    replays.forEach(each -> channel.send(Tree.LEADER, each));
+    replayCount = replays.size();
+    openedNumber = replayCount;
+    durableNumber = replayCount;
+    if (replayCount > 0) {
+      environment.count("positions_replayed", durablePosition - snapshotPosition);
+      environment.notice(
+          Notice.REPLAYING, "positions %d to %d".formatted(snapshotPosition, durablePosition));
     }
   }
 
-  public long openedPosition() {
-    return opened;
+  /** What new batches start from, once the replay is over. */
+  public Batch firstServed() {
+    return firstServed;
   }
 
   public long settledPosition() {
-    return settled;
+    return settled.position;
   }
 
   public long durablePosition() {
-    return durable;
+    return durablePosition;
   }
 
-  /** Of everything up to the settled position. */
-  public long digest() {
-    return digests.get(settled);
+  public boolean hasUndurableBatches() {
+    return durableNumber < openedNumber;
   }
 
-  public long timeMillis() {
-    return timeMillis;
+  /** Whether a counted snapshot holds every batch that has been opened. */
+  public boolean isAllInSnapshot() {
+    return settledNumber == openedNumber && settled.position == snapshotPosition;
   }
 
-  /** Whether a counted snapshot holds everything, and no batch will come unless it is allowed. */
+  /** Whether that is so, and no batch will come unless it is allowed. */
   public boolean isDrained() {
-    return !allowed && !sealing && snapshotted == opened;
+    return !allowed && isAllInSnapshot();
   }
 
   public void allowBatches(boolean allow) {
     allowed = allow;
-    sealIfDue();
+    openIfDue();
   }
 
-  public void wanted(long afterSeal) {
-    wantedAfterSeal = Math.max(wantedAfterSeal, afterSeal);
-    sealIfDue();
+  /** Some worker has work that the batches opened up to that one will not take. */
+  public void wanted(long afterNumber) {
+    wantedAfterNumber = Math.max(wantedAfterNumber, afterNumber);
+    openIfDue();
   }
 
-  /** The batch that ends there is nearly done, so the next can be formed meanwhile. */
-  public void closing(long endPosition) {
-    closing = Math.max(closing, endPosition);
-    sealIfDue();
+  /** The running batch is nearly done, so the next can be announced meanwhile. */
+  public void closing() {
+    closingNumber = settledNumber + 1;
+    openIfDue();
   }
 
-  public void settled(Settlement settlement, long runNanos) {
-    long endPosition = settlement.batch().endPosition();
-    sizes.learn((int) (endPosition - settled), settlement.effort(), runNanos);
-    digests.put(endPosition, digest() + settlement.digest());
-    settled = endPosition;
-    replay.check(settled, digest());
-    closing(endPosition);
+  public void settled(Settlement settlement, Runnable becameDurable) {
+    settledNumber++;
+    closingNumber = settledNumber;
+    lastBatchSize = settlement.endPosition() - settled.position;
+    settled =
+        new Progress(
+            settlement.endPosition(),
+            settlement.batch().timeMillis(),
+            settled.digest + settlement.totals().digest());
+    if (settledNumber <= replayCount) {
+      replay.check(settled.position, settled.digest);
+    } else {
+      environment.count("positions_opened", lastBatchSize);
+      Unlogged batch =
+          unlogged.computeIfAbsent(settlement.batch().firstPosition(), _ -> new Unlogged());
+      batch.settlement = settlement;
+      batch.digest = settled.digest;
+      batch.settledNanos = environment.effects.monotonicNanos();
+      recordWholeBatches(becameDurable);
+    }
+    needsCut |= settlement.totals().needsSnapshot() && cutNumber < settledNumber;
+    if (awaitedByNumber.remove(settledNumber) instanceof Consumer<Progress> waiting) {
+      waiting.accept(settled);
+    }
+    openIfDue();
   }
 
   public void snapshotted(long position) {
-    snapshotted = position;
-    sealIfDue();
+    snapshotPosition = position;
+    openIfDue();
   }
 
   /** Whether batches have stopped, or soon will, until a cut is ordered. */
   public boolean needsCut() {
-    return needsCut || 2 * (opened - snapshotted) >= environment.settings.maxUnsnapshotted;
+    return needsCut
+        || 2 * (settled.position - snapshotPosition) >= environment.settings.maxUnsnapshotted;
   }
 
-  public void cutOrdered() {
+  /** A cut follows the batches that have been opened so far. Calls back once those have settled. */
+  public void cutOrdered(Consumer<Progress> reached) {
     needsCut = false;
-    sealIfDue();
+    cutNumber = openedNumber;
+    if (settledNumber == openedNumber) {
+      reached.accept(settled);
+    } else {
+      awaitedByNumber.put(openedNumber, reached);
+    }
+    openIfDue();
   }
 
-  public void offered(Offer offer) {
-    int count = offer.count();
-    needsCut = offer.needsCut() && count > 0;
-    sealing = false;
-    int taken = Math.min(count, Math.min(mostInBatch, sizes.limit()));
-    if (taken > 0) {
-      open(taken);
-      mostInBatch = (int) Math.min(fullBatchCount, 2L * mostInBatch);
+  public void logged(Message.Logged logged, Runnable becameDurable) {
+    Unlogged batch = unlogged.computeIfAbsent(logged.batchStart(), _ -> new Unlogged());
+    if (!(logged.parts() instanceof Filing.Enclosure(byte[] bytes) && bytes.length == 0)) {
+      batch.parts.add(logged.parts());
     }
-    if (taken < count) {
-      wantedAfterSeal = sealNumber;
-    }
-    sealIfDue();
+    batch.loggedWorkers += logged.workerCount();
+    marks.note(logged.parts());
+    recordWholeBatches(becameDurable);
   }
 
   /** Manifests are recorded in the order of their batches. */
-  public void logged(Logged logged, Runnable becameDurable) {
-    Unlogged batch = unlogged.get(logged.batchStart());
-    batch.pieces.add(logged.pieces());
-    batch.missingCount -= logged.count();
-    marks.note(logged.pieces());
-    while (!unlogged.isEmpty() && unlogged.firstEntry().getValue().missingCount == 0) {
-      Unlogged whole = unlogged.pollFirstEntry().getValue();
-      whole.loggedNanos = environment.effects.monotonicNanos();
-      Open open = whole.open;
-      // A later batch may have settled too, but it may yet be lost, and others take its positions.
-      Map.Entry<Long, Long> known = digests.floorEntry(open.endPosition());
-      digests.headMap(known.getKey()).clear();
+  private void recordWholeBatches(Runnable becameDurable) {
+    while (!unlogged.isEmpty()) {
+      Unlogged whole = unlogged.firstEntry().getValue();
+      if (whole.settlement == null || whole.loggedWorkers < channel.roster().size()) {
+        return;
+      }
+      unlogged.pollFirstEntry();
+      long loggedNanos = environment.effects.monotonicNanos();
+      Settlement settlement = whole.settlement;
       Manifest manifest =
           new Manifest(
-              open.span(),
-              open.endPosition(),
-              open.limits(),
-              whole.pieces,
-              known.getKey(),
-              known.getValue());
+              settlement.batch(),
+              settlement.endPosition(),
+              whole.parts,
+              whole.digest,
+              settlement.totals().memoryBytes());
       chain.record(
           List.of(manifest),
           () -> {
-            counted(whole);
+            counted(manifest, whole.settledNanos, loggedNanos);
             becameDurable.run();
           });
     }
   }
 
-  private void sealIfDue() {
+  private void openIfDue() {
     if (allowed
-        && !sealing
         && !needsCut
-        && wantedAfterSeal >= sealNumber
-        && closing == opened
-        && settled >= replay.checkedPosition()
-        && undurableCount < environment.settings.maxUndurableBatches
         && !leavingGap
-        && opened - snapshotted < environment.settings.maxUnsnapshotted) {
-      sealing = true;
-      sealedNanos = environment.effects.monotonicNanos();
-      channel.send(Tree.LEADER, new Seal(++sealNumber));
+        && wantedAfterNumber >= openedNumber
+        && closingNumber == openedNumber
+        && openedNumber - durableNumber < environment.settings.maxUndurableBatches
+        && settled.position - snapshotPosition < environment.settings.maxUnsnapshotted) {
+      environment.count("batches_opened", 1);
+      leaveGap();
+      channel.send(Tree.LEADER, new Message.Open(++openedNumber, environment.effects.wallMillis()));
     }
   }
 
   /** A lone request with nothing before it is likely from a client that waits for each reply. */
-  private void leaveGap(int count, long sinceSealNanos) {
-    int wantedMillis = channel.roster().size() + count / REQUESTS_FOR_A_GAP_MILLI;
+  private void leaveGap() {
+    long wantedMillis = channel.roster().size() + lastBatchSize / REQUESTS_FOR_A_GAP_MILLI;
     long gapMillis = Math.min(environment.settings.batchGapMillis, wantedMillis);
-    long restNanos = 1_000_000 * gapMillis - sinceSealNanos;
-    if (restNanos > 0 && (count > 1 || undurableCount > 1)) {
+    if (gapMillis > 0 && (lastBatchSize > 1 || hasUndurableBatches())) {
       leavingGap = true;
       jobs.after(
-          restNanos,
+          1_000_000 * gapMillis,
           () -> {
             leavingGap = false;
-            sealIfDue();
+            openIfDue();
           });
     }
   }
 
-  private void open(int count) {
-    timeMillis = Math.max(timeMillis, environment.effects.wallMillis());
-    Batch.Span span =
-        new Batch.Span(
-            opened,
-            timeMillis,
-            environment.effects.secretRandom(),
-            environment.effects.secretRandom());
-    Open open = new Open(span, opened + count, environment.settings.limits, opened, count, count);
+  private void counted(Manifest manifest, long settledNanos, long loggedNanos) {
+    durablePosition = manifest.endPosition();
+    durableNumber++;
     long nanos = environment.effects.monotonicNanos();
-    unlogged.put(opened, new Unlogged(open, nanos));
-    opened += count;
-    undurableCount++;
-    environment.count("batches_opened", 1);
-    environment.count("positions_opened", count);
-    environment.count("seal_nanos", nanos - sealedNanos);
-    environment.took(Delay.SEAL, (nanos - sealedNanos) / 1_000_000, () -> count + " requests");
-    leaveGap(count, nanos - sealedNanos);
-    channel.send(Tree.LEADER, open);
-  }
-
-  private void counted(Unlogged batch) {
-    durable = batch.open.endPosition();
-    undurableCount--;
-    long nanos = environment.effects.monotonicNanos();
-    environment.count("log_nanos", nanos - batch.openedNanos);
+    environment.count("log_nanos", nanos - settledNanos);
     environment.took(
         Delay.DURABILITY,
-        (nanos - batch.openedNanos) / 1_000_000,
-        () -> (nanos - batch.loggedNanos) / 1_000_000 + " ms of it for the manifest");
-    channel.send(Tree.LEADER, new Durable(durable));
-    sealIfDue();
+        (nanos - settledNanos) / 1_000_000,
+        () -> (nanos - loggedNanos) / 1_000_000 + " ms of it for the manifest");
+    channel.send(Tree.LEADER, new Message.Durable(durablePosition));
+    openIfDue();
   }
 }

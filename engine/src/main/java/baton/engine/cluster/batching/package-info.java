@@ -1,6 +1,7 @@
 /**
- * From a submission to its reply. The leader sends a seal, workers offer what they hold, and the
- * leader opens a batch that grants them positions. The pieces go to the log while the batch runs,
- * and replies leave when it has both settled and been named by a manifest that counts.
+ * The way of a request through a batch and into the log. {@code Admission} queues it. The leader's
+ * {@code Sequencer} opens a batch, and each worker's {@code Agenda} runs it with its own piece.
+ * Afterwards a {@code Scribe} logs what took effect, the leader records the manifest, and only then
+ * does the agenda release the replies.
  */
 package baton.engine.cluster.batching;

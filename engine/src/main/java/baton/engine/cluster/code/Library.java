@@ -28,8 +28,6 @@ public final class Library {
   private final Set<String> loading = new HashSet<>();
   private final byte[] startCode;
   private final String startHash;
-  private String lessonsHash = "";
-  private byte[] lessons;
   private boolean hasComparedStartCode;
 
   /** The start code may be null. */
@@ -74,17 +72,6 @@ public final class Library {
           });
     }
     return Optional.ofNullable(loaded.get(code.hash()));
-  }
-
-  /** What the last scheduler learnt while it ran that code. */
-  public void keepLessons(Code code, byte[] learnt) {
-    lessonsHash = code.hash();
-    lessons = learnt;
-  }
-
-  /** Other code starts afresh. */
-  public byte[] lessonsOf(Code code) {
-    return code.hash().equals(lessonsHash) ? lessons : new byte[0];
   }
 
   public long troubleMillis() {

@@ -1,7 +1,6 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.control.ControlRecord.Claim;
-import baton.engine.cluster.control.ControlRecord.Condemn;
 import baton.engine.cluster.control.ControlRecord.Knock;
 import baton.engine.cluster.control.ControlRecord.Link;
 import baton.engine.cluster.port.Log;
@@ -140,9 +139,7 @@ public final class Chain {
     for (Log.Entry logged : environment.log.readFrom(Streams.CONTROL, nextOffset)) {
       ControlRecord record = ControlRecord.from(logged);
       boolean trimmedBySuccessor = logged.offset() != nextOffset++;
-      if (trimmedBySuccessor
-          || record instanceof Condemn
-          || (record instanceof Claim claim && claim.deposes() == generation)) {
+      if (trimmedBySuccessor || (record instanceof Claim claim && claim.deposes() == generation)) {
         return new View(lastCounted, nextOffset, false, true);
       }
       if (record instanceof Link link

@@ -29,9 +29,6 @@ public sealed interface ControlRecord {
   /** Asks a leader that cannot be reached to show that it is alive, by appending a link. */
   record Knock() implements ControlRecord {}
 
-  /** Aborts a position that has not settled. No link counts from here until the next claim. */
-  record Condemn(long position) implements ControlRecord {}
-
   /** Blocks, and returns the offset. */
   default long appendTo(Log log) {
     return log.append(Streams.CONTROL, List.of(toBytes()))[0];

@@ -1,7 +1,6 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.control.ControlRecord.Claim;
-import baton.engine.cluster.control.ControlRecord.Condemn;
 import baton.engine.cluster.control.ControlRecord.Knock;
 import baton.engine.cluster.control.ControlRecord.Link;
 import baton.engine.cluster.port.Log;
@@ -12,20 +11,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** What the control stream says, from one reading of all that is left of it. */
 public final class History {
   public static final long NO_GENERATION = -1;
 
   private final List<Manifest> manifests = new ArrayList<>();
-  private final TreeSet<Long> condemned = new TreeSet<>();
   private long generation = NO_GENERATION;
   private long lastCounted = NO_GENERATION;
   private long nextOffset;
-  private long settledPosition;
-  private boolean fenced;
   private boolean knocked;
   private Member leader;
   private Roster roster;
@@ -70,7 +64,7 @@ public final class History {
 
   /** Whether the latest generation is that member's, and has nothing in it yet. */
   public boolean isFreshlyClaimedBy(Member member) {
-    return member.equals(leader) && lastCounted == generation && !fenced;
+    return member.equals(leader) && lastCounted == generation;
   }
 
   public boolean hasUnansweredKnock() {
@@ -92,17 +86,6 @@ public final class History {
     return Collections.unmodifiableList(manifests);
   }
 
-  public Set<Long> condemned() {
-    return Collections.unmodifiableSet(condemned);
-  }
-
-  /** Whether the position is in a batch that exists, and that is not known to have settled. */
-  public boolean isUnsettled(long position) {
-    return position >= settledPosition
-        && !manifests.isEmpty()
-        && position < manifests.getLast().endPosition();
-  }
-
   /** After a trim, starts from the earliest record that a later link vouches for. */
   private long anchor(List<ControlRecord> records, long start) {
     long offset =
@@ -117,7 +100,7 @@ public final class History {
         generation = link.generation();
         lastCounted = link.previous();
       }
-      case Knock _, Condemn _ -> throw new LogUnavailable("no link can follow offset " + offset);
+      case Knock _ -> throw new LogUnavailable("no link can follow offset " + offset);
     }
     return offset;
   }
@@ -127,22 +110,14 @@ public final class History {
       case Claim claim when claim.deposes() == generation -> {
         generation = offset;
         leader = claim.claimant();
-        fenced = false;
         counted(offset);
       }
-      case Link link
-          when link.generation() == generation && link.previous() == lastCounted && !fenced -> {
+      case Link link when link.generation() == generation && link.previous() == lastCounted -> {
         link.entries().forEach(this::take);
         counted(offset);
       }
       case Claim _, Link _ -> {}
       case Knock _ -> knocked = true;
-      case Condemn(long position) -> {
-        fenced = true;
-        if (isUnsettled(position)) {
-          condemned.add(position);
-        }
-      }
     }
   }
 
@@ -153,10 +128,7 @@ public final class History {
 
   private void take(Entry entry) {
     switch (entry) {
-      case Manifest manifest -> {
-        manifests.add(manifest);
-        settledPosition = Math.max(settledPosition, manifest.settledPosition());
-      }
+      case Manifest manifest -> manifests.add(manifest);
       case Agreement _ -> {} // Each leader logs its own, and takes none from the last.
       case Roster next -> {
         roster = next;
@@ -164,9 +136,7 @@ public final class History {
       }
       case Snapshot next -> {
         snapshot = next;
-        settledPosition = Math.max(settledPosition, next.position());
         manifests.removeIf(manifest -> manifest.endPosition() <= next.position());
-        condemned.headSet(next.position()).clear();
       }
     }
   }
@@ -180,7 +150,7 @@ public final class History {
     }
     long position = snapshot.position();
     for (Manifest manifest : manifests) {
-      if (manifest.span().firstPosition() != position) {
+      if (manifest.batch().firstPosition() != position) {
         throw trimmedMeanwhile();
       }
       position = manifest.endPosition();

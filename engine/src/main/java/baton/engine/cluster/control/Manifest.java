@@ -1,21 +1,18 @@
 package baton.engine.cluster.control;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
 import baton.engine.cluster.format.Filing;
-import baton.steps.Limits;
 import java.util.List;
 
 /**
- * A batch exists if and only if its manifest counts.
+ * A batch has happened if and only if its manifest counts. It is written after the batch has run,
+ * so a request that stops a worker is never in the log.
  *
- * @param settledPosition how far the leader had settled when it wrote this, at most to its end
- * @param settledDigest the sum of all digests up to there, which a replay must arrive at too
+ * @param parts each holds one or more of {@link BatchPart}
+ * @param digest the sum of the digests of all batches up to this, which a replay must arrive at too
+ * @param memoryBytes roughly what it took to run, so that a replay can tell which batches to join
  */
 public record Manifest(
-    Batch.Span span,
-    long endPosition,
-    Limits limits,
-    List<Filing> pieces,
-    long settledPosition,
-    long settledDigest)
+    Batch batch, long endPosition, List<Filing> parts, long digest, long memoryBytes)
     implements Entry {}

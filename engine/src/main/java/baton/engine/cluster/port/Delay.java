@@ -1,15 +1,13 @@
 package baton.engine.cluster.port;
 
 /**
- * Where time went. The leader reports the first three, which say what part of a batch was slow. In
+ * Where time went. The leader reports the first two, which say what part of a batch was slow. In
  * lock-step everyone waits for one worker, and only that worker reports one of the others.
  */
 public enum Delay {
-  /** From asking the workers for their counts to opening the batch. */
-  SEAL,
   /** The batch's rounds. */
   RUN,
-  /** From opening the batch until its manifest counts. */
+  /** From the end of those until its manifest counts. */
   DURABILITY,
   /** A message was on its way for longer than is usual on its link. */
   NETWORK,

@@ -1,10 +1,8 @@
 package baton.engine.cluster.port;
 
 import baton.engine.cluster.control.Code;
-import baton.engine.schedule.Errand;
+import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
-import baton.steps.Runner;
-import java.util.function.Function;
 
 /** What a worker asks of its process. Called on the worker's thread, and none of it may block. */
 public interface Effects {
@@ -18,12 +16,8 @@ public interface Effects {
   /** Runs the job at once on another thread. A worker has a dozen at most, in no order. */
   void start(Job job);
 
-  /**
-   * Offers work to one other thread, which alone uses the spare runner, and may never come to it.
-   */
-  default <T> Errand<T> assist(Function<Runner, T> work, Runner spare) {
-    return Errand.unshared(work);
-  }
+  /** Runs the job on that lane's own thread, after those before it. It runs application code. */
+  void rehearse(Rehearser.Lane lane, Job job);
 
   /** Runs the event on the worker's thread after that long, for waits shorter than a tick. */
   void after(long nanos, Runnable event);

@@ -49,7 +49,7 @@ public final class Settings {
   public int maxUndurableBatches = 3;
 
   /**
-   * Batches are sealed a millisecond apart for each worker and each 100 requests, up to this,
+   * Batches are opened a millisecond apart for each worker and each 100 requests, up to this,
    * unless requests come one at a time. However small, each costs syncs on three log nodes, and
    * rounds on every worker.
    */
@@ -59,7 +59,7 @@ public final class Settings {
   /** A batch of at most this size is logged in its manifest, with one append instead of two. */
   @Agreed
   @Range(min = 0, max = Log.MAX_RECORD_BYTES)
-  public int maxEnclosedBytes = 8 << 10;
+  public int maxEnclosedBytes = 32 << 10;
 
   /** Submissions that one worker holds unanswered. */
   @Range(min = 1)

@@ -35,10 +35,10 @@ public final class Archivist {
 
   /** A snapshot under way. */
   private static final class Draft {
-    long position;
-    long timeMillis;
+    /** Null until the batches before the cut have settled. */
+    Sequencer.Progress progress;
+
     List<Long> marks;
-    Long digest;
     Receipt index;
     long bytes;
     KindSet storedKinds;
@@ -101,18 +101,18 @@ public final class Archivist {
 
   /** Unless a snapshot is under way, or there is nothing new for it. */
   public void cutNow() {
-    if (draft != null
-        || (sequencer.openedPosition() == latest.position() && uncountedBase == null)) {
+    if (draft != null || (sequencer.isAllInSnapshot() && uncountedBase == null)) {
       return;
     }
     draft = new Draft();
-    draft.position = sequencer.openedPosition();
-    draft.timeMillis = sequencer.timeMillis();
     draft.marks = marks.take(chain);
     lastCutMillis = environment.realMillis();
     channel.send(Tree.LEADER, new Cut(latest.number() + 1));
-    sequencer.cutOrdered();
-    advance();
+    sequencer.cutOrdered(
+        progress -> {
+          draft.progress = progress;
+          advance();
+        });
   }
 
   public void deltaWritten(List<Part> parts, KindSet storedKinds) {
@@ -139,17 +139,14 @@ public final class Archivist {
             uncountedBase = new Base(start.number(), receipt, bytesOf(parts), start.marks()));
   }
 
-  /** Call it whenever a batch settles or becomes durable. */
+  /** Call it whenever a batch becomes durable. */
   public void advance() {
     if (draft == null || draft.recorded) {
       return;
     }
-    if (sequencer.settledPosition() == draft.position) {
-      draft.digest = sequencer.digest();
-    }
-    if (draft.digest != null
+    if (draft.progress != null
         && draft.index != null
-        && sequencer.durablePosition() >= draft.position) {
+        && sequencer.durablePosition() >= draft.progress.position()) {
       draft.recorded = true;
       Snapshot next = finish(draft);
       // The roster is said again, so that the records before this one can be trimmed.
@@ -164,10 +161,10 @@ public final class Archivist {
         latest.clusterId(),
         latest.number() + 1,
         channel.roster().generation(),
-        done.position,
-        done.timeMillis,
+        done.progress.position(),
+        done.progress.timeMillis(),
         latest.horizonMillis(),
-        done.digest,
+        done.progress.digest(),
         Stream.concat(Stream.of(done.index), latest.recentIndexes().stream())
             .limit(Index.REACH)
             .toList(),

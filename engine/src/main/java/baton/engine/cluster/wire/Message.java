@@ -6,7 +6,6 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Part;
-import baton.steps.Limits;
 import java.util.List;
 
 /** Arrives once and in order, or else the generation ends. */
@@ -20,56 +19,29 @@ public sealed interface Message {
   /** The scheduler's. */
   record Packet(byte[] bytes) implements Message {}
 
-  /** Something below has submissions that it did not offer at that seal. */
-  record Want(long sealNumber) implements Upward {}
+  /** Something below has work that the batches up to that one will not take. */
+  record Want(long afterNumber) implements Upward {}
 
-  /** Asks how many submissions each worker has for the next batch. */
-  record Seal(long sealNumber) implements Broadcast {}
+  /** Every worker is to run another batch, after those before it. */
+  record Open(long number, long timeMillis) implements Broadcast {}
 
-  /** {@code needsCut}: some worker holds so many changes that it needs a snapshot first. */
-  record Offer(int count, boolean needsCut) implements Upward {}
+  /** A worker's part of a batch that has run, for its scribe. It may be empty. */
+  record Contribution(long batchStart, byte[] part) implements Message {}
 
-  /**
-   * Opens a batch, and grants a subtree some of its positions.
-   *
-   * @param groupCount the submissions of all the workers that share the receiver's scribe
-   */
-  record Open(
-      Batch.Span span,
-      long endPosition,
-      Limits limits,
-      long grantStart,
-      int grantCount,
-      int groupCount)
-      implements Message {}
-
-  /** A worker's piece, for its scribe. */
-  record Contribution(long batchStart, int count, int groupCount, int batchCount, byte[] piece)
-      implements Message {}
-
-  /** That many of a batch's submissions are in the log. */
-  record Logged(long batchStart, int count, Filing pieces) implements Upward {}
+  /** The parts of that many workers are in the log. */
+  record Logged(long batchStart, int workerCount, Filing parts) implements Upward {}
 
   /** The manifests up to that position have counted. */
   record Durable(long position) implements Broadcast {}
 
   /** Logged batches, joined into one. */
-  record Replay(
-      List<Batch.Span> spans,
-      long endPosition,
-      Limits limits,
-      List<Long> condemned,
-      List<Filing> pieces)
-      implements Broadcast {}
+  record Replay(List<Batch> batches, long endPosition, List<Filing> parts) implements Broadcast {}
 
-  /**
-   * Every worker has its partitions and the code, so batches may run. The lessons are those of the
-   * leader's last scheduler.
-   */
-  record Go(byte[] lessons) implements Broadcast {}
+  /** Every worker has its partitions and the code, so batches may run. */
+  record Go() implements Broadcast {}
 
-  /** What follows is new work. */
-  record Serve() implements Broadcast {}
+  /** What follows is new work, which starts from that position and time. */
+  record Serve(Batch first) implements Broadcast {}
 
   /** Asks for a delta, after the batches that have been opened so far. */
   record Cut(long number) implements Broadcast {}

@@ -15,20 +15,27 @@ import java.util.stream.IntStream;
 public final class Parcel {
   private static final Object RETRY = new Object();
 
+  private final long client;
   private final List<Submission> submissions;
   private final Consumer<Parcel> onComplete;
   private final AtomicReferenceArray<Object> answers;
   private final AtomicInteger unanswered;
 
   /** {@code onComplete} runs once, on the thread that gives the last answer. */
-  public Parcel(List<Submission> submissions, Consumer<Parcel> onComplete) {
+  public Parcel(long client, List<Submission> submissions, Consumer<Parcel> onComplete) {
     if (submissions.isEmpty()) {
       throw new IllegalArgumentException("an empty parcel would never complete");
     }
+    this.client = client;
     this.submissions = submissions;
     this.onComplete = onComplete;
     answers = new AtomicReferenceArray<>(submissions.size());
     unanswered = new AtomicInteger(submissions.size());
+  }
+
+  /** The number of the connection that it came on. */
+  public long client() {
+    return client;
   }
 
   /** Never empty. */

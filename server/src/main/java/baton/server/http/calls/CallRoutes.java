@@ -138,7 +138,9 @@ public final class CallRoutes {
   }
 
   private void hand(Exchange exchange, List<Submission> submissions, Consumer<Parcel> next) {
-    Parcel parcel = new Parcel(submissions, all -> exchange.continueLater(() -> next.accept(all)));
+    Parcel parcel =
+        new Parcel(
+            exchange.client, submissions, all -> exchange.continueLater(() -> next.accept(all)));
     if (!exchange.hand(parcel, backend)) {
       throw turnAway(submissions.size());
     }

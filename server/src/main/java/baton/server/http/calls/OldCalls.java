@@ -160,7 +160,10 @@ final class OldCalls {
       return;
     }
     Parcel parcel =
-        new Parcel(questions, all -> exchange.continueLater(() -> next.accept(all.replies())));
+        new Parcel(
+            exchange.client,
+            questions,
+            all -> exchange.continueLater(() -> next.accept(all.replies())));
     if (!exchange.hand(parcel, backend)) {
       parcel.retryRest();
     }

@@ -36,6 +36,9 @@ public final class Exchange {
   /** Its headers are dropped once it has been routed. */
   public final HttpRequest head;
 
+  /** The number of its connection. */
+  public final long client;
+
   /** The request ID for a refusal to name, if there is one. */
   public String id;
 
@@ -59,11 +62,13 @@ public final class Exchange {
 
   public Exchange(
       HttpRequest head,
+      long client,
       Executor thread,
       Executor parsers,
       MemoryBudget budget,
       Consumer<Exchange> onResponse) {
     this.head = head;
+    this.client = client;
     this.thread = thread;
     this.parsers = parsers;
     this.budget = budget;

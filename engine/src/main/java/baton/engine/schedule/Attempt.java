@@ -1,0 +1,71 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Request;
+import baton.engine.batch.Submission;
+import baton.engine.schedule.plan.Strike;
+import baton.engine.schedule.rehearsal.RehearsalResult;
+
+/**
+ * One try of a request, with all that earlier tries have taught.
+ *
+ * @param footprint the keys to claim before it runs
+ * @param rehearsed the result of its rehearsal, or null
+ * @param history null for a fresh request
+ */
+record Attempt(Request request, byte[] footprint, RehearsalResult rehearsed, History history) {
+  /**
+   * @param strikes those that bring it nearer to being overdue
+   * @param readsTime whether a rehearsal has seen it ask for the time
+   */
+  record History(int attempts, int strikes, int misses, boolean readsTime, long firstStruckNanos) {}
+
+  static Attempt first(Request request) {
+    return new Attempt(request, Footprint.EMPTY, null, null);
+  }
+
+  boolean isFresh() {
+    return history == null;
+  }
+
+  Submission.Call call() {
+    return (Submission.Call) request.submission();
+  }
+
+  /**
+   * The next try, after this one was struck. {@code found} is what that try learnt, if anything.
+   */
+  Attempt after(Strike strike, byte[] found, long nanos) {
+    History old = isFresh() ? new History(0, 0, 0, false, nanos) : history;
+    // Neither of these says that the request itself is hard to place.
+    boolean isBlameless = strike == Strike.NO_ROOM || strike == Strike.DUPLICATE;
+    History next =
+        new History(
+            old.attempts + 1,
+            old.strikes + (isBlameless ? 0 : 1),
+            old.misses + (strike == Strike.MISS ? 1 : 0),
+            old.readsTime,
+            old.firstStruckNanos);
+    return switch (strike) {
+      case MISS -> new Attempt(request, found, null, next);
+      case WRONG_ASSUMPTION -> new Attempt(request, Footprint.join(footprint, found), null, next);
+      case OVER_BUDGET -> new Attempt(request, Footprint.EMPTY, null, next);
+      case DUPLICATE, NO_ROOM, BLOCKED, TIE, COLLATERAL ->
+          new Attempt(request, footprint, rehearsed, next);
+    };
+  }
+
+  Attempt with(RehearsalResult result) {
+    boolean readsTime =
+        history.readsTime || (result != null && result.timeMillis() != RehearsalResult.ANY_TIME);
+    return new Attempt(
+        request,
+        Footprint.EMPTY,
+        result,
+        new History(
+            history.attempts,
+            history.strikes,
+            history.misses,
+            readsTime,
+            history.firstStruckNanos));
+  }
+}

@@ -1,0 +1,222 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.Request;
+import baton.engine.batch.Submission;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.plan.Rank;
+import baton.engine.schedule.plan.Strike;
+import baton.engine.schedule.rehearsal.Rehearser;
+import baton.steps.Program;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * This worker's requests that were struck and have no answer yet. It decides what each tries next,
+ * and every request ends, because each step is surer than the last:
+ *
+ * <ol>
+ *   <li><b>Deferred:</b> it goes early into the next batch, and claims the keys that it has found.
+ *   <li><b>Rehearsed:</b> after too many misses, or too much work, it runs outside the batches
+ *       first.
+ *   <li><b>Overdue:</b> it is rehearsed with its objects reserved, and then goes first in a batch.
+ * </ol>
+ *
+ * The number of requests that a worker admits bounds all the queues.
+ */
+final class Backlog {
+  private static final int MOST_OVERDUE_AT_ONCE = 256;
+
+  private final Tuning tuning;
+  private final Program program;
+  private final SchedulerCounters counters;
+  private final Rehearser plainLane;
+  private final Rehearser reservingLane;
+
+  private final ArrayDeque<Attempt> deferred = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> rehearsed = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
+
+  /** They would only be struck again until the reservations are released. */
+  private final List<Attempt> blocked = new ArrayList<>();
+
+  private final List<Request> oversized = new ArrayList<>();
+
+  /**
+   * Overdue requests with their results. Null unless this worker is ready to release its
+   * reservations.
+   */
+  private List<Attempt> guaranteed;
+
+  private long rehearsedBytes;
+  private int batchesWaited;
+
+  Backlog(
+      Tuning tuning,
+      Program program,
+      SchedulerCounters counters,
+      Rehearser plainLane,
+      Rehearser reservingLane) {
+    this.tuning = tuning;
+    this.program = program;
+    this.counters = counters;
+    this.plainLane = plainLane;
+    this.reservingLane = reservingLane;
+  }
+
+  /** Whether a batch would move anything on. */
+  boolean needsBatch(boolean areReservationsFree) {
+    return !deferred.isEmpty()
+        || !rehearsed.isEmpty()
+        || !oversized.isEmpty()
+        || guaranteed != null
+        || (areReservationsFree && !overdue.isEmpty());
+  }
+
+  /** Fresh requests always get a quarter of the piece, so that hard ones cannot keep them out. */
+  Piece nextPiece(int mostCount, IntFunction<List<Request>> takeFresh) {
+    List<Attempt> attempts = new ArrayList<>();
+    int[] counts = new int[Rank.values().length];
+    boolean releases = guaranteed != null;
+    if (releases) {
+      attempts.addAll(guaranteed);
+      counts[Rank.OVERDUE.ordinal()] = guaranteed.size();
+      guaranteed = null;
+    }
+    int rehearsedCount = 0;
+    for (long bytes = 0;
+        !rehearsed.isEmpty() && rehearsedCount <= mostCount / 2 && bytes <= tuning.budgetBytes / 8;
+        rehearsedCount++) {
+      attempts.add(rehearsed.remove());
+      long size = attempts.getLast().rehearsed().sizeBytes();
+      bytes += size;
+      rehearsedBytes -= size;
+    }
+    plainLane.setPaused(rehearsedBytes > tuning.budgetBytes);
+    counts[Rank.REHEARSED.ordinal()] = rehearsedCount;
+    int deferredCount =
+        Math.min(deferred.size(), Math.max(1, mostCount - mostCount / 4 - rehearsedCount));
+    for (int i = 0; i < deferredCount; i++) {
+      attempts.add(deferred.remove());
+    }
+    counts[Rank.DEFERRED.ordinal()] = deferredCount;
+    List<Request> fresh = takeFresh.apply(Math.max(1, mostCount - rehearsedCount - deferredCount));
+    fresh.forEach(request -> attempts.add(Attempt.first(request)));
+    counts[Rank.FRESH.ordinal()] = fresh.size();
+    batchesWaited = overdue.isEmpty() ? 0 : batchesWaited + 1;
+    boolean needsClockHeld =
+        overdue.stream().limit(MOST_OVERDUE_AT_ONCE).anyMatch(it -> it.history().readsTime());
+    return new Piece(attempts, new PieceHeader(counts, batchesWaited, needsClockHeld, releases));
+  }
+
+  /**
+   * Takes the struck attempts of a piece, in its order. Returns the fresh ones that found no room.
+   */
+  List<Request> takeBack(List<Piece.Struck> struck, Batch batch, long nanos) {
+    List<Request> returned = new ArrayList<>();
+    List<Attempt> unreached = new ArrayList<>();
+    for (Piece.Struck each : struck) {
+      Attempt attempt = each.attempt();
+      counters.increment(each.strike().counter());
+      if (attempt.request().submission() instanceof Submission.Call call) {
+        counters.noteDeferral(program.workflowOf(call.call()));
+      }
+      if (each.strike() != Strike.NO_ROOM) {
+        retry(
+            attempt.after(each.strike(), each.found(), nanos),
+            each.strike(),
+            attempt.rehearsed() != null,
+            batch);
+      } else if (attempt.isFresh()) {
+        returned.add(attempt.request()); // It waits its turn with its client's other requests.
+      } else {
+        unreached.add(attempt.after(Strike.NO_ROOM, Footprint.EMPTY, nanos));
+      }
+    }
+    unreached.reversed().forEach(attempt -> queueOf(attempt).addFirst(attempt));
+    return returned;
+  }
+
+  List<Request> takeOversized() {
+    List<Request> taken = List.copyOf(oversized);
+    oversized.clear();
+    return taken;
+  }
+
+  /** This worker may now reserve objects, until one of its pieces releases them. */
+  void rehearseOverdue(Batch batch) {
+    List<Attempt> attempts = new ArrayList<>();
+    while (!overdue.isEmpty() && attempts.size() < MOST_OVERDUE_AT_ONCE) {
+      attempts.add(overdue.remove());
+    }
+    batchesWaited = 0;
+    reservingLane.rehearse(
+        attempts.stream().map(Attempt::call).toList(),
+        batch,
+        results -> {
+          guaranteed = new ArrayList<>();
+          results.forEach(result -> guaranteed.add(attempts.get(guaranteed.size()).with(result)));
+          counters.add(Counter.OVERDUE_REQUESTS, results.size());
+          if (results.isEmpty()) {
+            refuse(attempts.getFirst());
+          }
+          attempts
+              .subList(Math.max(1, results.size()), attempts.size())
+              .reversed()
+              .forEach(overdue::addFirst);
+        });
+  }
+
+  void reservationsReleased() {
+    blocked.forEach(attempt -> queueOf(attempt).add(attempt));
+    blocked.clear();
+  }
+
+  private void retry(Attempt next, Strike strike, boolean wasRehearsed, Batch batch) {
+    boolean isTooLong = strike == Strike.OVER_BUDGET;
+    if (next.history().strikes() >= tuning.strikesBeforeOverdue && strike != Strike.DUPLICATE
+        || (isTooLong && wasRehearsed)) {
+      overdue.add(next.with(null));
+    } else if (isTooLong
+        || (strike == Strike.MISS && next.history().misses() == tuning.missesBeforeRehearsal)) {
+      rehearse(next, batch);
+    } else if (strike == Strike.BLOCKED) {
+      blocked.add(next);
+    } else {
+      queueOf(next).add(next);
+    }
+  }
+
+  private void rehearse(Attempt attempt, Batch batch) {
+    counters.increment(Counter.REHEARSALS);
+    plainLane.rehearse(
+        List.of(attempt.call()),
+        batch,
+        results -> {
+          if (results.isEmpty()) {
+            refuse(attempt);
+          } else {
+            Attempt ready = attempt.with(results.getFirst());
+            queueOf(ready).add(ready);
+            plainLane.setPaused(rehearsedBytes > tuning.budgetBytes);
+          }
+        });
+  }
+
+  private void refuse(Attempt attempt) {
+    counters.increment(Counter.OVERSIZED_REQUESTS);
+    oversized.add(attempt.request());
+  }
+
+  /** The caller must add the attempt to it. */
+  private ArrayDeque<Attempt> queueOf(Attempt attempt) {
+    if (attempt.rehearsed() == null) {
+      return deferred;
+    }
+    rehearsedBytes += attempt.rehearsed().sizeBytes();
+    return rehearsed;
+  }
+}

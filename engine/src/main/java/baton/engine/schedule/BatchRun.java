@@ -1,0 +1,395 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.Request;
+import baton.engine.grid.Delivery;
+import baton.engine.grid.Exchange;
+import baton.engine.grid.Tally;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Plan;
+import baton.engine.schedule.plan.Planner;
+import baton.engine.schedule.plan.Report;
+import baton.engine.state.StateKey;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** One worker's way through one batch, by the table of {@link Phase}. */
+final class BatchRun {
+  /** What a batch needs from the scheduler that outlasts it. */
+  interface Surroundings {
+    /** Everybody's counts are known. Nothing has touched an object yet. */
+    void ordered(List<PieceHeader> headers);
+
+    boolean isReserved(Slot slot);
+
+    /** Its stored form, or null if there is no such entity. */
+    byte[] inspect(StateKey name);
+
+    /** The batch is within a few rounds of its end. */
+    void closing();
+
+    boolean needsSnapshot();
+
+    long nanos();
+
+    /** Does nothing unless a trace is wanted. */
+    void trace(Supplier<String> line);
+  }
+
+  // The flags of a round's tally.
+  private static final int OUT_OF_TIME = 1;
+  private static final int HAS_ASSUMED = 2;
+  private static final int NEEDS_SNAPSHOT = 4;
+
+  private final Surroundings surroundings;
+  private final Workspace space;
+  private final Tuning tuning;
+  private final Batch batch;
+  private final Piece piece;
+  private final Mail mail;
+  private final Exchange exchange;
+  private final SchedulerCounters counters;
+  private final Budget budget;
+  private final BatchPart.Writer log;
+  private final Reconnaissance reconnaissance;
+  private final WriteBacks writeBacks;
+
+  // These exist once the batch has its order.
+  private Order order;
+  private Ledger ledger;
+  private Lender lender;
+  private Huddle huddle;
+
+  private Plan plan;
+  private Phase phase = Phase.ORDER;
+  private Tally lastWriteBack;
+  private int roundCount;
+  private long hoppingNanos;
+  private long lapNanos;
+
+  BatchRun(Surroundings surroundings, Workspace space, Tuning tuning, Batch batch, Piece piece) {
+    this.surroundings = surroundings;
+    this.space = space;
+    this.tuning = tuning;
+    this.batch = batch;
+    this.piece = piece;
+    mail = space.mail();
+    exchange = space.exchange();
+    counters = space.counters();
+    budget = new Budget(surroundings::nanos, tuning.budgetBytes, mail.workerCount());
+    log = new BatchPart.Writer(space.logBuffer(), batch.firstPosition(), mail.self());
+    reconnaissance =
+        new Reconnaissance(
+            mail,
+            space.executor(),
+            space.owned(),
+            space.runAhead(),
+            budget,
+            counters,
+            batch,
+            tuning.budgetWithin(batch.limits()));
+    writeBacks = new WriteBacks(space.executor(), space.owned());
+  }
+
+  void start() {
+    lapNanos = surroundings.nanos();
+    piece.header().writeTo(exchange.toSummariser(), mail.self());
+    budget.startClock(hopNanos());
+    piece.start(mail, reconnaissance);
+    endHop(Counter.START_NANOS);
+  }
+
+  /** Runs on every worker that gathers the reports of the present round. */
+  ByteWriter summarise(List<ByteReader> reports) {
+    if (phase == Phase.PLAN) {
+      lapNanos = surroundings.nanos();
+      ByteWriter encoded = Planner.plan(order, reports).encode();
+      lap(Counter.PLAN_NANOS);
+      return encoded;
+    }
+    ByteWriter joined = new ByteWriter();
+    reports.forEach(in -> joined.writeRaw(in.array(), in.position(), in.remaining()));
+    return joined;
+  }
+
+  /** Takes the step that follows a round. Returns whether the batch can now be committed. */
+  boolean advance(Delivery delivery) {
+    lapNanos = surroundings.nanos();
+    roundCount++;
+    surroundings.trace(() -> "round %d ends %s".formatted(roundCount, phase));
+    if (phase == Phase.ORDER) {
+      order(delivery.summary());
+    }
+    for (ByteReader in : delivery.messages()) {
+      while (in.hasMore()) {
+        receive(in);
+      }
+    }
+    Tally tally = delivery.tally();
+    phase =
+        switch (phase) {
+          case ORDER -> {
+            ledger.judge(surroundings::inspect);
+            budget.renewMemory();
+            yield afterHop(tally);
+          }
+          case HOP -> afterHop(tally);
+          case RUN_AHEAD ->
+              tally.count() == 0
+                  ? report()
+                  : hop(Reconnaissance.Mode.LAST_RUN_AHEAD, Phase.LAST_CLAIMS);
+          case LAST_CLAIMS -> report();
+          case PLAN -> lend(Plan.readFrom(delivery.summary(), order.size()));
+          case HUDDLE -> runHuddle();
+          case WRITE_BACK, REWRITE -> {
+            lastWriteBack = tally;
+            lap(Counter.COMMIT_NANOS);
+            yield phase == Phase.WRITE_BACK && tally.has(HAS_ASSUMED) ? verify() : Phase.ENDED;
+          }
+          case VERDICT ->
+              delivery.broadcasts().isEmpty() ? Phase.ENDED : strike(delivery.broadcasts());
+          case ENDED -> throw new IllegalStateException("a round came after the end of its batch");
+        };
+    return phase == Phase.ENDED;
+  }
+
+  /** The most that any worker used of a budget. Only once the batch has ended. */
+  long peakPercent() {
+    return lastWriteBack.peak();
+  }
+
+  int pieceSize() {
+    return piece.size();
+  }
+
+  /**
+   * Makes the batch's effects this worker's state, and hands the struck requests to the backlog.
+   */
+  Settlement commit(Backlog backlog) {
+    reconnaissance.commit(order, plan);
+    huddle.commit();
+    writeBacks.commit();
+    ledger.commit();
+    space.owned().commit(counters);
+    long nanos = surroundings.nanos();
+    List<Settlement.Answer> answers = new ArrayList<>(piece.size());
+    List<Piece.Struck> struck = new ArrayList<>();
+    piece.finish(
+        mail.self(),
+        order,
+        plan,
+        log,
+        (attempt, reply) -> {
+          answers.add(new Settlement.Answer(attempt.request(), reply));
+          if (attempt.history() instanceof Attempt.History history) {
+            counters.noteDeferredAnswer(history.attempts() + 1, nanos - history.firstStruckNanos());
+          }
+        },
+        struck::add);
+    struck.forEach(
+        each ->
+            surroundings.trace(
+                () ->
+                    "defers %s (%s)"
+                        .formatted(each.attempt().request().submission().name(), each.strike())));
+    List<Request> returned = backlog.takeBack(struck, batch, nanos);
+    backlog.takeOversized().forEach(request -> answers.add(new Settlement.Answer(request, null)));
+    Settlement.Totals totals =
+        new Settlement.Totals(
+            lastWriteBack.digest(),
+            roundCount,
+            lastWriteBack.count(),
+            lastWriteBack.has(NEEDS_SNAPSHOT));
+    // Even an empty batch takes a position, so that a position names one batch.
+    long endPosition = batch.firstPosition() + Math.max(1, order.size());
+    Settlement settlement =
+        new Settlement(batch, endPosition, answers, returned, log.toBytes(), totals);
+    lap(Counter.COMMIT_NANOS);
+    return settlement;
+  }
+
+  void discard() {
+    reconnaissance.discard();
+  }
+
+  private void order(ByteReader summary) {
+    List<PieceHeader> headers = PieceHeader.readAll(summary, mail.workerCount());
+    int firstWorker =
+        Math.floorMod(HashCommon.murmurHash3(batch.firstPosition()), mail.workerCount());
+    order = new Order(headers.stream().map(PieceHeader::counts).toArray(int[][]::new), firstWorker);
+    surroundings.ordered(headers);
+    Predicate<Slot> isReserved = surroundings::isReserved;
+    ledger = new Ledger(mail, order, batch, space.overlay(), budget, counters);
+    lender =
+        new Lender(
+            mail,
+            order,
+            space.executor(),
+            space.owned(),
+            isReserved,
+            budget,
+            counters,
+            tuning.keptBytes > 0);
+    huddle =
+        new Huddle(
+            mail,
+            order,
+            space.executor(),
+            space.owned(),
+            space.kept(),
+            space.runAhead(),
+            isReserved,
+            budget,
+            counters,
+            log);
+  }
+
+  private void receive(ByteReader in) {
+    switch (MessageKind.readFrom(in)) {
+      case QUESTION -> ledger.receiveQuestion(in);
+      case OUTCOME -> ledger.receiveOutcome(in);
+      case HOP -> reconnaissance.receiveHop(in, order);
+      case CLAIM -> lender.receiveClaim(in);
+      case RELEASE -> lender.receiveRelease(in);
+      case CALL -> huddle.receiveCall(in);
+      case LOAN -> huddle.receiveLoan(in);
+      case REVOCATION -> space.kept().receiveRevocation(in);
+      case WRITE_BACK -> writeBacks.receiveWriteBack(in);
+      case ASSUMPTION -> writeBacks.receiveAssumption(in);
+      case RESULT -> piece.receiveResult(in, order, batch);
+      case ANSWER -> piece.receiveAnswer(in);
+      case STRIKE -> piece.receiveStrike(in);
+    }
+  }
+
+  /**
+   * A further hop costs everybody a round, so it is taken only while many transactions gain from
+   * it.
+   */
+  private Phase afterHop(Tally tally) {
+    if (tally.count() == 0) {
+      return report();
+    }
+    boolean isWorthIt =
+        roundCount < tuning.leastHops
+            || 100 * tally.subcount() >= (long) tuning.hoppingPercent * order.size();
+    return isWorthIt && roundCount < tuning.mostHops && !tally.has(OUT_OF_TIME)
+        ? hop(Reconnaissance.Mode.HOP, Phase.HOP)
+        : hop(Reconnaissance.Mode.RUN_AHEAD, Phase.RUN_AHEAD);
+  }
+
+  private Phase hop(Reconnaissance.Mode mode, Phase next) {
+    budget.startClock(hopNanos());
+    reconnaissance.runArrivals(mode, order);
+    endHop(Counter.HOP_NANOS);
+    return next;
+  }
+
+  private void endHop(Counter timer) {
+    budget.stopClock();
+    hoppingNanos += lap(timer);
+    exchange.finishRound(reconnaissance.takeTally(hoppingNanos > 2 * hopNanos() ? OUT_OF_TIME : 0));
+  }
+
+  private long hopNanos() {
+    return tuning.budgetMillis * 500_000L;
+  }
+
+  private Phase report() {
+    Report report = new Report(exchange.toSummariser(), mail.self());
+    reconnaissance.report(report, order);
+    ledger.report(report);
+    lender.report(report);
+    piece.reportWeights(report, order, mail.self());
+    lap(Counter.REPORT_NANOS);
+    exchange.finishRound(reconnaissance.takeTally(0));
+    return Phase.PLAN;
+  }
+
+  private Phase lend(Plan agreed) {
+    plan = agreed;
+    for (int index = 0; index < piece.size() && space.isTracing(); index++) {
+      int transaction = order.numberOf(mail.self(), index);
+      String name = piece.submissionAt(index).name();
+      surroundings.trace(
+          () -> "%s is number %d, and %s".formatted(name, transaction, plan.describe(transaction)));
+    }
+    surroundings.closing();
+    reconnaissance.undoAllThatDoNotStand(plan);
+    budget.renewMemory();
+    lender.lend(plan, log);
+    piece.sendToHosts(mail, order, plan);
+    lap(Counter.LEND_NANOS);
+    if (!plan.hasHuddles()) {
+      return writeBack(Phase.WRITE_BACK);
+    }
+    exchange.finishRound(Tally.ZERO);
+    return Phase.HUDDLE;
+  }
+
+  private Phase runHuddle() {
+    budget.renewMemory();
+    huddle.run(batch, tuning);
+    return writeBack(Phase.WRITE_BACK);
+  }
+
+  private Phase writeBack(Phase next) {
+    Outcomes outcomes = new Outcomes(mail, order, batch);
+    reconnaissance.sendOutcomes(outcomes, order, plan);
+    huddle.writeBack(outcomes);
+    space.kept().releaseIdle(mail);
+    int flags =
+        (huddle.hasAssumed() ? HAS_ASSUMED : 0)
+            | (surroundings.needsSnapshot() ? NEEDS_SNAPSHOT : 0);
+    lap(Counter.HUDDLE_NANOS);
+    exchange.finishRound(
+        new Tally(budget.totalBytes(), 0, flags, budget.peakPercent(), outcomes.digest()));
+    return next;
+  }
+
+  private Phase verify() {
+    writeBacks.verify(
+        plan, surroundings::isReserved, wrong -> exchange.toEveryone().writeUnsigned(wrong));
+    lap(Counter.COMMIT_NANOS);
+    exchange.finishRound(Tally.ZERO);
+    return Phase.VERDICT;
+  }
+
+  /** Striking only takes effects away, so what is left needs no second check. */
+  private Phase strike(List<ByteReader> verdicts) {
+    IntSet wrong = new IntOpenHashSet();
+    for (ByteReader in : verdicts) {
+      while (in.hasMore()) {
+        int transaction = (int) in.readUnsigned();
+        wrong.add(transaction);
+        if (plan.stands(transaction)) {
+          plan.overrule(transaction);
+        }
+      }
+    }
+    huddle.strikeFromFirstOf(wrong);
+    reconnaissance.undoAllThatDoNotStand(plan);
+    ledger.forgetOutcomes();
+    writeBacks.forget();
+    return writeBack(Phase.REWRITE);
+  }
+
+  /** Charges the time since the last lap to that counter, and returns it. */
+  private long lap(Counter timer) {
+    long before = lapNanos;
+    lapNanos = surroundings.nanos();
+    counters.add(timer, lapNanos - before);
+    return lapNanos - before;
+  }
+}

@@ -1,0 +1,442 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.Submission;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.RunAhead;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.SlotTable;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Strike;
+import baton.engine.schedule.rehearsal.RehearsalResult;
+import baton.steps.EntityType;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.Runner;
+import baton.steps.Undo;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The transactions that one host runs in a batch: each from start to end, in order, on objects that
+ * are lent to it. One that lacks an object runs ahead to learn what else it will need, and is then
+ * undone and struck, alone.
+ *
+ * <p>A key that depends on a busy counter cannot be known in advance, so a constructor may assume
+ * that a key which is not here is absent. Its owner checks that afterwards.
+ */
+final class Huddle implements StepExecutor.Scope {
+  private record Call(int transaction, Submission.Call call, RehearsalResult rehearsed) {}
+
+  /**
+   * A transaction that has run, its stretch of the journal, and the sizes of the lists before it.
+   */
+  private record Finished(
+      int transaction,
+      int ledger,
+      Outcome outcome,
+      int journalMark,
+      int journalEnd,
+      int logMark,
+      int writeCount) {}
+
+  /** A rehearsed value has been put in place of the whole object. */
+  private record Replacement(int transaction, Slot slot, Slot.Value replaced) {}
+
+  private record Assumption(int transaction, Slot slot) {}
+
+  private final Mail mail;
+  private final Order order;
+  private final StepExecutor executor;
+  private final OwnedObjects owned;
+  private final KeptCopies kept;
+  private final RunAhead runAhead;
+  private final Predicate<Slot> isReserved;
+  private final Budget budget;
+  private final SchedulerCounters counters;
+  private final BatchPart.Writer log;
+
+  private final List<Call> calls = new ArrayList<>();
+  private final SlotTable borrowed = new SlotTable();
+  private final List<Finished> finished = new ArrayList<>();
+
+  /** The slots that committed transactions wrote, in order, with repeats. */
+  private final List<Slot> writes = new ArrayList<>();
+
+  private final List<Replacement> replacements = new ArrayList<>();
+  private final List<Assumption> assumptions = new ArrayList<>();
+
+  // The transaction in progress.
+  private final List<Slot> touched = new ArrayList<>();
+  private int transaction;
+  private boolean hasMissed;
+
+  Huddle(
+      Mail mail,
+      Order order,
+      StepExecutor executor,
+      OwnedObjects owned,
+      KeptCopies kept,
+      RunAhead runAhead,
+      Predicate<Slot> isReserved,
+      Budget budget,
+      SchedulerCounters counters,
+      BatchPart.Writer log) {
+    this.mail = mail;
+    this.order = order;
+    this.executor = executor;
+    this.owned = owned;
+    this.kept = kept;
+    this.runAhead = runAhead;
+    this.isReserved = isReserved;
+    this.budget = budget;
+    this.counters = counters;
+    this.log = log;
+  }
+
+  /** {@code rehearsed} may be null. */
+  static void sendCall(
+      Mail mail, int host, int transaction, Submission.Call call, RehearsalResult rehearsed) {
+    ByteWriter out = mail.to(host, MessageKind.CALL).writeUnsigned(transaction);
+    out.writeString(call.requestId()).writeBytes(call.call()).writeBoolean(rehearsed != null);
+    if (rehearsed != null) {
+      rehearsed.writeTo(out);
+    }
+  }
+
+  void receiveCall(ByteReader in) {
+    calls.add(
+        new Call(
+            (int) in.readUnsigned(),
+            new Submission.Call(in.readString(), in.readBytes()),
+            in.readBoolean() ? RehearsalResult.readFrom(in, executor) : null));
+  }
+
+  /** The holder may write from that transaction on, and the others may read before it. */
+  static void sendLoan(
+      Mail mail,
+      int host,
+      Slot slot,
+      byte[] stored,
+      boolean isHolder,
+      int writableFrom,
+      boolean isKept) {
+    ByteWriter out =
+        mail.to(host, MessageKind.LOAN).writeUnsigned(slot.type.number()).writeString(slot.key);
+    Slot.writeStored(out, stored);
+    out.writeUnsigned(slot.ownerIndex())
+        .writeUnsigned(writableFrom)
+        .writeBoolean(isHolder)
+        .writeBoolean(isKept);
+  }
+
+  void receiveLoan(ByteReader in) {
+    Slot copy = borrowed.add(Slot.of(executor.readType(in), in.readString(), Slot.readStored(in)));
+    copy.setOwnerIndex((int) in.readUnsigned());
+    int writableFrom = (int) in.readUnsigned();
+    if (in.readBoolean()) {
+      copy.allow(Slot.NEVER, writableFrom);
+    } else {
+      copy.allow(writableFrom, Slot.NEVER);
+    }
+    if (in.readBoolean()) {
+      kept.keep(copy);
+    }
+  }
+
+  void run(Batch batch, Tuning tuning) {
+    calls.sort(Comparator.comparingInt(Call::transaction));
+    int next = 0;
+    for (long turnsLeft = tuning.mostRepeatedTurns;
+        next < calls.size() && calls.get(next).rehearsed != null;
+        next++) {
+      turnsLeft -= runRehearsed(calls.get(next), batch, turnsLeft, tuning.mostRepeatedTurns);
+    }
+    Limits limits = tuning.budgetWithin(batch.limits());
+    budget.startClock(tuning.budgetMillis * 1_000_000L);
+    for (Call call : calls.subList(next, calls.size())) {
+      if (order.isExemptFromBudgets(call.transaction)
+          || (!budget.isSpent() && budget.canSendTo(order.originOf(call.transaction)))) {
+        execute(call, batch, limits);
+      } else {
+        strike(call.transaction, Strike.NO_ROOM, Footprint.EMPTY);
+      }
+    }
+    budget.stopClock();
+    calls.clear();
+  }
+
+  boolean hasAssumed() {
+    return !assumptions.isEmpty();
+  }
+
+  /** Sends the outcomes and the changed objects. After a verdict it sends what is left, again. */
+  void writeBack(Outcomes outcomes) {
+    finished.forEach(each -> outcomes.send(each.transaction, each.ledger, each.outcome));
+    writes.forEach(slot -> slot.setChanged(true));
+    for (Assumption assumption : assumptions) {
+      Slot slot = assumption.slot;
+      WriteBacks.sendAssumption(
+          mail,
+          assumption.transaction,
+          slot,
+          slot.isChanged() ? executor.encode(slot) : Slot.ABSENT);
+      slot.setChanged(false);
+    }
+    for (Slot slot : writes) {
+      if (slot.isChanged() && mail.ownerOf(slot.key) != mail.self()) {
+        WriteBacks.sendWriteBack(mail, slot, executor.encode(slot));
+      }
+      slot.setChanged(false);
+    }
+  }
+
+  /**
+   * Undoes the first transaction that assumed wrongly, and all after it, which may have seen it.
+   */
+  void strikeFromFirstOf(IntSet wrong) {
+    int first = 0;
+    while (first < finished.size() && !wrong.contains(finished.get(first).transaction)) {
+      first++;
+    }
+    while (finished.size() > first) {
+      Finished last = finished.removeLast();
+      executor.undo().revert(last.journalMark, last.journalEnd);
+      while (!replacements.isEmpty() && replacements.getLast().transaction == last.transaction) {
+        Replacement replacement = replacements.removeLast();
+        replacement.slot.restore(replacement.replaced);
+      }
+      List<Slot> undone = writes.subList(last.writeCount, writes.size());
+      undone.forEach(Slot::keepWrites);
+      undone.clear();
+      log.truncate(last.logMark);
+      ByteWriter assumed = new ByteWriter(0);
+      while (!assumptions.isEmpty() && assumptions.getLast().transaction == last.transaction) {
+        Slot slot = assumptions.removeLast().slot;
+        Footprint.add(assumed, slot.type.number(), slot.key, true);
+      }
+      strike(
+          last.transaction,
+          wrong.contains(last.transaction) ? Strike.WRONG_ASSUMPTION : Strike.COLLATERAL,
+          assumed.toByteArray());
+    }
+  }
+
+  /** Marks those of this worker's own objects that it has changed. */
+  void commit() {
+    for (Slot slot : writes) {
+      slot.setChanged(mail.ownerOf(slot.key) == mail.self());
+    }
+    kept.endBatch();
+  }
+
+  @Override
+  public Slot enter(EntityType type, String key, boolean creates) {
+    Slot slot =
+        hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key, creates && !hasMissed);
+    if (slot == null) {
+      hasMissed = true;
+      return runAhead.standIn(type, key, creates, executor);
+    }
+    return slot;
+  }
+
+  @Override
+  public void wrote(Slot slot, int fromMark, int toMark) {
+    if (slot.hasAccessRule()) {
+      hasMissed |= !slot.isWritableBy(transaction);
+      writes.add(slot);
+    } else {
+      slot.setChanged(true); // It is a stand-in.
+    }
+  }
+
+  /** Returns null unless the running transaction may read that object here. */
+  private Slot reach(EntityType type, String key, boolean mayAssume) {
+    Slot slot =
+        mail.ownerOf(key) == mail.self()
+            ? reachOwn(type, key)
+            : reachBorrowed(type, key, mayAssume);
+    if (slot == null || !slot.isReadableBy(transaction)) {
+      return null;
+    } else if (slot.lastUser() != transaction) {
+      if (slot.lastUser() == Slot.NOBODY) {
+        log.addKey(mail.self(), type.number(), key);
+      }
+      slot.use(transaction);
+      touched.add(slot);
+    }
+    return slot;
+  }
+
+  /**
+   * An object that nobody has claimed, and that no other host keeps, is free for its owner to use.
+   */
+  private Slot reachOwn(EntityType type, String key) {
+    Slot slot = owned.slot(type, key);
+    if (!slot.hasAccessRule() && slot.keeper() == Slot.NOBODY) {
+      slot.allow(Slot.NEVER, isReserved.test(slot) ? Slot.NEVER : 0);
+    }
+    return slot.isReadableBy(transaction) ? owned.loaded(slot) : null;
+  }
+
+  private Slot reachBorrowed(EntityType type, String key, boolean mayAssume) {
+    Slot slot = borrowed.find(type, key);
+    if (slot == null && kept.take(type, key) instanceof Slot copy) {
+      counters.increment(Counter.KEPT_COPIES_USED);
+      copy.allow(Slot.NEVER, 0);
+      return borrowed.add(copy);
+    } else if (mayAssume && (slot == null || !slot.hasAccessRule())) {
+      slot = slot == null ? borrowed.add(Slot.of(type, key, Slot.ABSENT)) : slot;
+      slot.allow(Slot.NEVER, 0);
+      assumptions.add(new Assumption(transaction, slot));
+      counters.increment(Counter.ASSUMED_ABSENCES);
+    }
+    return slot;
+  }
+
+  private void begin(Call call) {
+    transaction = call.transaction;
+    hasMissed = false;
+    touched.clear();
+  }
+
+  private void execute(Call call, Batch batch, Limits limits) {
+    begin(call);
+    counters.increment(Counter.HUDDLE_RUNS);
+    counters.increment(Counter.VISITS);
+    Undo undo = executor.undo();
+    int journalMark = undo.mark();
+    int logMark = log.mark();
+    int writeCount = writes.size();
+    Outcome outcome =
+        executor.runWhole(
+            this, batch.factsAt(batch.firstPosition() + transaction, limits), call.call);
+    Runner.Usage usage = executor.usage();
+    budget.hold(usage.allocatedBytes() + owned.takeLoadedBytes());
+    boolean isOverBudget = usage.exceededLimit() && !limits.equals(batch.limits());
+    if (hasMissed || isOverBudget) {
+      byte[] found = footprint(writes.subList(writeCount, writes.size()));
+      // With stand-ins, a rehearsed request's work says nothing about its real run.
+      boolean isTooLong = isOverBudget && !(hasMissed && call.rehearsed != null);
+      strike(
+          transaction,
+          isTooLong ? Strike.OVER_BUDGET : Strike.MISS,
+          isTooLong ? Footprint.EMPTY : found);
+      undoRunning(journalMark, writeCount);
+      while (!assumptions.isEmpty() && assumptions.getLast().transaction == transaction) {
+        assumptions.removeLast().slot.forgetAccessRule();
+      }
+      return;
+    }
+    if (outcome instanceof Outcome.Aborted) {
+      undoRunning(journalMark, writeCount);
+    }
+    for (int i = writeCount; i < writes.size(); i++) {
+      writes.get(i).keepWrites();
+    }
+    finish(
+        call,
+        outcome,
+        journalMark,
+        outcome instanceof Outcome.Aborted ? journalMark : undo.mark(),
+        logMark,
+        writeCount);
+  }
+
+  private void undoRunning(int journalMark, int writeCount) {
+    executor.undo().revert(journalMark, executor.undo().mark());
+    writes.subList(writeCount, writes.size()).clear();
+  }
+
+  private void finish(
+      Call call, Outcome outcome, int journalMark, int journalEnd, int logMark, int writeCount) {
+    String requestId = call.call.requestId();
+    log.addCall(transaction, requestId, call.call.call());
+    budget.send(order.originOf(transaction), Outcomes.bodyOf(outcome).length);
+    finished.add(
+        new Finished(
+            transaction,
+            mail.ownerOf(requestId),
+            outcome,
+            journalMark,
+            journalEnd,
+            logMark,
+            writeCount));
+  }
+
+  /** Returns the loop turns that it spent. */
+  private long runRehearsed(Call call, Batch batch, long turnsLeft, long mostTurns) {
+    begin(call);
+    RehearsalResult result = call.rehearsed;
+    int logMark = log.mark();
+    if (isStillRight(result, batch)) {
+      int writeCount = writes.size();
+      for (RehearsalResult.Access access : result.accesses()) {
+        if (access.after() != null) {
+          Slot slot = reach(access.type(), access.key(), false);
+          replacements.add(new Replacement(transaction, slot, slot.replace(access.after())));
+          writes.add(slot);
+        }
+      }
+      counters.increment(Counter.REHEARSED_RESULTS_USED);
+      budget.hold(result.sizeBytes());
+      int journalMark = executor.undo().mark();
+      finish(call, result.outcome(), journalMark, journalMark, logMark, writeCount);
+      return 0;
+    } else if (result.turns() > mostTurns) {
+      strike(transaction, Strike.OVER_BUDGET, Footprint.EMPTY);
+      return 0;
+    } else if (result.turns() > turnsLeft || (transaction > 0 && !budget.hasMemory())) {
+      strike(transaction, Strike.NO_ROOM, Footprint.EMPTY);
+      return 0;
+    }
+    touched.forEach(slot -> slot.use(Slot.NEVER)); // So that the run notes them again.
+    execute(
+        call, batch, batch.limits().withLoopTurns(Math.min(batch.limits().loopTurns(), mostTurns)));
+    return executor.usage().turns();
+  }
+
+  private boolean isStillRight(RehearsalResult result, Batch batch) {
+    if (result.timeMillis() != RehearsalResult.ANY_TIME
+        && result.timeMillis() != batch.timeMillis()) {
+      return false;
+    }
+    for (RehearsalResult.Access access : result.accesses()) {
+      Slot slot = reach(access.type(), access.key(), false);
+      if (slot == null
+          || (access.after() != null && !slot.isWritableBy(transaction))
+          || !Slot.isSameValue(executor.encode(slot), access.before())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Ends the run ahead, if there was one. */
+  private byte[] footprint(List<Slot> written) {
+    Set<Slot> writtenSet = new HashSet<>(written);
+    ByteWriter out = new ByteWriter();
+    touched.forEach(
+        slot -> Footprint.add(out, slot.type.number(), slot.key, writtenSet.contains(slot)));
+    counters.add(Counter.RUN_AHEADS, runAhead.isUsed() ? 1 : 0);
+    runAhead.finish((type, key, isWrite) -> Footprint.add(out, type.number(), key, isWrite));
+    budget.send(order.originOf(transaction), out.size());
+    return out.toByteArray();
+  }
+
+  private void strike(int struck, Strike strike, byte[] found) {
+    Piece.sendStrike(mail, order, struck, strike, found);
+  }
+}

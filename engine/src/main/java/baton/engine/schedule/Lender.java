@@ -1,0 +1,240 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.BatchPart;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Plan;
+import baton.engine.schedule.plan.Rank;
+import baton.engine.schedule.plan.Report;
+import baton.engine.schedule.plan.Strike;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * An owner's part before the huddles: it reports which of its objects are contended, and then lends
+ * them to the hosts that the plan has chosen.
+ *
+ * <p>This alone keeps the huddles serializable, whatever the plan. Each object has one holder, who
+ * may write it from some position on. Everybody else may read it only before that position.
+ */
+final class Lender {
+  /** In place of a host, for a transaction that stands. */
+  private static final int STANDING = -2;
+
+  private final Mail mail;
+  private final Order order;
+  private final StepExecutor executor;
+  private final OwnedObjects owned;
+  private final Predicate<Slot> isReserved;
+  private final Budget budget;
+  private final SchedulerCounters counters;
+  private final boolean hostsKeepCopies;
+
+  /**
+   * By worker, one more than the index of the last object that was logged for it, or sent to it.
+   */
+  private final int[] lastLogged;
+
+  private final int[] lastSent;
+
+  Lender(
+      Mail mail,
+      Order order,
+      StepExecutor executor,
+      OwnedObjects owned,
+      Predicate<Slot> isReserved,
+      Budget budget,
+      SchedulerCounters counters,
+      boolean hostsKeepCopies) {
+    this.mail = mail;
+    this.order = order;
+    this.executor = executor;
+    this.owned = owned;
+    this.isReserved = isReserved;
+    this.budget = budget;
+    this.counters = counters;
+    this.hostsKeepCopies = hostsKeepCopies;
+    lastLogged = new int[mail.workerCount()];
+    lastSent = new int[mail.workerCount()];
+  }
+
+  static void sendClaim(Mail mail, int tag, int typeNumber, String key, boolean writes) {
+    ByteWriter out = mail.to(mail.ownerOf(key), MessageKind.CLAIM).writeUnsigned(tag);
+    out.writeUnsigned(typeNumber).writeString(key).writeBoolean(writes);
+  }
+
+  void receiveClaim(ByteReader in) {
+    int transaction = order.numberOf((int) in.readUnsigned());
+    owned.slot(executor.readType(in), in.readString()).claim(transaction, in.readBoolean());
+  }
+
+  static void sendRelease(Mail mail, Slot copy) {
+    ByteWriter out =
+        mail.to(mail.ownerOf(copy.key), MessageKind.RELEASE).writeUnsigned(mail.self());
+    out.writeUnsigned(copy.type.number()).writeString(copy.key);
+  }
+
+  /** A revocation may have crossed it. */
+  void receiveRelease(ByteReader in) {
+    int keeper = (int) in.readUnsigned();
+    if (owned.findKept(executor.readType(in), in.readString()) instanceof Slot slot
+        && slot.keeper() == keeper) {
+      slot.setKeeper(Slot.NOBODY);
+    }
+  }
+
+  void report(Report report) {
+    for (Slot slot : owned.inBatch()) {
+      slot.sortClaims();
+      if (slot.isContended()) {
+        report.contended(
+            slot,
+            countEarlyReaders(slot),
+            slot.keeper() == Slot.NOBODY ? mail.self() : slot.keeper());
+      }
+      if (isReserved.test(slot)) {
+        for (int i = 0; i < slot.claimCount(); i++) {
+          if (slot.isWriteClaim(i)) {
+            report.struck(slot.claimant(i), Strike.BLOCKED);
+          }
+        }
+      }
+    }
+  }
+
+  /** The writes of all that do not stand must have been undone. */
+  void lend(Plan plan, BatchPart.Writer log) {
+    List<Slot> all = owned.inBatch();
+    List<Slot> wanted = new ArrayList<>(OwnedObjects.KEYS_IN_A_READ);
+    for (int from = 0; from < all.size(); from += OwnedObjects.KEYS_IN_A_READ) {
+      List<Slot> some = all.subList(from, Math.min(all.size(), from + OwnedObjects.KEYS_IN_A_READ));
+      wanted.clear();
+      for (Slot slot : some) {
+        if (!slot.hasValue() && slot.claimCount() > 0 && slot.keeper() == Slot.NOBODY) {
+          wanted.add(slot);
+        }
+      }
+      if (budget.hasMemory()) {
+        owned.loadAll(wanted);
+        budget.hold(owned.takeLoadedBytes());
+      }
+      for (Slot slot : some) {
+        lend(slot, plan, log);
+      }
+    }
+  }
+
+  /**
+   * A rehearsed request is known only to read. If it comes before every writer, a copy will do, so
+   * that a report over many busy objects does not tie all their groups together.
+   */
+  private int countEarlyReaders(Slot slot) {
+    int count = 0;
+    while (!slot.isWriteClaim(count) && order.isAtLeast(slot.claimant(count), Rank.REHEARSED)) {
+      count++;
+    }
+    return count;
+  }
+
+  private void lend(Slot slot, Plan plan, BatchPart.Writer log) {
+    int holder = holderOf(slot, plan);
+    if (holder == Slot.NOBODY) {
+      return;
+    }
+    int writableFrom = isReserved.test(slot) ? Slot.NEVER : 0;
+    boolean isWorthKeeping = slot.isWorthKeeping();
+    for (int i = 0; i < slot.claimCount(); i++) {
+      int transaction = slot.claimant(i);
+      int place = placeOf(transaction, plan);
+      if (place == STANDING) {
+        logForReplay(slot, order.originOf(transaction), log);
+      }
+      if (place != Slot.NOBODY && place != holder) {
+        writableFrom = Math.max(writableFrom, transaction + 1);
+      }
+      // What one request has missed, others are likely to miss too.
+      isWorthKeeping |=
+          order.isAtLeast(transaction, Rank.DEFERRED)
+              && !order.isAtLeast(transaction, Rank.REHEARSED);
+    }
+    if (holder == mail.self()) {
+      slot.allow(Slot.NEVER, writableFrom);
+    } else {
+      slot.allow(writableFrom, Slot.NEVER);
+    }
+    if (slot.keeper() == holder && writableFrom == 0) {
+      slot.noteLent();
+      return;
+    } else if (slot.keeper() != Slot.NOBODY) {
+      KeptCopies.sendRevocation(mail, slot);
+      counters.increment(Counter.KEPT_COPIES_REVOKED);
+    }
+    for (int i = 0; i < slot.claimCount(); i++) {
+      int host = placeOf(slot.claimant(i), plan);
+      if (host >= 0 && host != mail.self() && lastSent[host] != slot.ownerIndex() + 1) {
+        lastSent[host] = slot.ownerIndex() + 1;
+        send(slot, host, slot.claimant(i), host == holder, writableFrom, isWorthKeeping);
+      }
+    }
+  }
+
+  /** Where its first writer runs, or else its last reader. Nobody if all its claims were struck. */
+  private int holderOf(Slot slot, Plan plan) {
+    int holder = Slot.NOBODY;
+    for (int i = 0; i < slot.claimCount(); i++) {
+      int place = placeOf(slot.claimant(i), plan);
+      if (place != Slot.NOBODY && slot.isWriteClaim(i)) {
+        return place;
+      } else if (place != Slot.NOBODY) {
+        holder = place == STANDING ? mail.self() : place;
+      }
+    }
+    return holder;
+  }
+
+  private static int placeOf(int transaction, Plan plan) {
+    return plan.isHuddled(transaction)
+        ? plan.hostOf(transaction)
+        : plan.stands(transaction) ? STANDING : Slot.NOBODY;
+  }
+
+  /** An object for which there is no room is withheld, and those who need it will miss it. */
+  private void send(
+      Slot slot,
+      int host,
+      int firstUser,
+      boolean isHolder,
+      int writableFrom,
+      boolean isWorthKeeping) {
+    if (!order.isExemptFromBudgets(firstUser) && !(budget.hasMemory() && budget.canSendTo(host))) {
+      return;
+    }
+    byte[] stored = executor.encode(owned.loaded(slot));
+    boolean isKept =
+        hostsKeepCopies && isWorthKeeping && isHolder && writableFrom == 0 && stored != Slot.ABSENT;
+    if (isKept) {
+      slot.setKeeper(host);
+    }
+    slot.noteLent();
+    budget.send(host, stored.length);
+    counters.increment(isHolder ? Counter.LOANS : Counter.COPIES);
+    Huddle.sendLoan(mail, host, slot, stored, isHolder, writableFrom, isKept);
+  }
+
+  /**
+   * Only owners know what a transaction that stands has touched. Its call is in its origin's group.
+   */
+  private void logForReplay(Slot slot, int group, BatchPart.Writer log) {
+    if (lastLogged[group] != slot.ownerIndex() + 1) {
+      lastLogged[group] = slot.ownerIndex() + 1;
+      log.addKey(group, slot.type.number(), slot.key);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package baton.engine.schedule;
+
+import baton.steps.bytes.ByteReader;
+
+/** The messages of a batch. Each is written and read by the class that it is addressed to. */
+enum MessageKind {
+  /** For the {@link Ledger}: a submission's request ID, or a question. */
+  QUESTION,
+  /** For the {@link Ledger}: what to record under an ID. */
+  OUTCOME,
+  /** For {@link Reconnaissance}: a continuation. */
+  HOP,
+  /** For the {@link Lender}: a transaction will need an object that it has not visited. */
+  CLAIM,
+  /** For the {@link Lender}: a host has given up its kept copy. */
+  RELEASE,
+  /** For a {@link Huddle}: a transaction to run. */
+  CALL,
+  /** For a {@link Huddle}: an object. */
+  LOAN,
+  /** For {@link KeptCopies}: one of them is stale. */
+  REVOCATION,
+  /** For {@link WriteBacks}: an object's new value. */
+  WRITE_BACK,
+  /** For {@link WriteBacks}: a huddle took a key to be absent. */
+  ASSUMPTION,
+  /** For a {@link Piece}: the outcome of one of its transactions. */
+  RESULT,
+  /** For a {@link Piece}: the reply to a retry or a question. */
+  ANSWER,
+  /** For a {@link Piece}: a huddle has struck one of its transactions. */
+  STRIKE;
+
+  private static final MessageKind[] ALL = values();
+
+  static MessageKind readFrom(ByteReader in) {
+    return ALL[in.readBelow(ALL.length)];
+  }
+}

@@ -1,0 +1,42 @@
+package baton.engine.schedule;
+
+/**
+ * What a batch is waiting for. Each phase ends when a round's messages have arrived from all
+ * workers. Every worker gets the same totals with them, and so moves to the same phase.
+ *
+ * <pre>
+ * phase        the round brings                    the worker then               and moves to
+ * ------------ ----------------------------------- ----------------------------- ----------------------
+ * (none)                                           starts its piece's requests   ORDER
+ * ORDER        counts, request IDs, first hops     numbers the batch, checks     as for HOP
+ *                                                  the IDs, and goes on as below
+ * HOP          continuations                       runs them, or                 HOP
+ *                                                  runs them ahead, or           RUN_AHEAD
+ *                                                  reports, if there are none    PLAN
+ * RUN_AHEAD    claims, answers to parked frames    runs those ahead, or          LAST_CLAIMS
+ *                                                  reports, if there are none    PLAN
+ * LAST_CLAIMS  claims                              reports                       PLAN
+ * PLAN         the plan                            undoes, and lends, or         HUDDLE
+ *                                                  writes back, if none huddle   WRITE_BACK
+ * HUDDLE       calls and loans                     runs them, and writes back    WRITE_BACK
+ * WRITE_BACK   outcomes, strikes, changed objects  commits, or                   (ended)
+ *                                                  checks assumed absences       VERDICT
+ * VERDICT      who assumed wrongly                 commits, if nobody did, or    (ended)
+ *                                                  undoes, and writes back again REWRITE
+ * REWRITE      as WRITE_BACK                       commits                       (ended)
+ * </pre>
+ *
+ * Only HOP repeats, and at most {@link Tuning#mostHops} times.
+ */
+enum Phase {
+  ORDER,
+  HOP,
+  RUN_AHEAD,
+  LAST_CLAIMS,
+  PLAN,
+  HUDDLE,
+  WRITE_BACK,
+  VERDICT,
+  REWRITE,
+  ENDED
+}

@@ -1,0 +1,154 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Plan;
+import baton.engine.schedule.plan.Report;
+import baton.engine.schedule.plan.Strike;
+import baton.engine.schedule.rehearsal.RehearsalResult;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The requests that one worker brings to a batch, and what becomes of each. */
+final class Piece {
+  /** {@code found} is a {@link Footprint}. */
+  record Struck(Attempt attempt, Strike strike, byte[] found) {}
+
+  /** An ordinary transaction takes about as long as this many loop turns. */
+  private static final int TURNS_IN_A_TRANSACTION = 2_000;
+
+  private static final int OBJECTS_IN_A_TRANSACTION = 4;
+
+  private final List<Attempt> attempts;
+  private final PieceHeader header;
+  private final Reply[] replies;
+  private final Struck[] strikes;
+
+  Piece(List<Attempt> attempts, PieceHeader header) {
+    this.attempts = attempts;
+    this.header = header;
+    replies = new Reply[attempts.size()];
+    strikes = new Struck[attempts.size()];
+  }
+
+  int size() {
+    return attempts.size();
+  }
+
+  PieceHeader header() {
+    return header;
+  }
+
+  Submission submissionAt(int index) {
+    return attempts.get(index).request().submission();
+  }
+
+  /**
+   * Sends each request's ID to its ledger and its known keys to their owners, and sets it going.
+   */
+  void start(Mail mail, Reconnaissance reconnaissance) {
+    for (int index = 0; index < attempts.size(); index++) {
+      Attempt attempt = attempts.get(index);
+      int tag = Order.tagOf(mail.self(), index, mail.workerCount());
+      int ledger = Ledger.sendQuestion(mail, tag, attempt.request().submission());
+      if (attempt.rehearsed() != null) {
+        for (RehearsalResult.Access access : attempt.rehearsed().accesses()) {
+          Lender.sendClaim(mail, tag, access.type().number(), access.key(), access.after() != null);
+        }
+      } else if (attempt.request().submission() instanceof Submission.Call call) {
+        Footprint.claim(attempt.footprint(), tag, mail);
+        reconnaissance.start(tag, ledger, call);
+      }
+    }
+  }
+
+  /** So that a long request is not given to a host that is busy already. */
+  void reportWeights(Report report, Order order, int self) {
+    for (int index = 0;
+        index < attempts.size() && attempts.get(index).rehearsed() != null;
+        index++) {
+      RehearsalResult result = attempts.get(index).rehearsed();
+      long weight =
+          1
+              + result.turns() / TURNS_IN_A_TRANSACTION
+              + result.accesses().size() / OBJECTS_IN_A_TRANSACTION;
+      report.weighs(order.numberOf(self, index), (int) Math.min(weight, Integer.MAX_VALUE));
+    }
+  }
+
+  void sendToHosts(Mail mail, Order order, Plan plan) {
+    for (int index = 0; index < attempts.size(); index++) {
+      int transaction = order.numberOf(mail.self(), index);
+      if (plan.isHuddled(transaction)) {
+        Attempt attempt = attempts.get(index);
+        Huddle.sendCall(
+            mail, plan.hostOf(transaction), transaction, attempt.call(), attempt.rehearsed());
+      }
+    }
+  }
+
+  static void sendResult(
+      Mail mail, Order order, int transaction, boolean hasCommitted, byte[] body) {
+    ByteWriter out = mail.to(order.originOf(transaction), MessageKind.RESULT);
+    out.writeUnsigned(transaction).writeBoolean(hasCommitted).writeBytes(body);
+  }
+
+  void receiveResult(ByteReader in, Order order, Batch batch) {
+    int transaction = (int) in.readUnsigned();
+    replies[order.indexOf(transaction)] = Outcomes.readReply(in, batch, transaction);
+  }
+
+  static void sendAnswer(Mail mail, Order order, int transaction, Reply reply) {
+    ByteWriter out = mail.to(order.originOf(transaction), MessageKind.ANSWER);
+    RequestRecord.writeReply(out.writeUnsigned(order.indexOf(transaction)), reply);
+  }
+
+  void receiveAnswer(ByteReader in) {
+    replies[(int) in.readUnsigned()] = RequestRecord.readReply(in);
+  }
+
+  static void sendStrike(Mail mail, Order order, int transaction, Strike strike, byte[] found) {
+    ByteWriter out = mail.to(order.originOf(transaction), MessageKind.STRIKE);
+    out.writeUnsigned(order.indexOf(transaction)).writeByte(strike.ordinal()).writeBytes(found);
+  }
+
+  /** It overrides a result that was sent before the verdict. */
+  void receiveStrike(ByteReader in) {
+    int index = (int) in.readUnsigned();
+    strikes[index] =
+        new Struck(attempts.get(index), Strike.withOrdinal(in.readByte()), in.readBytes());
+  }
+
+  /** Logs the transactions that stood, and sorts the piece into the answered and the struck. */
+  void finish(
+      int self,
+      Order order,
+      Plan plan,
+      BatchPart.Writer log,
+      BiConsumer<Attempt, Reply> answered,
+      Consumer<Struck> struck) {
+    for (int index = 0; index < attempts.size(); index++) {
+      Attempt attempt = attempts.get(index);
+      int transaction = order.numberOf(self, index);
+      if (plan.strikeOf(transaction) instanceof Strike strike) {
+        struck.accept(new Struck(attempt, strike, Footprint.EMPTY));
+      } else if (strikes[index] != null) {
+        struck.accept(strikes[index]);
+      } else if (replies[index] == null) {
+        throw new IllegalStateException(
+            "transaction " + transaction + " " + plan.describe(transaction) + ", but has no reply");
+      } else {
+        answered.accept(attempt, replies[index]);
+        if (plan.stands(transaction)) {
+          log.addCall(transaction, attempt.call().requestId(), attempt.call().call());
+        }
+      }
+    }
+  }
+}

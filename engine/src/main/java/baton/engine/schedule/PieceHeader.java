@@ -1,0 +1,41 @@
+package baton.engine.schedule;
+
+import baton.engine.schedule.plan.Rank;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What one worker tells all the others at the start of a batch.
+ *
+ * @param counts of its requests, by rank
+ * @param overdueWait for how many batches it has wanted to reserve objects, or zero
+ * @param needsClockHeld whether its overdue requests ask for the time, which must then stand still
+ * @param releases whether this piece ends its reservations
+ */
+record PieceHeader(int[] counts, int overdueWait, boolean needsClockHeld, boolean releases) {
+  void writeTo(ByteWriter out, int worker) {
+    out.writeUnsigned(worker);
+    Arrays.stream(counts).forEach(out::writeUnsigned);
+    out.writeUnsigned(overdueWait);
+    out.writeBoolean(needsClockHeld).writeBoolean(releases);
+  }
+
+  /** Every worker's, by its number. */
+  static List<PieceHeader> readAll(ByteReader in, int workerCount) {
+    PieceHeader[] headers = new PieceHeader[workerCount];
+    while (in.hasMore()) {
+      headers[in.readBelow(workerCount)] =
+          new PieceHeader(
+              IntStream.generate(() -> (int) in.readUnsigned())
+                  .limit(Rank.values().length)
+                  .toArray(),
+              (int) in.readUnsigned(),
+              in.readBoolean(),
+              in.readBoolean());
+    }
+    return List.of(headers);
+  }
+}

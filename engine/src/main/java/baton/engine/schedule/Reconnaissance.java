@@ -1,0 +1,333 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.Submission;
+import baton.engine.grid.Tally;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.RunAhead;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Plan;
+import baton.engine.schedule.plan.Rank;
+import baton.engine.schedule.plan.Report;
+import baton.engine.schedule.plan.Strike;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.Runner;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Runs transactions as continuations, which hop from owner to owner and see each other's writes.
+ *
+ * <p>For a transaction that ends and conflicts with nobody, this is its real run. For the others it
+ * only finds their keys, and is undone. They see each other's writes so that a key which depends on
+ * a busy counter is still found, by someone.
+ */
+final class Reconnaissance implements StepExecutor.Scope {
+  /** What to do on coming to an object that is elsewhere. */
+  enum Mode {
+    HOP,
+    /** Go on with a stand-in. An answer to a frame that is parked elsewhere still hops. */
+    RUN_AHEAD,
+    /** Likewise, but nothing hops any more. */
+    LAST_RUN_AHEAD
+  }
+
+  /**
+   * A continuation on this worker. Its target is null if it goes to a frame that is parked here.
+   */
+  private record Hop(
+      int transaction, int tag, int ledger, boolean cannotStand, Slot target, byte[] message) {}
+
+  private record Ending(int tag, int ledger, Outcome outcome) {}
+
+  private record Dropout(int tag, Strike strike) {}
+
+  private record Write(int transaction, Slot slot, int fromMark, int toMark) {}
+
+  private static final Comparator<Hop> IN_ORDER = Comparator.comparingInt(Hop::transaction);
+
+  private final Mail mail;
+  private final StepExecutor executor;
+  private final OwnedObjects owned;
+  private final RunAhead runAhead;
+  private final Budget budget;
+  private final SchedulerCounters counters;
+  private final Batch batch;
+  private final Limits limits;
+
+  private final List<Hop> arrivals = new ArrayList<>();
+  private final Int2ObjectMap<Runner.Parking> parkedByTag = new Int2ObjectOpenHashMap<>();
+  private final List<Ending> endings = new ArrayList<>();
+  private final List<Dropout> dropouts = new ArrayList<>();
+  private List<Write> writes = new ArrayList<>();
+  private Runner.Parking spareParking;
+  private int sentCount;
+  private int hopefulCount;
+
+  // The visit in progress. The hop is null during a start, which reaches no object.
+  private Hop hop;
+  private Mode mode = Mode.HOP;
+  private boolean cannotStand;
+
+  /** {@code limits} are those of the budget for one request. */
+  Reconnaissance(
+      Mail mail,
+      StepExecutor executor,
+      OwnedObjects owned,
+      RunAhead runAhead,
+      Budget budget,
+      SchedulerCounters counters,
+      Batch batch,
+      Limits limits) {
+    this.mail = mail;
+    this.executor = executor;
+    this.owned = owned;
+    this.runAhead = runAhead;
+    this.budget = budget;
+    this.counters = counters;
+    this.batch = batch;
+    this.limits = limits;
+    spareParking = executor.newParking();
+  }
+
+  /**
+   * Runs a workflow up to its first entity. A lone worker has nothing to find out, and does not.
+   */
+  void start(int tag, int ledger, Submission.Call call) {
+    if (mail.workerCount() == 1) {
+      return;
+    } else if (tag >= mail.workerCount() && budget.isSpent()) {
+      dropouts.add(new Dropout(tag, Strike.NO_ROOM));
+      return;
+    }
+    cannotStand = false;
+    Outcome outcome = executor.start(this, spareParking, factsOf(tag), call);
+    follow(tag, ledger, spareParking, outcome, false);
+  }
+
+  void receiveHop(ByteReader in, Order order) {
+    int tag = (int) in.readUnsigned();
+    int transaction = order.numberOf(tag);
+    int ledger = (int) in.readUnsigned();
+    boolean hasConflicted = in.readBoolean();
+    Slot target = null;
+    if (in.readBoolean()) {
+      target = owned.slot(executor.readType(in), in.readString());
+      target.expect(transaction);
+    } else {
+      counters.increment(Counter.RETURNS_RECEIVED);
+    }
+    arrivals.add(new Hop(transaction, tag, ledger, hasConflicted, target, in.readBytes()));
+  }
+
+  /** Runs the continuations that have arrived, the earliest first. */
+  void runArrivals(Mode how, Order order) {
+    mode = how;
+    arrivals.sort(IN_ORDER);
+    List<Slot> targets = new ArrayList<>(OwnedObjects.KEYS_IN_A_READ);
+    for (int from = 0; from < arrivals.size(); from += OwnedObjects.KEYS_IN_A_READ) {
+      List<Hop> some =
+          arrivals.subList(from, Math.min(arrivals.size(), from + OwnedObjects.KEYS_IN_A_READ));
+      if (!budget.isSpent()) {
+        targets.clear();
+        for (Hop each : some) {
+          if (each.target != null) {
+            targets.add(each.target);
+          }
+        }
+        owned.loadAll(targets);
+      }
+      for (Hop each : some) {
+        visit(each, order);
+      }
+    }
+    arrivals.clear();
+  }
+
+  /**
+   * How many continuations it has sent since the last call, and how many of those gain from further
+   * hops: they may yet stand, or have been deferred and so need better than a guess.
+   */
+  Tally takeTally(int flags) {
+    Tally tally = new Tally(sentCount, hopefulCount, flags, 0, 0);
+    counters.setContinuationsInFlight(sentCount);
+    sentCount = 0;
+    hopefulCount = 0;
+    return tally;
+  }
+
+  void report(Report report, Order order) {
+    endings.forEach(
+        ending ->
+            report.ended(order.numberOf(ending.tag), ending.outcome instanceof Outcome.Committed));
+    dropouts.forEach(dropout -> report.struck(order.numberOf(dropout.tag), dropout.strike));
+    discard();
+  }
+
+  /** Undoes every write but those of the transactions that stand. It may be called again. */
+  void undoAllThatDoNotStand(Plan plan) {
+    List<Write> kept = new ArrayList<>();
+    for (Write write : writes.reversed()) {
+      if (plan.keepsWrites(write.transaction)) {
+        kept.add(write);
+      } else {
+        executor.undo().revert(write.fromMark, write.toMark);
+      }
+    }
+    Collections.reverse(kept);
+    writes = kept;
+  }
+
+  void sendOutcomes(Outcomes outcomes, Order order, Plan plan) {
+    for (Ending ending : endings) {
+      int transaction = order.numberOf(ending.tag);
+      if (plan.stands(transaction)) {
+        outcomes.send(transaction, ending.ledger, ending.outcome);
+      }
+    }
+  }
+
+  void commit(Order order, Plan plan) {
+    for (Write write : writes) {
+      if (write.slot.isInAHuddle()) {
+        throw new IllegalStateException(
+            write.slot + " was both changed by a transaction that stands, and lent");
+      }
+      write.slot.keepWrites();
+      write.slot.setChanged(true);
+    }
+    for (Ending ending : endings) {
+      counters.add(
+          Counter.UNCONTENDED_TRANSACTIONS, plan.stands(order.numberOf(ending.tag)) ? 1 : 0);
+    }
+  }
+
+  /** Frees the frames that unfinished transactions have parked. */
+  void discard() {
+    parkedByTag.values().forEach(Runner.Parking::clear);
+    parkedByTag.clear();
+  }
+
+  @Override
+  public Slot enter(EntityType type, String key, boolean creates) {
+    if (hop == null) {
+      return null; // Transactions have no order yet.
+    }
+    Slot slot = hop.target;
+    if (slot == null || slot.type.number() != type.number() || !slot.key.equals(key)) {
+      if (mail.ownerOf(key) != mail.self()
+          || (cannotStand && mode != Mode.HOP && RunAhead.isUnknown(key))) {
+        cannotStand |= mode != Mode.HOP;
+        return mode == Mode.HOP ? null : runAhead.standIn(type, key, creates, executor);
+      }
+      slot = owned.slot(type, key);
+    }
+    claim(slot, false);
+    return owned.loaded(slot);
+  }
+
+  @Override
+  public void wrote(Slot slot, int fromMark, int toMark) {
+    if (slot.ownerIndex() == Slot.NOBODY) {
+      slot.setChanged(true); // It is a stand-in.
+    } else {
+      claim(slot, true);
+      writes.add(new Write(hop.transaction, slot, fromMark, toMark));
+    }
+  }
+
+  private void claim(Slot slot, boolean isWrite) {
+    slot.claim(hop.transaction, isWrite);
+    cannotStand |= slot.isContended();
+  }
+
+  private void visit(Hop next, Order order) {
+    if (!order.isExemptFromBudgets(next.transaction)
+        && (budget.isSpent() || !budget.canSendTo(order.originOf(next.transaction)))) {
+      dropouts.add(new Dropout(next.tag, Strike.NO_ROOM));
+      return;
+    }
+    Runner.Parking parked = parkedByTag.isEmpty() ? null : parkedByTag.get(next.tag);
+    Runner.Parking parking = parked == null ? spareParking : parked;
+    hop = next;
+    cannotStand = next.cannotStand;
+    Outcome outcome = executor.resume(this, parking, factsOf(next.tag), next.message);
+    hop = null;
+    budget.hold(owned.takeLoadedBytes());
+    boolean hasGuessed = runAhead.isUsed();
+    if (hasGuessed) {
+      counters.increment(Counter.RUN_AHEADS);
+      runAhead.finish(
+          (type, key, isWrite) -> Lender.sendClaim(mail, next.tag, type.number(), key, isWrite));
+    }
+    follow(
+        next.tag, next.ledger, parking, outcome, order.isAtLeast(next.transaction, Rank.DEFERRED));
+  }
+
+  /** Sends the transaction on its way, or notes how it ended. */
+  private void follow(
+      int tag, int ledger, Runner.Parking parking, Outcome outcome, boolean isDeferred) {
+    counters.increment(Counter.VISITS);
+    if (parking == spareParking && !parking.isEmpty()) {
+      parkedByTag.put(tag, parking);
+      spareParking = executor.newParking();
+    }
+    Runner.Usage usage = executor.usage();
+    budget.hold(usage.allocatedBytes());
+    if (usage.exceededLimit() && !limits.equals(batch.limits())) {
+      dropouts.add(new Dropout(tag, Strike.OVER_BUDGET));
+      return;
+    }
+    switch (outcome) {
+      case Outcome.Call(EntityType type, String key, byte[] message) -> {
+        ByteWriter out = beginHop(mail.ownerOf(key), tag, ledger, message, isDeferred);
+        out.writeBoolean(true).writeUnsigned(type.number()).writeString(key).writeBytes(message);
+      }
+      case Outcome.Return(int worker, byte[] message) -> {
+        if (mode != Mode.LAST_RUN_AHEAD) {
+          beginHop(worker, tag, ledger, message, isDeferred)
+              .writeBoolean(false)
+              .writeBytes(message);
+        }
+      }
+      case Outcome.Committed _, Outcome.Aborted _ -> {
+        if (!cannotStand) {
+          budget.send(tag % mail.workerCount(), Outcomes.bodyOf(outcome).length);
+          endings.add(new Ending(tag, ledger, outcome));
+        }
+      }
+      case Outcome.Stranded _ ->
+          throw new IllegalStateException("an answer came for a frame that is not parked here");
+    }
+  }
+
+  private ByteWriter beginHop(int worker, int tag, int ledger, byte[] message, boolean isDeferred) {
+    sentCount++;
+    hopefulCount += isDeferred || !cannotStand ? 1 : 0;
+    budget.hold(message.length);
+    counters.increment(Counter.CONTINUATIONS_SENT);
+    counters.add(Counter.CONTINUATION_BYTES_SENT, message.length);
+    return mail.to(worker, MessageKind.HOP)
+        .writeUnsigned(tag)
+        .writeUnsigned(ledger)
+        .writeBoolean(cannotStand);
+  }
+
+  /** The position is not known at the start, and only has to differ from those of other runs. */
+  private Facts factsOf(int tag) {
+    return batch.factsAt(-1L - tag, limits);
+  }
+}

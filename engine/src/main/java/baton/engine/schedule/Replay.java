@@ -1,0 +1,255 @@
+package baton.engine.schedule;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.grid.Delivery;
+import baton.engine.grid.Tally;
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.SlotTable;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.state.StateKey;
+import baton.steps.EntityType;
+import baton.steps.Outcome;
+import baton.steps.Undo;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Runs logged batches again. The log has only the calls that took effect, in groups that do not
+ * depend on each other, with the keys that each group touched. So there is nothing to guess and
+ * nothing to strike, and it takes three rounds: ask for the objects, lend them, and write back.
+ *
+ * <p>The keys are only hints. A host that misses one asks for it, at the price of two more rounds.
+ */
+final class Replay implements StepExecutor.Scope {
+  private enum Kind {
+    CALL,
+    NEED,
+    LOAN,
+    WRITE_BACK,
+    RECORD
+  }
+
+  private record Need(int host, Slot slot) {}
+
+  private record Change(Slot slot, byte[] stored) {}
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  private final Workspace space;
+  private final StepExecutor executor;
+  private final List<Batch> batches;
+  private final long endPosition;
+  private final List<Need> needs = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
+  private final ByteWriter scratch = new ByteWriter();
+  private final SlotTable copies = new SlotTable();
+
+  /** For each copy, what was lent. */
+  private final List<byte[]> originals = new ArrayList<>();
+
+  private final List<BatchPart.LoggedCall> calls = new ArrayList<>();
+  private final List<Slot> written = new ArrayList<>();
+  private int nextCall;
+  private int nextBatch;
+  private boolean hasMissed;
+  private boolean hasWrittenBack;
+  private int roundCount;
+  private long digest;
+
+  /** The batches follow each other, and end at that position. */
+  Replay(Workspace space, List<Batch> batches, long endPosition) {
+    this.space = space;
+    this.batches = batches;
+    this.endPosition = endPosition;
+    executor = space.executor();
+  }
+
+  /** Takes whichever parts this worker has read. Between them, the workers must have read all. */
+  void start(List<BatchPart> parts) {
+    for (BatchPart part : parts) {
+      for (BatchPart.LoggedCall logged : part.calls()) {
+        ByteWriter out = to(hostOf(logged.group()), Kind.CALL).writeUnsigned(logged.position());
+        out.writeString(logged.call().requestId()).writeBytes(logged.call().call());
+      }
+      part.keys().forEach(logged -> ask(hostOf(logged.group()), logged.typeNumber(), logged.key()));
+    }
+    space.exchange().finishRound(new Tally(1, 0, 0, 0, 0));
+  }
+
+  /** Returns null until it has ended. A tally counts the workers that are waiting for objects. */
+  Settlement advance(Delivery delivery) {
+    for (ByteReader in : delivery.messages()) {
+      while (in.hasMore()) {
+        receive(in);
+      }
+    }
+    digest += delivery.tally().digest();
+    if (++roundCount % 2 == 0) {
+      runCalls();
+    } else if (delivery.tally().count() > 0) {
+      lend();
+    } else {
+      commit();
+      return Settlement.ofReplay(batches.getLast(), endPosition, digest, roundCount);
+    }
+    return null;
+  }
+
+  @Override
+  public Slot enter(EntityType type, String key, boolean creates) {
+    Slot copy = copies.find(type, key);
+    hasMissed |= copy == null;
+    return copy == null ? space.runAhead().standIn(type, key, creates, executor) : copy;
+  }
+
+  @Override
+  public void wrote(Slot slot, int fromMark, int toMark) {
+    written.add(slot);
+  }
+
+  /** Groups of different batches may depend on each other, so joined batches run in one place. */
+  private int hostOf(int group) {
+    return batches.size() > 1 ? 0 : group % space.mail().workerCount();
+  }
+
+  private ByteWriter to(int worker, Kind kind) {
+    return space.exchange().to(worker).writeByte(kind.ordinal());
+  }
+
+  private void ask(int host, int typeNumber, String key) {
+    to(space.mail().ownerOf(key), Kind.NEED)
+        .writeUnsigned(host)
+        .writeUnsigned(typeNumber)
+        .writeString(key);
+  }
+
+  private void receive(ByteReader in) {
+    switch (KINDS.get(in.readByte())) {
+      case CALL ->
+          calls.add(
+              new BatchPart.LoggedCall(
+                  0, in.readUnsigned(), new Submission.Call(in.readString(), in.readBytes())));
+      case NEED ->
+          needs.add(
+              new Need(
+                  (int) in.readUnsigned(),
+                  space.owned().slot(executor.readType(in), in.readString())));
+      case LOAN -> {
+        Slot copy =
+            copies.add(Slot.of(executor.readType(in), in.readString(), Slot.readStored(in)));
+        copy.setOwnerIndex((int) in.readUnsigned());
+        originals.add(copy.storedOrNull());
+      }
+      case WRITE_BACK ->
+          changes.add(new Change(space.owned().at((int) in.readUnsigned()), Slot.readStored(in)));
+      case RECORD -> {
+        space.overlay().write(StateKey.ofRequest(in.readString()), in.readBytes());
+        space.counters().increment(Counter.TRANSACTIONS);
+      }
+    }
+  }
+
+  /** Every host gets the value from before these batches. */
+  private void lend() {
+    OwnedObjects owned = space.owned();
+    for (int from = 0; from < needs.size(); from += OwnedObjects.KEYS_IN_A_READ) {
+      List<Need> some =
+          needs.subList(from, Math.min(needs.size(), from + OwnedObjects.KEYS_IN_A_READ));
+      owned.loadAll(some.stream().map(Need::slot).toList());
+      for (Need need : some) {
+        Slot slot = need.slot;
+        if (!slot.isClaimedBy(need.host)) { // Several groups on one host may name it.
+          slot.claim(need.host, false);
+          ByteWriter out =
+              to(need.host, Kind.LOAN).writeUnsigned(slot.type.number()).writeString(slot.key);
+          Slot.writeStored(out, executor.encode(slot));
+          out.writeUnsigned(slot.ownerIndex());
+        }
+      }
+    }
+    needs.clear();
+    owned.takeLoadedBytes();
+    space.exchange().finishRound(Tally.ZERO);
+  }
+
+  private void runCalls() {
+    if (nextCall == 0) {
+      calls.sort(Comparator.comparingLong(BatchPart.LoggedCall::position));
+    }
+    long ownDigest = 0;
+    hasMissed = false;
+    while (nextCall < calls.size() && !hasMissed) {
+      ownDigest += run(calls.get(nextCall));
+    }
+    if (!hasMissed && !hasWrittenBack) {
+      writeBack();
+    }
+    space.exchange().finishRound(new Tally(hasMissed ? 1 : 0, 0, 0, 0, ownDigest));
+  }
+
+  /** Returns its digest, or zero if it must wait for an object. */
+  private long run(BatchPart.LoggedCall logged) {
+    while (nextBatch + 1 < batches.size()
+        && batches.get(nextBatch + 1).firstPosition() <= logged.position()) {
+      nextBatch++;
+    }
+    Batch batch = batches.get(nextBatch);
+    Undo undo = executor.undo();
+    written.clear();
+    Outcome outcome = executor.runWhole(this, batch.factsAt(logged.position()), logged.call());
+    boolean hasCommitted = !hasMissed && outcome instanceof Outcome.Committed;
+    if (hasCommitted) {
+      written.forEach(Slot::keepWrites);
+    } else {
+      undo.revert(0, undo.mark());
+    }
+    undo.clear();
+    if (hasMissed) {
+      space.counters().increment(Counter.REPLAY_MISSES);
+      space.runAhead().finish((type, key, _) -> ask(space.mail().self(), type.number(), key));
+      return 0;
+    }
+    nextCall++;
+    String requestId = logged.call().requestId();
+    Reply.Status status = hasCommitted ? Reply.Status.COMMITTED : Reply.Status.ABORTED;
+    Reply reply =
+        new Reply(status, logged.position(), batch.timeMillis(), Outcomes.bodyOf(outcome));
+    byte[] record =
+        new RequestRecord(RequestRecord.fingerprintOf(logged.call().call()), reply).encode(scratch);
+    to(space.mail().ownerOf(requestId), Kind.RECORD).writeString(requestId).writeBytes(record);
+    return Outcomes.digestOf(logged.position(), outcome);
+  }
+
+  private void writeBack() {
+    hasWrittenBack = true;
+    for (int i = 0; i < copies.size(); i++) {
+      Slot copy = copies.get(i);
+      byte[] stored = executor.encode(copy);
+      if (!Slot.isSameValue(stored, originals.get(i))) {
+        Slot.writeStored(
+            to(space.mail().ownerOf(copy.key), Kind.WRITE_BACK).writeUnsigned(copy.ownerIndex()),
+            stored);
+      }
+    }
+  }
+
+  private void commit() {
+    for (Change change : changes) {
+      if (change.slot.isChanged()) {
+        throw new IllegalStateException(
+            "two groups of one logged batch have changed " + change.slot);
+      }
+      change.slot.load(change.stored);
+      change.slot.setChanged(true);
+    }
+    space.owned().commit(space.counters());
+  }
+}

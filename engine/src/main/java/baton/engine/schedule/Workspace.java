@@ -1,0 +1,22 @@
+package baton.engine.schedule;
+
+import baton.engine.grid.Exchange;
+import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.RunAhead;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.state.Overlay;
+import baton.steps.bytes.ByteWriter;
+
+/** What one worker's batches and replays work on, for the length of a generation. */
+record Workspace(
+    Mail mail,
+    Exchange exchange,
+    Overlay overlay,
+    StepExecutor executor,
+    OwnedObjects owned,
+    KeptCopies kept,
+    RunAhead runAhead,
+    ByteWriter logBuffer,
+    SchedulerCounters counters,
+    boolean isTracing) {}

@@ -1,0 +1,130 @@
+package baton.engine.schedule;
+
+import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.plan.Plan;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+
+/**
+ * An owner's part after the huddles: it holds the values that hosts send back until the batch
+ * commits, and checks the keys that they took to be absent.
+ */
+final class WriteBacks {
+  private record Change(Slot slot, byte[] stored) {}
+
+  /** {@code transaction} is the first on its host to use that key. */
+  private record Assumption(int transaction, Slot slot) {}
+
+  private final StepExecutor executor;
+  private final OwnedObjects owned;
+  private final List<Change> changes = new ArrayList<>();
+  private final List<Assumption> assumptions = new ArrayList<>();
+
+  WriteBacks(StepExecutor executor, OwnedObjects owned) {
+    this.executor = executor;
+    this.owned = owned;
+  }
+
+  static void sendWriteBack(Mail mail, Slot copy, byte[] stored) {
+    ByteWriter out =
+        mail.to(mail.ownerOf(copy.key), MessageKind.WRITE_BACK)
+            .writeUnsigned(copy.ownerIndex() + 1L);
+    if (copy.ownerIndex() == Slot.NOBODY) {
+      out.writeUnsigned(copy.type.number()).writeString(copy.key);
+    }
+    Slot.writeStored(out, stored);
+  }
+
+  void receiveWriteBack(ByteReader in) {
+    int index = (int) in.readUnsigned() - 1;
+    Slot slot =
+        index == Slot.NOBODY ? owned.slot(executor.readType(in), in.readString()) : owned.at(index);
+    if (index == Slot.NOBODY ? slot.keeper() == Slot.NOBODY : !slot.isInAHuddle()) {
+      throw new IllegalStateException(
+          slot + " was changed by a host that neither borrowed nor kept it");
+    }
+    changes.add(new Change(slot, Slot.readStored(in)));
+  }
+
+  /** {@code stored} is what the huddle has left there, which may be nothing. */
+  static void sendAssumption(Mail mail, int transaction, Slot copy, byte[] stored) {
+    ByteWriter out =
+        mail.to(mail.ownerOf(copy.key), MessageKind.ASSUMPTION).writeUnsigned(transaction);
+    Slot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
+  }
+
+  void receiveAssumption(ByteReader in) {
+    int transaction = (int) in.readUnsigned();
+    Slot slot = owned.slot(executor.readType(in), in.readString());
+    assumptions.add(new Assumption(transaction, slot));
+    byte[] stored = Slot.readStored(in);
+    if (stored != Slot.ABSENT) {
+      changes.add(new Change(slot, stored));
+    }
+  }
+
+  /** Names the transactions that must be struck for the rest to equal a serial run. */
+  void verify(Plan plan, Predicate<Slot> isReserved, IntConsumer wrong) {
+    assumptions.sort(Comparator.comparingInt(Assumption::transaction));
+    Set<Slot> taken = new HashSet<>();
+    for (int from = 0; from < assumptions.size(); from += OwnedObjects.KEYS_IN_A_READ) {
+      List<Assumption> some =
+          assumptions.subList(
+              from, Math.min(assumptions.size(), from + OwnedObjects.KEYS_IN_A_READ));
+      owned.loadAll(some.stream().map(Assumption::slot).toList());
+      for (Assumption assumption : some) {
+        Slot slot = assumption.slot;
+        if (slot.isInAHuddle()
+            || isReserved.test(slot)
+            || !slot.isKnownAbsent()
+            || !taken.add(slot)) {
+          wrong.accept(assumption.transaction);
+        } else {
+          verifyAgainstThoseThatStand(assumption, plan, wrong);
+        }
+      }
+    }
+  }
+
+  /** What survives the verdict will be sent again. */
+  void forget() {
+    changes.clear();
+    assumptions.clear();
+  }
+
+  /** This worker's own changes must have been marked. */
+  void commit() {
+    for (Change change : changes) {
+      if (change.slot.isChanged()) {
+        throw new IllegalStateException(change.slot + " was changed in two places");
+      }
+      change.slot.load(change.stored);
+      change.slot.setChanged(true);
+    }
+  }
+
+  /**
+   * The later of the two is struck, which is mostly one that stands and so takes nobody with it.
+   */
+  private static void verifyAgainstThoseThatStand(
+      Assumption assumption, Plan plan, IntConsumer wrong) {
+    Slot slot = assumption.slot;
+    for (int i = 0; i < slot.claimCount(); i++) {
+      int other = slot.claimant(i);
+      if (plan.stands(other) && other > assumption.transaction) {
+        wrong.accept(other);
+      } else if (plan.stands(other) && slot.isWriteClaim(i)) {
+        wrong.accept(assumption.transaction);
+      }
+    }
+  }
+}

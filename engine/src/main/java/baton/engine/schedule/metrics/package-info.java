@@ -1,0 +1,2 @@
+/** What a scheduler counts, for the metrics, the console and the simulators. */
+package baton.engine.schedule.metrics;

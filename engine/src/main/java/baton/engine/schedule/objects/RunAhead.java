@@ -1,0 +1,89 @@
+package baton.engine.schedule.objects;
+
+import baton.steps.EntityType;
+
+/**
+ * Lets a transaction run on past objects that are not here, to find all the keys that it will need
+ * at once instead of one in each round. Each such object is replaced by a stand-in: another object
+ * of its class that this worker has seen lately. Most keys do not depend on the values in those
+ * objects, and a wrong guess costs only a deferral, because such a run is always undone.
+ */
+public final class RunAhead {
+  /** One of the keys that a run found. */
+  public interface Finding {
+    void accept(EntityType type, String key, boolean writes);
+  }
+
+  /** Several, so that one unusual sample does not mislead every run. */
+  private static final int SAMPLES_FOR_EACH_CLASS = 8;
+
+  private static final int MOST_SAMPLE_BYTES = 8 << 10;
+
+  /**
+   * A stand-in's references are not those of the real object, so they all get a key that begins
+   * with this character, which Unicode never assigns. Nobody is asked for such an object.
+   */
+  private static final char UNKNOWN = '\uFFFF';
+
+  private static final String UNKNOWN_KEY = "" + UNKNOWN;
+
+  /** For the references of an unknown object. Following those could go on for ever. */
+  private static final String LAST_KEY = UNKNOWN_KEY + UNKNOWN;
+
+  private final byte[][][] samples;
+  private final int[] sampleCounts;
+  private final SlotTable standIns = new SlotTable();
+  private int turn;
+
+  public RunAhead(int typeCount) {
+    samples = new byte[typeCount][SAMPLES_FOR_EACH_CLASS][];
+    sampleCounts = new int[typeCount];
+  }
+
+  public void offerSample(EntityType type, byte[] stored) {
+    if (stored != Slot.ABSENT && stored.length <= MOST_SAMPLE_BYTES) {
+      int count = sampleCounts[type.number()];
+      samples[type.number()][count % SAMPLES_FOR_EACH_CLASS] = stored;
+      sampleCounts[type.number()] =
+          count == 2 * SAMPLES_FOR_EACH_CLASS - 1 ? SAMPLES_FOR_EACH_CLASS : count + 1;
+    }
+  }
+
+  /** Whether the key came out of a stand-in, and so names nothing. */
+  public static boolean isUnknown(String key) {
+    return !key.isEmpty() && key.charAt(0) == UNKNOWN;
+  }
+
+  /** With no sample the object seems not to exist, which usually ends the run. */
+  public Slot standIn(EntityType type, String key, boolean creates, StepExecutor executor) {
+    Slot slot = standIns.findOrAdd(type, key, Slot::new);
+    if (!slot.hasValue()) {
+      int count = Math.min(sampleCounts[type.number()], SAMPLES_FOR_EACH_CLASS);
+      if (creates || count == 0 || key.startsWith(LAST_KEY)) {
+        slot.standIn(null);
+      } else {
+        byte[] sample = samples[type.number()][Math.floorMod(turn++, count)];
+        slot.standIn(
+            executor.decodeStandIn(type, key, sample, isUnknown(key) ? LAST_KEY : UNKNOWN_KEY));
+      }
+    }
+    return slot;
+  }
+
+  /** Whether the present run has been given a stand-in. */
+  public boolean isUsed() {
+    return standIns.size() > 0;
+  }
+
+  /** Ends a run, and names the objects that it lacked, in the order that it came to them. */
+  public void finish(Finding finding) {
+    for (int i = 0; i < standIns.size(); i++) {
+      Slot slot = standIns.get(i);
+      // The first is never the result of a guess, whatever its key looks like.
+      if (i == 0 || !isUnknown(slot.key)) {
+        finding.accept(slot.type, slot.key, slot.isChanged());
+      }
+    }
+    standIns.clear();
+  }
+}

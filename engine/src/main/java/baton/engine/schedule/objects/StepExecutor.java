@@ -1,0 +1,153 @@
+package baton.engine.schedule.objects;
+
+import baton.Entity;
+import baton.engine.batch.Submission;
+import baton.steps.Cell;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Host;
+import baton.steps.Outcome;
+import baton.steps.Program;
+import baton.steps.Runner;
+import baton.steps.Undo;
+import baton.steps.bytes.ByteReader;
+import java.util.List;
+
+/**
+ * Runs a transaction's steps on the slots that a scope provides, and tells the scope of each write.
+ */
+public final class StepExecutor {
+  /** The objects that one run can reach. */
+  public interface Scope {
+    /** Returns a slot that has a value, or null to make the transaction go on elsewhere. */
+    Slot enter(EntityType type, String key, boolean creates);
+
+    /** The entries of the journal between the two marks are changes to that slot. */
+    void wrote(Slot slot, int fromMark, int toMark);
+  }
+
+  private final List<EntityType> types;
+  private final Runner runner;
+  private final Undo undo;
+  private final Runner.Parking emptyParking;
+  private Scope scope;
+  private Slot current;
+  private int fromMark;
+
+  /** The worker's number is the address to which answers for frames parked here come back. */
+  public StepExecutor(Program program, int worker) {
+    types = program.entityTypes();
+    runner = program.newRunner(new Tracker(worker));
+    undo = runner.undo();
+    emptyParking = runner.newParking();
+  }
+
+  public Outcome start(Scope within, Runner.Parking parking, Facts facts, Submission.Call call) {
+    scope = within;
+    return ended(runner.start(parking, facts, call.requestId(), call.call()));
+  }
+
+  public Outcome resume(Scope within, Runner.Parking parking, Facts facts, byte[] message) {
+    scope = within;
+    return ended(runner.resume(parking, facts, message));
+  }
+
+  /** Runs a transaction to its end, in a scope that never sends it elsewhere. */
+  public Outcome runWhole(Scope within, Facts facts, Submission.Call call) {
+    Outcome outcome = start(within, emptyParking, facts, call);
+    emptyParking.clear();
+    if (!(outcome instanceof Outcome.Committed || outcome instanceof Outcome.Aborted)) {
+      throw new IllegalStateException("request " + call.requestId() + " did not end: " + outcome);
+    }
+    return outcome;
+  }
+
+  /**
+   * The slot's value in its stored form. It must have no writes that are neither kept nor undone.
+   */
+  public byte[] encode(Slot slot) {
+    return slot.encode(runner);
+  }
+
+  public Runner.Parking newParking() {
+    return runner.newParking();
+  }
+
+  public Runner.Usage usage() {
+    return runner.usage();
+  }
+
+  public long callCount() {
+    return runner.callCount();
+  }
+
+  public Undo undo() {
+    return undo;
+  }
+
+  public EntityType type(int number) {
+    return types.get(number);
+  }
+
+  public EntityType readType(ByteReader in) {
+    return types.get(in.readBelow(types.size()));
+  }
+
+  Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
+    return runner.decodeStandIn(type, key, state, referenceKey);
+  }
+
+  private Outcome ended(Outcome outcome) {
+    switchTo(null);
+    scope = null;
+    return outcome;
+  }
+
+  private void switchTo(Slot next) {
+    if (next == current) {
+      return;
+    }
+    int toMark = undo.mark();
+    if (current != null && toMark != fromMark) {
+      scope.wrote(current, fromMark, toMark);
+    }
+    current = next;
+    fromMark = toMark;
+  }
+
+  private final class Tracker implements Host {
+    private final int worker;
+
+    Tracker(int worker) {
+      this.worker = worker;
+    }
+
+    @Override
+    public int worker() {
+      return worker;
+    }
+
+    @Override
+    public Cell enter(EntityType type, String key) {
+      return entered(scope.enter(type, key, false));
+    }
+
+    @Override
+    public Cell enterToCreate(EntityType type, String key) {
+      return entered(scope.enter(type, key, true));
+    }
+
+    @Override
+    public void reenter(Cell cell) {
+      switchTo((Slot) cell);
+    }
+
+    private Slot entered(Slot slot) {
+      if (slot != null) {
+        switchTo(slot);
+        slot.decode(runner);
+      }
+      return slot;
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package baton.engine.schedule.rehearsal;
+
+import baton.engine.batch.Batch;
+import baton.engine.batch.Submission;
+import baton.engine.schedule.objects.RunAhead;
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.SlotTable;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.steps.EntityType;
+import baton.steps.Facts;
+import baton.steps.Limits;
+import baton.steps.Outcome;
+import baton.steps.Program;
+import baton.steps.Runner;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs some calls one after another on private copies of their objects, and stops whenever one is
+ * missing. One thread at a time may use it, and only one thread may ever call {@link #advance}.
+ */
+final class Rehearsal {
+  /** Keys are seldom more than a few references deep, so each of the first misses runs ahead. */
+  private static final int EAGER_MISSES = 4;
+
+  /** What a run ahead may do beyond twice the work of the real run so far. */
+  private static final long RUN_AHEAD_TURNS = 1_000_000;
+
+  /** Others wait for the objects that are reserved, so no further call starts after this many. */
+  private static final int MOST_FETCHES_BEFORE_A_CALL = 1_000;
+
+  private final Program program;
+  private final Batch batch;
+  private final List<Submission.Call> calls;
+  private final List<RehearsalResult> results = new ArrayList<>();
+  private final SlotTable copies = new SlotTable();
+  private final List<Slot> arrived = new ArrayList<>();
+  private StepExecutor executor;
+  private long sizeBytes;
+  private int fetchCount;
+
+  /** The call in progress, or null. */
+  private Run run;
+
+  Rehearsal(Program program, Batch batch, List<Submission.Call> calls) {
+    this.program = program;
+    this.batch = batch;
+    this.calls = calls;
+  }
+
+  /** For the first calls, in order. */
+  List<RehearsalResult> results() {
+    return results;
+  }
+
+  /** Roughly the memory that it holds. */
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  boolean isInACall() {
+    return run != null;
+  }
+
+  /** Whether the last miss is still open, because its object was too large to be sent. */
+  boolean lacksWhatItAskedFor() {
+    return run != null && run.lacksTarget;
+  }
+
+  void supply(Slot copy) {
+    arrived.add(copy);
+    sizeBytes += copy.memoryBytes();
+  }
+
+  /**
+   * Runs until it lacks an object, and returns the names to fetch, with that object's first.
+   * Returns none if it has ended, or cannot go on.
+   */
+  List<Slot> advance(RunAhead runAhead, long mostBytes) {
+    if (executor == null) {
+      executor = new StepExecutor(program, 0);
+    }
+    for (Slot copy : arrived) {
+      copies.add(copy);
+      runAhead.offerSample(copy.type, copy.storedOrNull());
+    }
+    arrived.clear();
+    while (run != null || mayStartAnother(mostBytes)) {
+      if (run == null) {
+        run = new Run(calls.get(results.size()));
+      }
+      if (!run.proceed()) {
+        fetchCount++;
+        return run.lacksTarget ? List.of() : run.wanted(runAhead);
+      }
+      run = null;
+    }
+    return List.of();
+  }
+
+  /** Frees what a call that has not ended has parked. Only on the thread that advances it. */
+  void discard() {
+    if (run != null) {
+      run.parking.clear();
+    }
+  }
+
+  private boolean mayStartAnother(long mostBytes) {
+    return results.isEmpty()
+        || (results.size() < calls.size()
+            && fetchCount < MOST_FETCHES_BEFORE_A_CALL
+            && sizeBytes < mostBytes / 2);
+  }
+
+  /** One call, which waits at each missing object and then carries on from there. */
+  private final class Run implements StepExecutor.Scope {
+    private final Submission.Call call;
+    private final int number = results.size();
+    private final Facts facts = batch.factsAt(number);
+    private final Runner.Parking parking = executor.newParking();
+    private final List<Slot> touched = new ArrayList<>();
+    private Outcome.Call waiting;
+    private boolean lacksTarget;
+    private boolean hasReadTime;
+    private long turns;
+    private int missCount;
+    private int touchedAtLastMiss;
+
+    Run(Submission.Call call) {
+      this.call = call;
+    }
+
+    /** Returns whether it has ended. */
+    boolean proceed() {
+      lacksTarget = waiting != null && copies.find(waiting.type(), waiting.key()) == null;
+      if (lacksTarget) {
+        return false;
+      }
+      Outcome outcome =
+          waiting == null
+              ? executor.start(this, parking, facts, call)
+              : executor.resume(this, parking, facts, waiting.message());
+      Runner.Usage usage = executor.usage();
+      hasReadTime |= usage.readTime();
+      turns = usage.turns();
+      if (outcome instanceof Outcome.Call next) {
+        waiting = next;
+        sizeBytes += usage.allocatedBytes();
+        return false;
+      }
+      finish(outcome);
+      return true;
+    }
+
+    /**
+     * Running ahead repeats the whole call, so it is done ever more rarely unless the last time
+     * found a good share of the objects that the call has used.
+     */
+    List<Slot> wanted(RunAhead runAhead) {
+      List<Slot> wanted = new ArrayList<>(List.of(new Slot(waiting.type(), waiting.key())));
+      boolean hasPaid = touched.size() - touchedAtLastMiss > EAGER_MISSES + touched.size() / 8;
+      touchedAtLastMiss = touched.size();
+      if (++missCount <= EAGER_MISSES || Integer.bitCount(missCount) == 1 || hasPaid) {
+        Limits full = batch.limits();
+        Limits limits = full.withLoopTurns(Math.min(full.loopTurns(), 2 * turns + RUN_AHEAD_TURNS));
+        executor.runWhole(new Guess(runAhead), batch.factsAt(-1L - missCount, limits), call);
+        runAhead.finish(
+            (type, key, _) -> {
+              if (type.number() != waiting.type().number() || !key.equals(waiting.key())) {
+                wanted.add(new Slot(type, key));
+              }
+            });
+      }
+      return wanted;
+    }
+
+    @Override
+    public Slot enter(EntityType type, String key, boolean creates) {
+      Slot copy = copies.find(type, key);
+      if (copy != null && copy.lastUser() != number) {
+        copy.use(number);
+        touched.add(copy);
+      }
+      return copy;
+    }
+
+    @Override
+    public void wrote(Slot slot, int fromMark, int toMark) {
+      slot.setChanged(true);
+    }
+
+    private void finish(Outcome outcome) {
+      boolean hasCommitted = outcome instanceof Outcome.Committed;
+      if (!hasCommitted && !(outcome instanceof Outcome.Aborted)) {
+        throw new IllegalStateException("a rehearsal cannot go on elsewhere: " + outcome);
+      }
+      parking.clear();
+      List<RehearsalResult.Access> accesses = new ArrayList<>(touched.size());
+      for (Slot copy : touched) {
+        byte[] before = copy.storedOrNull();
+        byte[] after = null;
+        if (copy.isChanged() && hasCommitted) {
+          copy.keepWrites();
+          after = executor.encode(copy);
+        } else if (copy.isChanged()) {
+          copy.load(before);
+        }
+        copy.setChanged(false);
+        accesses.add(new RehearsalResult.Access(copy.type, copy.key, before, after));
+      }
+      executor.undo().clear();
+      results.add(
+          new RehearsalResult(
+              outcome,
+              accesses,
+              turns,
+              hasReadTime ? batch.timeMillis() : RehearsalResult.ANY_TIME));
+      sizeBytes += results.getLast().sizeBytes();
+    }
+  }
+
+  /** The objects as they were before the call in progress, and stand-ins for the rest. */
+  private final class Guess implements StepExecutor.Scope {
+    private final RunAhead runAhead;
+    private final SlotTable scratch = new SlotTable();
+
+    Guess(RunAhead runAhead) {
+      this.runAhead = runAhead;
+    }
+
+    @Override
+    public Slot enter(EntityType type, String key, boolean creates) {
+      Slot copy = copies.find(type, key);
+      return copy == null
+          ? runAhead.standIn(type, key, creates, executor)
+          : scratch.findOrAdd(type, key, (_, _) -> Slot.of(type, key, copy.storedOrNull()));
+    }
+
+    @Override
+    public void wrote(Slot slot, int fromMark, int toMark) {}
+  }
+}

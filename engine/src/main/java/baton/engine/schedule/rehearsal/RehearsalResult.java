@@ -1,0 +1,74 @@
+package baton.engine.schedule.rehearsal;
+
+import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.steps.EntityType;
+import baton.steps.Outcome;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a rehearsal read, wrote and returned. Steps are deterministic, so this is also the result of
+ * the request at any position where all that it read is the same.
+ *
+ * @param outcome committed or aborted
+ * @param timeMillis the time that it asked for, or {@link #ANY_TIME} if it did not
+ */
+public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns, long timeMillis) {
+  public static final long ANY_TIME = -1;
+
+  private static final int ACCESS_OVERHEAD_BYTES = 100;
+
+  /** {@code after} is null unless the object was changed. */
+  public record Access(EntityType type, String key, byte[] before, byte[] after) {}
+
+  public long sizeBytes() {
+    long bytes = body().length;
+    for (Access access : accesses) {
+      bytes +=
+          ACCESS_OVERHEAD_BYTES
+              + access.before.length
+              + (access.after == null ? 0 : access.after.length);
+    }
+    return bytes;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.writeBoolean(outcome instanceof Outcome.Committed).writeBytes(body());
+    out.writeUnsigned(accesses.size());
+    for (Access access : accesses) {
+      out.writeUnsigned(access.type.number()).writeString(access.key);
+      Slot.writeStored(out, access.before);
+      out.writeBoolean(access.after != null);
+      if (access.after != null) {
+        Slot.writeStored(out, access.after);
+      }
+    }
+    out.writeUnsigned(turns).writeSigned(timeMillis);
+  }
+
+  public static RehearsalResult readFrom(ByteReader in, StepExecutor executor) {
+    Outcome outcome =
+        in.readBoolean()
+            ? new Outcome.Committed(in.readBytes())
+            : new Outcome.Aborted(in.readBytes());
+    List<Access> accesses = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      accesses.add(
+          new Access(
+              executor.readType(in),
+              in.readString(),
+              Slot.readStored(in),
+              in.readBoolean() ? Slot.readStored(in) : null));
+    }
+    return new RehearsalResult(outcome, accesses, in.readUnsigned(), in.readSigned());
+  }
+
+  private byte[] body() {
+    return outcome instanceof Outcome.Committed(byte[] result)
+        ? result
+        : ((Outcome.Aborted) outcome).errorJson();
+  }
+}
