@@ -6,9 +6,9 @@ import baton.Workflow;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Steady traffic, from which a scheduler learns shortcuts, with just enough to spoil them. */
+/** Steady traffic, in which hosts keep copies, with just enough surprises to make those stale. */
 public final class Market {
-  /** Constant, so workers keep replicas of it. */
+  /** Only read once it is made, but its key may be taken at any time. */
   public static final class Article extends Entity {
     private final long cents;
 
@@ -66,7 +66,6 @@ public final class Market {
   public static final class Shelf extends Entity {
     private final Purse till;
     private int taken;
-    private int latestTurn;
     private Object junk;
 
     Shelf(String key, Purse till) {
@@ -74,24 +73,27 @@ public final class Market {
       this.till = till;
     }
 
-    Portion take(int turn) {
-      if (turn < latestTurn && turn % 3 == 0) {
-        junk = List.of(turn).stream(); // Only out of order, and it cannot be stored.
+    Portion take(int turn, boolean hasOvertaken) {
+      if (hasOvertaken && turn % 3 == 0) {
+        junk = List.of(turn).stream(); // No serial run gets here, and it cannot be stored.
       }
-      latestTurn = turn;
       return new Portion(++taken, 10 + taken % 7, till);
     }
   }
 
   public static final class Stall extends Entity {
     private int sold;
+    private int selling;
 
     Stall(String key) {
       super(key);
     }
 
     Portion sell(int turn) {
-      return Entity.get(Shelf.class, key() + "." + sold++ / 16 % SHELVES).take(turn);
+      Shelf shelf = Entity.get(Shelf.class, key() + "." + sold++ / 16 % SHELVES);
+      Portion portion = shelf.take(turn, selling++ > 0);
+      selling--;
+      return portion;
     }
 
     void takeBack() {

@@ -113,7 +113,7 @@ final class BatchRun {
   /** Runs on every worker that gathers the reports of the present round. */
   ByteWriter summarise(List<ByteReader> reports) {
     if (phase == Phase.PLAN) {
-      lapNanos = surroundings.nanos();
+      lap(phase.waiting());
       ByteWriter encoded = Planner.plan(order, reports).encode();
       lap(Counter.PLAN_NANOS);
       return encoded;
@@ -125,7 +125,7 @@ final class BatchRun {
 
   /** Takes the step that follows a round. Returns whether the batch can now be committed. */
   boolean advance(Delivery delivery) {
-    lapNanos = surroundings.nanos();
+    lap(phase.waiting());
     roundCount++;
     surroundings.trace(() -> "round %d ends %s".formatted(roundCount, phase));
     if (phase == Phase.ORDER) {

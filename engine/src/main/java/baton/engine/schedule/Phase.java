@@ -1,5 +1,7 @@
 package baton.engine.schedule;
 
+import baton.engine.schedule.metrics.Counter;
+
 /**
  * What a batch is waiting for. Each phase ends when a round's messages have arrived from all
  * workers. Every worker gets the same totals with them, and so moves to the same phase.
@@ -29,14 +31,25 @@ package baton.engine.schedule;
  * Only HOP repeats, and at most {@link Tuning#mostHops} times.
  */
 enum Phase {
-  ORDER,
-  HOP,
-  RUN_AHEAD,
-  LAST_CLAIMS,
-  PLAN,
-  HUDDLE,
-  WRITE_BACK,
-  VERDICT,
-  REWRITE,
-  ENDED
+  ORDER(Counter.START_WAIT_NANOS),
+  HOP(Counter.HOP_WAIT_NANOS),
+  RUN_AHEAD(Counter.HOP_WAIT_NANOS),
+  LAST_CLAIMS(Counter.HOP_WAIT_NANOS),
+  PLAN(Counter.PLAN_WAIT_NANOS),
+  HUDDLE(Counter.LEND_WAIT_NANOS),
+  WRITE_BACK(Counter.HUDDLE_WAIT_NANOS),
+  VERDICT(Counter.VERDICT_WAIT_NANOS),
+  REWRITE(Counter.VERDICT_WAIT_NANOS),
+  ENDED(Counter.COMMIT_NANOS);
+
+  private final Counter waiting;
+
+  Phase(Counter waiting) {
+    this.waiting = waiting;
+  }
+
+  /** Where the time spent in this phase is counted. */
+  Counter waiting() {
+    return waiting;
+  }
 }

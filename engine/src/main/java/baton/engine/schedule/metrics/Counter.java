@@ -52,12 +52,19 @@ public enum Counter {
   STRUCK_FOR_MISS,
   STRUCK_FOR_WRONG_ASSUMPTION,
   STRUCK_AS_COLLATERAL,
-  // The time that this worker spent in each phase, without the waits between them.
+  // The time that this worker spent on each step of its batches.
   START_NANOS,
   HOP_NANOS,
   REPORT_NANOS,
   PLAN_NANOS,
   LEND_NANOS,
   HUDDLE_NANOS,
-  COMMIT_NANOS
+  COMMIT_NANOS,
+  // The time that it then waited for the network and for the slowest worker.
+  START_WAIT_NANOS,
+  HOP_WAIT_NANOS,
+  PLAN_WAIT_NANOS,
+  LEND_WAIT_NANOS,
+  HUDDLE_WAIT_NANOS,
+  VERDICT_WAIT_NANOS
 }
