@@ -16,12 +16,13 @@ class FaultCampaignTest {
       faults_around_manifests faults_during_a_change faults_during_huddles faults_during_replay
       faults_during_snapshots harmless_seeds knocked leaves_finished link_broken
       links_of_deposed_leaders links_repeated log_damaged_reads log_late_appends log_reads_of_trimmed
-      log_trims_of_deltas log_trims_of_input positions_condemned positions_replayed restored_from_base
+      log_trims_of_deltas log_trims_of_input positions_replayed restored_from_base
       restored_from_deltas stopped_by_full_disk submissions_handed_back submissions_refused
       submissions_requeued suspected_gone suspected_silent suspected_slow wiped_disk bad_frame
       dismissed_as_cut_off dismissed_as_slow symptom_held_up symptom_slow_processor
       slow_dismissals_put_off overworked_workers joins_held_by_a_cut
-      pieces_capped queues_filled lessons_resumed
+      pieces_capped queues_filled
+      struck_for_miss struck_as_duplicate struck_as_blocked rehearsals overdue_requests kept_copies_revoked
       """;
 
   @Test

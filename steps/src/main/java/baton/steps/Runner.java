@@ -2,7 +2,6 @@ package baton.steps;
 
 import baton.Entity;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
  * Runs a program's steps for one worker, on one thread at a time. Many runners may share a thread.

@@ -20,15 +20,16 @@ class PlantedBugsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "Outbox.retraction",
-        "Outbox.duplicate",
-        "Outbox.recall",
-        "Lending.takeBack",
-        "Rewinder.undoAborted",
-        "Rewinder.rewindReaders",
-        "Timeline.rollBack",
-        "Valet.finish",
-        "Lending.sendHome"
+        "KeptCopies.receiveRevocation",
+        "Reconnaissance.undoAllThatDoNotStand",
+        "Huddle.undoRunning",
+        "Huddle.strikeFromFirstOf",
+        "WriteBacks.verify",
+        "WriteBacks.verifyAgainstThoseThatStand",
+        "Ledger.forgetOutcomes",
+        "Ledger.report",
+        "Lender.logForReplay",
+        "Lender.report"
       })
   void isCaught(String emptiedMethod) throws ReflectiveOperationException {
     assertThat(countFailures(emptiedMethod)).isPositive();
@@ -49,12 +50,12 @@ class PlantedBugsTest {
   static final class Seeds implements IntSupplier {
     @Override
     public int getAsInt() {
-      return (int) LongStream.range(0, 20).filter(n -> fails(4 * n)).limit(1).count();
+      return (int) LongStream.range(0, 200).filter(n -> fails(4 * n)).limit(1).count();
     }
 
     private static boolean fails(long seed) {
       try {
-        SeededRun.run(Scenarios.of(seed), seed);
+        SeededRun.run(Scenarios.of(seed), seed, null);
         return false;
       } catch (AssertionError | IllegalStateException caught) {
         return true;

@@ -3,28 +3,25 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
-import baton.engine.batch.Batch;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Reply.Status;
 import baton.engine.batch.Submission;
-import baton.engine.schedule.Policy;
 import baton.engine.schedule.Tuning;
 import baton.engine.schedule.metrics.Counter;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
-import baton.steps.Limits;
 import baton.testkit.Call;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest {
   private static final BothForms RELAYS =
@@ -68,6 +65,23 @@ class SchedulerTest {
                   return sum;
                 }
 
+                // Each key depends on the last object, and the first on a busy one or on the time.
+                @Workflow public long chase(int steps, int relays, boolean usesTime) {
+                  long next = count += 7 + (usesTime ? Request.time().toEpochMilli() : 0);
+                  for (int step = 0; step < steps; step++) {
+                    next = next * 31 + get(Relay.class, "r" + Math.floorMod(next, relays)).add();
+                  }
+                  return next;
+                }
+
+                @Workflow public long spin(int turns, boolean readsOwnState) {
+                  long seed = readsOwnState ? count : 1;
+                  for (int turn = 0; turn < turns; turn++) seed = seed * 31 + turn;
+                  return seed;
+                }
+
+                @Workflow public String number() { return new Relay("n" + ++count).key(); }
+
                 static Relay first(List<String> keys) { return get(Relay.class, keys.get(0)); }
                 static List<String> rest(List<String> keys) {
                   return List.copyOf(keys.subList(1, keys.size()));
@@ -77,38 +91,33 @@ class SchedulerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Tuning tuning = new Tuning();
+  private final SerialRun serial = new SerialRun(RELAYS);
+  private final List<Integer> roundCounts = new ArrayList<>();
   private BatchSimulator cluster;
-  private long position;
+  private long timeMillis;
   private int requestCount;
 
   @Test
   void aRetryGetsTheFirstAbortEvenIfItWouldNowSucceed() {
-    start(4, Policy.HUDDLE_FIRST);
-    Submission early = RELAYS.submission("early", Call.on("Relay", "a", "add"));
-    List<Reply> first = run(Stream.of(early, fresh(Call.of("Relay", "open", "a")), early));
-    Reply later = run(Stream.of(early)).getFirst();
+    start(4);
+    Submission early =
+        serial.submissionOf(new Scenario.Request("early", Call.on("Relay", "a", "add")));
+    cluster.submit(0, early);
+    cluster.submit(0, fresh(Call.of("Relay", "open", "a")));
+    cluster.submit(0, early);
+    List<Reply> replies = finish();
+    replies.addAll(run(Stream.of(early)));
 
-    assertThat(first.getFirst().status()).isEqualTo(Status.ABORTED);
-    assertThat(List.of(first.getLast(), later))
-        .allSatisfy(retry -> assertThat(retry).usingRecursiveComparison().isEqualTo(first.get(0)));
+    assertThat(replies)
+        .filteredOn(reply -> reply.status() == Status.ABORTED)
+        .hasSize(3)
+        .allMatch(reply -> reply.position() == 0);
     assertThat(bodyOf(run(Stream.of(fresh(Call.on("Relay", "a", "add")))).get(0))).isEqualTo("1");
   }
 
   @Test
-  void aCondemnedPositionAbortsWithoutRunning() {
-    start(4, Policy.HUDDLE_FIRST);
-    Batch batch = new Batch(List.of(new Batch.Span(0, 0, 0, 0)), 2, Limits.DEFAULT, Set.of(0L));
-    Call open = Call.of("Relay", "open", "a");
-
-    assertThat(cluster.run(batch, List.of(fresh(open), fresh(open))).replies())
-        .extracting(Reply::status)
-        .containsExactly(Status.ABORTED, Status.COMMITTED);
-  }
-
-  @ParameterizedTest
-  @EnumSource(Policy.class)
-  void codeThatLoopsOrThrowsOnlyWhileSpeculatingLeavesNoTrace(Policy policy) {
-    start(8, policy);
+  void codeThatLoopsOrThrowsOnlyDuringReconnaissanceLeavesNoTrace() {
+    start(8);
     open(2);
     // Opposite orders make each transaction overtake its neighbour on one of the two.
     List<Reply> replies =
@@ -118,17 +127,21 @@ class SchedulerTest {
                 .map(this::fresh));
 
     assertThat(replies.stream().map(SchedulerTest::bodyOf))
-        .containsExactlyElementsOf(IntStream.rangeClosed(1, 12).mapToObj(n -> "" + n).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, 12).mapToObj(n -> "" + n).toList());
     assertThat(RELAYS.describe(cluster.snapshot())).containsOnlyKeys("Relay/r0", "Relay/r1");
-    assertThat(cluster.acrossWorkers(Counter.REEXECUTIONS).getSum()).isPositive();
+    assertThat(total(Counter.HUDDLE_RUNS)).isPositive();
   }
 
   @Test
-  void repliesOfUniformChainsSpreadOverTheWorkers() {
-    start(32, Policy.REPAIR_FIRST);
-    open(20_000);
-    run(Stream.generate(() -> chain("collect", random.ints(6, 0, 20_000))).limit(1_000));
+  void aTransactionThatConflictsWithNobodyRunsOnceAsContinuations() {
+    start(32);
+    open(6_000);
+    run(
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> chain("collect", IntStream.range(6 * n, 6 * n + 6))));
 
+    assertThat(total(Counter.HUDDLE_RUNS)).isZero();
     LongSummaryStatistics replies = cluster.acrossWorkers(Counter.RETURNS_RECEIVED);
     assertThat(replies.getSum()).isGreaterThan(4_000);
     assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
@@ -136,7 +149,8 @@ class SchedulerTest {
 
   @Test
   void repliesThatNeedNoStateSkipTheObjectsThatTheCallsWentThrough() {
-    start(32, Policy.REPAIR_ALONE);
+    tuning.hoppingPercent = 0;
+    start(32);
     open(1_000);
     List<Reply> replies =
         run(
@@ -144,39 +158,111 @@ class SchedulerTest {
                 .mapToObj(n -> chain("pass", IntStream.of(3 * n, 0, 1, 2, 3 * n + 1, 3 * n + 2))));
 
     assertThat(replies).allMatch(reply -> bodyOf(reply).equals("6"));
-    assertThat(cluster.acrossWorkers(Counter.RETURNS_RECEIVED).getSum()).isZero();
+    assertThat(total(Counter.RETURNS_RECEIVED)).isZero();
   }
 
   @Test
-  void aTransactionThatListsItsKeysHasThemBroughtToIt() {
-    start(8, Policy.REPAIR_ALONE);
+  void aLoopOverManyKeysFindsThemAllInOneAttempt() {
+    tuning.mostHops = 4;
+    start(8);
     open(300);
+    run(IntStream.range(0, 300).mapToObj(n -> fresh(Call.on("Relay", "r" + n, "add"))));
+    roundCounts.clear();
     List<String> keys = IntStream.range(0, 300).mapToObj(n -> "r" + n).toList();
-    Call early = Call.on("Relay", "r299", "add");
-    List<Reply> replies =
-        run(Stream.of(early, Call.of("Relay", "addToAll", keys), early).map(this::fresh));
 
-    assertThat(replies.stream().map(SchedulerTest::bodyOf)).containsExactly("1", "301", "3");
-    assertThat(cluster.acrossWorkers(Counter.RETURNS_RECEIVED).getSum()).isZero();
-    assertThat(cluster.acrossWorkers(Counter.LOANS).getSum()).isGreaterThan(200);
+    assertThat(bodyOf(run(Stream.of(fresh(Call.of("Relay", "addToAll", keys)))).getFirst()))
+        .isEqualTo("600");
+    assertThat(roundCounts).singleElement().matches(rounds -> rounds <= 10);
   }
 
   @Test
-  void aHuddleThatWouldOverfillItsHostIsGivenUpBeforeItRuns() {
-    tuning.prefixBytes = 2 << 20;
-    start(16, Policy.HUDDLE_FIRST);
+  void whatDoesNotFitInMemoryWaitsForALaterBatch() {
+    tuning.budgetBytes = 100_000;
+    start(16);
     open(2_001);
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 
-    assertThat(cluster.acrossWorkers(Counter.HUDDLES).getMax()).isPositive();
-    assertThat(cluster.acrossWorkers(Counter.OVERFULL_PREFIXES).getMax()).isPositive();
+    assertThat(total(Counter.STRUCK_FOR_NO_ROOM)).isPositive();
   }
 
-  private void start(int workerCount, Policy policy) {
-    tuning.policies = List.of(policy);
+  @Test
+  void aRequestWhoseObjectsCannotFitInMemoryIsRefused() {
+    tuning.budgetBytes = 20_000;
+    tuning.budgetCalls = 10;
+    start(4);
+    open(1_000);
+    cluster.submit(
+        0,
+        fresh(
+            Call.of(
+                "Relay", "addToAll", IntStream.range(0, 1_000).mapToObj(n -> "r" + n).toList())));
+    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    while (answers.isEmpty()) {
+      answers.addAll(cluster.runBatch(timeMillis).answers());
+    }
+
+    assertThat(answers).singleElement().matches(answer -> answer.reply() == null);
+    assertThat(RELAYS.describe(cluster.snapshot())).isEqualTo(serial.state());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aThousandCallsThatCannotBeGuessedEndWhileOthersGoOn(boolean usesTime) {
+    start(8);
+    open(2_000);
+    Submission chase = fresh(Call.on("Relay", "r0", "chase", 1_000, 2_000, usesTime));
+    cluster.submit(0, chase);
+    int othersAnswered = 0;
+    for (boolean isAnswered = false; !isAnswered; ) {
+      cluster.submit(1, fresh(Call.on("Relay", "r0", "add")));
+      cluster.submit(2, fresh(Call.of("Relay", "open", "other" + requestCount)));
+      List<BatchSimulator.Answer> answers = runBatch();
+      othersAnswered += answers.size();
+      isAnswered = answers.stream().anyMatch(answer -> answer.submission() == chase);
+    }
+    finish();
+
+    assertThat(othersAnswered).isGreaterThan(10);
+    assertThat(total(Counter.OVERDUE_REQUESTS)).isPositive();
+    assertThat(cluster.counters().getFirst().mostAttempts()).isLessThan(10);
+    assertThat(roundCounts).allMatch(rounds -> rounds <= tuning.mostHops + 7);
+  }
+
+  @Test
+  void aLongComputationIsDoneOutsideTheBatchesAndOnlyOnce() {
+    start(4);
+    open(1);
+    run(Stream.of(fresh(Call.on("Relay", "r0", "spin", 1_000_000, true))));
+
+    assertThat(total(Counter.STRUCK_AS_OVER_BUDGET)).isOne();
+    assertThat(total(Counter.REHEARSED_RESULTS_USED)).isOne();
+    assertThat(total(Counter.HUDDLE_RUNS)).isZero();
+  }
+
+  @Test
+  void aKeyFromABusyCounterIsCreatedWithoutHavingBeenFound() {
+    tuning.leastHops = 1;
+    tuning.mostHops = 1;
+    start(8);
+    open(1);
+    run(Stream.of(fresh(Call.of("Relay", "open", "n40"))));
+    List<Reply> replies =
+        run(Stream.generate(() -> fresh(Call.on("Relay", "r0", "number"))).limit(60));
+
+    assertThat(replies).filteredOn(reply -> reply.status() == Status.COMMITTED).hasSize(39);
+    assertThat(RELAYS.describe(cluster.snapshot())).isEqualTo(serial.state());
+  }
+
+  private void start(int workerCount) {
     cluster =
         new BatchSimulator(
-            RELAYS.program(), Placement.even(workerCount), tuning, new HashMap<>(), random);
+            RELAYS.program(),
+            Placement.even(workerCount),
+            tuning,
+            new HashMap<>(),
+            random,
+            new BatchSimulator.Options());
+    cluster.serve(SerialRun.FIRST_BATCH);
   }
 
   private void open(int count) {
@@ -189,14 +275,33 @@ class SchedulerTest {
   }
 
   private Submission fresh(Call call) {
-    return RELAYS.submission("id" + requestCount++, call);
+    return serial.submissionOf(new Scenario.Request("id" + requestCount++, call));
   }
 
-  private List<Reply> run(Stream<Submission> stream) {
-    List<Submission> submissions = stream.toList();
-    position += submissions.size();
-    Batch batch = SerialRun.batchOf(position - submissions.size(), position);
-    return cluster.run(batch, submissions).replies();
+  private List<Reply> run(Stream<Submission> submissions) {
+    cluster.submitAll(submissions.toList());
+    return finish();
+  }
+
+  private List<Reply> finish() {
+    List<Reply> replies = new ArrayList<>();
+    while (cluster.unansweredCount() > 0) {
+      runBatch().forEach(answer -> replies.add(answer.reply()));
+    }
+    return replies;
+  }
+
+  /** Every answer is checked against the serial run. */
+  private List<BatchSimulator.Answer> runBatch() {
+    assertThat(roundCounts).as("batches").hasSizeLessThan(5_000);
+    BatchSimulator.Result result = cluster.runBatch(++timeMillis);
+    serial.check(result);
+    roundCounts.add(result.logged().rounds());
+    return result.answers();
+  }
+
+  private long total(Counter counter) {
+    return cluster.acrossWorkers(counter).getSum();
   }
 
   private static String bodyOf(Reply reply) {

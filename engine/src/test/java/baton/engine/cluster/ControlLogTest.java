@@ -92,19 +92,6 @@ class ControlLogTest {
   }
 
   @Test
-  void onlyAnUnsettledPositionCanBeCondemned() {
-    long last = link(link(founded, manifest(0, 5)), manifest(5, 9));
-
-    assertThat(Operator.condemn(log, 4)).isPresent();
-    assertThat(Operator.condemn(log, 9)).isPresent();
-    assertThat(Operator.condemn(log, 6)).isEmpty();
-    link(last, manifest(9, 12));
-
-    assertThat(History.read(log).condemned()).containsExactly(6L);
-    assertThat(History.read(log).manifests()).hasSize(2);
-  }
-
-  @Test
   void aDamagedRecordIsNeverSkipped() {
     log.streams.get(Streams.CONTROL).get((int) link(founded, manifest(0, 5)))[9] ^= 1;
 

@@ -2,9 +2,7 @@ package baton.engine.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.engine.batch.Piece;
-import baton.engine.batch.Submission;
-import baton.engine.cluster.batching.Pieces;
+import baton.engine.batch.BatchPart;
 import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
@@ -21,7 +19,7 @@ import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.Pulse;
 import baton.engine.cluster.wire.Vitals;
 import baton.engine.state.Change;
-import baton.steps.Limits;
+import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,7 +44,8 @@ class DecoderFuzzTest {
     Stream<Frame> numbered =
         Stream.of(
                 new Message.Packet(new byte[20]),
-                new Message.Open(Samples.manifest(5, 9).span(), 9, Limits.DEFAULT, 6, 2, 3),
+                new Message.Replay(
+                    List.of(Samples.manifest(5, 9).batch()), 9, List.of(Samples.RECEIPT)),
                 new Message.Logged(5, 3, Samples.RECEIPT),
                 new Message.Report(Message.Task.DELTA, 4, PARTS))
             .map(message -> new Frame.Numbered(3, 1, 17, 500, message));
@@ -76,7 +75,7 @@ class DecoderFuzzTest {
     Stream<Frame> numbered =
         Stream.of(
                 new Message.Logged(5, 3, new Filing.Enclosure(new byte[20])),
-                new Message.Go(new byte[6]),
+                new Message.Contribution(5, new byte[6]),
                 new Message.Dismiss(List.of(0, 2), Notice.DISMISSED_AS_SLOW))
             .map(message -> new Frame.Numbered(3, 1, 17, 500, message));
     Stream<Frame> others =
@@ -92,20 +91,19 @@ class DecoderFuzzTest {
     Stream<ControlRecord> records =
         Stream.of(
             new ControlRecord.Claim(3, Samples.member(1)),
-            new ControlRecord.Condemn(77),
+            new ControlRecord.Knock(),
             new ControlRecord.Link(3, 4, List.of(Samples.manifest(5, 9))),
             new ControlRecord.Link(3, 4, List.of(Samples.roster(3, 2), Snapshot.first(9, 3))));
     fuzz(records.map(ControlRecord.CODEC::encode).toList(), ControlRecord.CODEC::decode);
   }
 
   @Test
-  void pieces() throws Exception {
-    List<Submission> submissions =
-        List.of(
-            new Submission.Call("r1", new byte[12]),
-            new Submission.Lookup("r2"),
-            new Submission.Inspect("Wallet", "\u20ac1"));
-    fuzz(List.of(Pieces.encode(new Piece(300, submissions))), Pieces::decode);
+  void batchParts() throws Exception {
+    BatchPart.Writer part = new BatchPart.Writer(new ByteWriter(), 300, 2);
+    part.addKey(2, 1, "\u20ac1");
+    part.addCall(0, "r1", new byte[12]);
+    part.addCall(7, "r2", new byte[3]);
+    fuzz(List.of(part.toBytes()), BatchPart::decode);
   }
 
   @Test

@@ -34,6 +34,6 @@ final class Samples {
 
   static Manifest manifest(long from, long to) {
     return new Manifest(
-        new Batch.Span(from, 1_000, 1, 2), to, Limits.DEFAULT, List.of(RECEIPT), from, 0);
+        new Batch(from, 1_000, 1, 2, Limits.DEFAULT), to, List.of(RECEIPT), 77, 4_000);
   }
 }

@@ -92,7 +92,7 @@ class ExchangeTest {
     if (worker % 5 == 0) {
       exchange.sendEarly();
     }
-    exchange.finishRound(new Tally(1, 1 << (worker % 2), 4 << (worker % 2), worker, -1));
+    exchange.finishRound(new Tally(1, 2, 4 << (worker % 2), worker, -1));
     listen(worker);
   }
 
@@ -103,7 +103,7 @@ class ExchangeTest {
     }
     int count = exchanges.size();
     assertThat(delivery.tally())
-        .isEqualTo(new Tally(count, count > 1 ? 3 : 1, count > 1 ? 12 : 4, count - 1, -count));
+        .isEqualTo(new Tally(count, 2L * count, count > 1 ? 12 : 4, count - 1, -count));
     assertOneFromEach(delivery.messages(), worker + roundsDone[worker]);
     assertOneFromEach(delivery.broadcasts(), roundsDone[worker]);
     assertThat(delivery.summary().readInt())

@@ -106,7 +106,7 @@ class BehaviourTest extends ClusterFixture {
         SECOND, () -> entrance.post(worker -> deploy(worker, Releases.codeOf(1), verdicts)));
     timeline.after(2 * SECOND, () -> leader.post(worker -> worker.leave(() -> {})));
     for (Submission call : workload.calls()) {
-      entrance.post(worker -> worker.submit(List.of(call), answers -> replies.add(answers[0])));
+      entrance.post(worker -> worker.submit(0, List.of(call), answers -> replies.add(answers[0])));
       timeline.runFor(4 * SECOND / workload.calls().size());
     }
     timeline.runFor(SECOND);
@@ -270,7 +270,7 @@ class BehaviourTest extends ClusterFixture {
         .forEach(
             call ->
                 entrance.post(
-                    worker -> worker.submit(List.of(call), answers -> replies.add(answers[0]))));
+                    worker -> worker.submit(0, List.of(call), answers -> replies.add(answers[0]))));
 
     assertThat(replies).hasSize(workload.calls().size() - 10).containsOnlyNulls();
   }

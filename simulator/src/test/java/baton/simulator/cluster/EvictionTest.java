@@ -196,7 +196,7 @@ class EvictionTest extends ClusterFixture {
       List<Submission> call = List.of(calls.get(i));
       timeline.after(
           i * 20 * SECOND / calls.size(),
-          () -> entrance.post(worker -> worker.submit(call, _ -> {})));
+          () -> entrance.post(worker -> worker.submit(0, call, _ -> {})));
     }
 
     assertThat(timeline.runUntil(() -> memberNames().size() == 2, 20 * SECOND)).isTrue();

@@ -17,7 +17,6 @@ import baton.steps.meter.Meter;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */

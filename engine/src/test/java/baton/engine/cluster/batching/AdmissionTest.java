@@ -2,13 +2,20 @@ package baton.engine.cluster.batching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.Reply;
+import baton.engine.batch.Request;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
+import baton.engine.schedule.Settlement;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +25,7 @@ class AdmissionTest {
 
   private final Settings settings = new Settings();
   private long nanos;
+  private long nextClient;
   private Admission admission;
 
   @BeforeEach
@@ -36,14 +44,14 @@ class AdmissionTest {
       admit(10);
     }
     assertThat(admission.queuedCount()).isEqualTo(3 * SHARE);
-    assertThat(admission.offer()).isEqualTo(2 * SHARE);
+    assertThat(admission.mostPieceSize()).isEqualTo(2 * SHARE);
   }
 
   @Test
   void oneLargeCallIsSpreadOverBatches() {
     admit(3 * SHARE);
-    assertThat(admission.take(admission.offer())).hasSize(2 * SHARE);
-    assertThat(admission.take(admission.offer())).hasSize(SHARE);
+    assertThat(admission.take(admission.mostPieceSize())).hasSize(2 * SHARE);
+    assertThat(admission.take(admission.mostPieceSize())).hasSize(SHARE);
   }
 
   @Test
@@ -61,7 +69,47 @@ class AdmissionTest {
     assertThat(Quotas.of(settings, WORKERS).pieceCount()).isEqualTo(10);
   }
 
+  @Test
+  void oneClientsThousandsOfCallsNeitherPrecedeNorShutOutTheOthers() {
+    admit(10_000);
+    assertThat(admission.room()).isPositive();
+    Submission innocent = new Submission.Lookup("innocent");
+    admission.admit(nextClient++, List.of(innocent), _ -> {});
+
+    assertThat(admission.take(200).get(1).submission()).isEqualTo(innocent);
+  }
+
+  @Test
+  void whatFoundNoRoomKeepsItsPlace() {
+    admit(10);
+    List<Request> taken = admission.take(4);
+    admission.requeue(taken.subList(1, 4));
+
+    assertThat(admission.take(3)).isEqualTo(taken.subList(1, 4));
+  }
+
+  @Test
+  void aCallWhoseRepliesOutgrowMemoryIsToldToRetryTheRest() {
+    settings.maxHeldBytes = 4 << 20;
+    List<Reply> received = new ArrayList<>();
+    admission.admit(
+        0,
+        Collections.nCopies(1_000, new Submission.Lookup("id")),
+        all -> received.addAll(Arrays.asList(all)));
+    Reply large = new Reply(Reply.Status.COMMITTED, 0, 0, new byte[1 << 20]);
+    int takenCount = 0;
+    while (admission.queuedCount() > 0) {
+      List<Request> taken = admission.take(10);
+      takenCount += taken.size();
+      admission.answer(
+          taken.stream().map(request -> new Settlement.Answer(request, large)).toList());
+    }
+
+    assertThat(takenCount).isEqualTo(10);
+    assertThat(received).hasSize(1_000).filteredOn(Objects::nonNull).hasSize(5);
+  }
+
   private void admit(int count) {
-    admission.admit(Collections.nCopies(count, new Submission.Lookup("id")), _ -> {});
+    admission.admit(nextClient++, Collections.nCopies(count, new Submission.Lookup("id")), _ -> {});
   }
 }
