@@ -72,7 +72,6 @@ def batch_line(run, seconds):
         f" {run['usage']['batches'] / seconds:.0f} batches/s"
         f" run {mean_millis('baton_run_nanos', 'baton_batches_total'):.1f}"
         f" log {mean_millis('baton_log_nanos', 'baton_batches_opened'):.1f}"
-        f" seal {mean_millis('baton_seal_nanos', 'baton_batches_opened'):.1f}"
         f" snap {1e6 * mean_millis('baton_snapshot_millis', 'baton_snapshots_counted'):.0f} ms,"
         f" {run['usage']['roundsPerBatch']:.0f} rounds; GC {pauses:.0f} in {paused:.2f} s,"
         f" {total('jvm_gc_memory_allocated') / requests / 1e3:.1f} kB/req;"

@@ -143,8 +143,10 @@ def start_cluster(flags, folder):
         "maxHeldSubmissions": flags.parcels,
         "maxHeldBytes": flags.worker_memory << 19,
         "maxUnsnapshotted": 8 * flags.parcels,
-        "prefixCount": 2 * flags.parcels,
-        "prefixBytes": 1 << 34,
+        "firstPieceSize": flags.parcels,
+        "budgetMillis": 1000 * PATIENCE_SECONDS,
+        "budgetBytes": flags.worker_memory << 19,
+        "hoppingPercent": 0,
     }
     # Only the kill may end the generation, however long a freeze or a round takes.
     for timeout in ("maxQueue", "giveUp", "silence", "slowness", "stuck", "logPatience"):

@@ -52,7 +52,7 @@ final class Meter {
         local ? mostResidentBytes : (long) now.sum("jvm_memory_committed_bytes"),
         risen.max("baton_batches_total"),
         risen.max("baton_rounds_total") / batches,
-        risen.sum("baton_reexecutions_total") / batches,
+        risen.sum("baton_huddle_runs_total") / batches,
         counters);
   }
 

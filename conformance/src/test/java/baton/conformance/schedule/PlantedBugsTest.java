@@ -20,7 +20,7 @@ class PlantedBugsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "KeptCopies.receiveRevocation",
+        "KeptCopies.sendRevocation",
         "Reconnaissance.undoAllThatDoNotStand",
         "Huddle.undoRunning",
         "Huddle.strikeFromFirstOf",

@@ -177,9 +177,9 @@ class SchedulerTest {
 
   @Test
   void whatDoesNotFitInMemoryWaitsForALaterBatch() {
-    tuning.budgetBytes = 100_000;
     start(16);
     open(2_001);
+    tuning.budgetBytes = 100_000;
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 
     assertThat(total(Counter.STRUCK_FOR_NO_ROOM)).isPositive();
@@ -210,6 +210,8 @@ class SchedulerTest {
   void aThousandCallsThatCannotBeGuessedEndWhileOthersGoOn(boolean usesTime) {
     start(8);
     open(2_000);
+    // With equal counts any relay could stand in for any other.
+    run(random.ints(4_000, 0, 2_000).mapToObj(n -> fresh(Call.on("Relay", "r" + n, "add"))));
     Submission chase = fresh(Call.on("Relay", "r0", "chase", 1_000, 2_000, usesTime));
     cluster.submit(0, chase);
     int othersAnswered = 0;

@@ -119,7 +119,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("47b4e0da", "cd3f2bbf", "25788bf4");
+        .containsExactly("aac9ead7", "41804a5b", "ecb0e4f7");
   }
 
   private long link(long previous, Entry... entries) {

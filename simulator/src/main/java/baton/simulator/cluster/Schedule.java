@@ -86,7 +86,7 @@ final class Schedule {
   }
 
   private static long huddlesOf(SimulatedProcess process) {
-    return process.worker.status().counters().getOrDefault("huddles", 0L);
+    return process.worker.status().counters().getOrDefault("huddle_runs", 0L);
   }
 
   private void strikeSoon(String counter) {

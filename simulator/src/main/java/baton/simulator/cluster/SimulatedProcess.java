@@ -19,6 +19,9 @@ import baton.engine.cluster.wire.Pulse;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** One run of a real worker. Its thread, its pulse and its jobs can each be held up. */
@@ -38,6 +41,7 @@ final class SimulatedProcess implements Effects {
   private long busyUntil;
   private long runningMicros;
   private long heldUpMicros;
+  private final Map<Rehearser.Lane, Queue<Job>> lanes = new EnumMap<>(Rehearser.Lane.class);
   private boolean tickPending;
   private boolean timedOut;
   private boolean ended;
@@ -109,10 +113,12 @@ final class SimulatedProcess implements Effects {
     timeline.after(cluster.jobMicros(), () -> whenThawed(() -> run(job)));
   }
 
-  /** A lane has one job at a time, so the order in which these run does not matter. */
+  /** Jobs start in any order, so each takes the oldest of its lane. */
   @Override
   public void rehearse(Rehearser.Lane lane, Job job) {
-    start(job);
+    Queue<Job> waiting = lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>());
+    waiting.add(job);
+    start(() -> waiting.remove().run());
   }
 
   @Override

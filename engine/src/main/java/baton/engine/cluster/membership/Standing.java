@@ -102,7 +102,9 @@ public final class Standing {
   }
 
   void knocked(History history) {
-    knock = new Knock(history.lastCounted(), environment.now());
+    if (knock == null || knock.lastCounted != history.lastCounted()) {
+      knock = new Knock(history.lastCounted(), environment.now());
+    }
   }
 
   /** The knock that it made as a member, which spares it another as an outsider. */

@@ -60,7 +60,8 @@ public final class Succession implements Links.Trouble {
 
   private Roster plan;
   private boolean hasHeardSilence;
-  private boolean knocked;
+  private long knockedAt = NEVER;
+  private boolean isKnocking;
   private boolean claimed;
   private boolean claiming;
 
@@ -190,7 +191,7 @@ public final class Succession implements Links.Trouble {
     }
     if (margin >= 0 && environment.now() - canvassedAt >= delayMillis) {
       claim();
-    } else if (margin < 0 && !knocked && environment.now() - canvassedAt >= TIE_MILLIS) {
+    } else if (margin < 0 && isKnockDue()) {
       knock();
     }
   }
@@ -199,21 +200,36 @@ public final class Succession implements Links.Trouble {
     return roster.size() > environment.settings.tuning.mostWorkersWithoutHubs;
   }
 
+  /**
+   * It knocks again and again, since a claim that lands late looks like an answer, even if it comes
+   * from a worker that has never heard of its success.
+   */
+  private boolean isKnockDue() {
+    return !isKnocking
+        && (knockedAt == NEVER
+            ? environment.now() - canvassedAt >= TIE_MILLIS
+            : environment.now() - knockedAt >= timeouts.silenceMillis() / 2);
+  }
+
   /** The other side may be cut off from the log, so the wait for a sign of its life starts now. */
   private void knock() {
-    knocked = true;
-    environment.notice(Notice.KNOCKED, "too few others answer");
+    if (knockedAt == NEVER) {
+      environment.notice(Notice.KNOCKED, "too few others answer");
+    }
+    knockedAt = environment.now();
+    isKnocking = true;
     jobs.attempt(
         () -> {
           new ControlRecord.Knock().appendTo(environment.log);
           return History.read(environment.log);
         },
         history -> {
+          isKnocking = false;
           if (history.hasUnansweredKnock()) {
             standing.knocked(history);
           }
         },
-        () -> knocked = false);
+        () -> isKnocking = false);
   }
 
   private void alarm() {
