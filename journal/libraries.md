@@ -47,6 +47,9 @@ We then wrote 32 more cases, on Guava, commons-lang3, -text, -codec, -collection
 One of them found a wrong answer that needs no library. javac gives a public class a synthetic bridge to each method of a superclass that is not public, and we took every synthetic `hashCode` for our own
 placeholder. Such a key was filed by identity, so `contains` was false for an equal one (`values/inherited-through-a-bridge`).
 
+We also compiled 150 random public methods of each of 17 jars, four times over, without running them. Four of the 68 failed, for two causes: an abort among a constructor's arguments, and a nested class whose outer
+class cannot be loaded. The slowest, in Jackson, took 35 s.
+
 Going back a version with Vavr was refused: its empty list had been stored under the name of another constant that happened to hold it, and that one was pruned. A class's own singletons are now named first.
 
 ## Two domain models

@@ -93,6 +93,10 @@ public class Library {
     }
   }
 
+  public static Object stamped(Supplier<String> name) {
+    return new AbstractMap.SimpleEntry<>(name.get(), System.nanoTime());
+  }
+
   public static final class Order {
     private List<String> lines;
 

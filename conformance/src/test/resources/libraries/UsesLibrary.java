@@ -52,6 +52,7 @@ public class UsesLibrary {
     return switch (what) {
       case "change" -> "" + Optional.of(CONSTANT).get().notes().add("lost");
       case "count" -> "" + CONSTANT.next();
+      case "stamp" -> "" + Library.stamped(() -> "" + shelf.reads);
       case "request" -> OF_THE_REQUEST.text();
       case "entity" -> shelf.counting.text();
       default -> CONSTANT.text() + shelf.own.text() + (CONSTANT.notes() == CONSTANT.notes());

@@ -61,7 +61,7 @@ class LibrariesTest {
         List.of("print", "seed", "clock", "dice", "count", "host", "resource", "plugin", "local")) {
       trials.add(trial("UsesLibrary.run [\"" + what + "\"]", Expectation.FORBIDDEN));
     }
-    for (String what : List.of("change", "count", "request", "entity")) {
+    for (String what : List.of("change", "count", "request", "entity", "stamp")) {
       trials.add(trial("UsesLibrary.cached [\"s\", \"" + what + "\"]", Expectation.FORBIDDEN));
     }
     trials.add(trial("UsesLibrary.run [\"harmless\"]", Expectation.COMMITS));

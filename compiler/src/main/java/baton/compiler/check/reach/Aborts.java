@@ -55,7 +55,7 @@ public final class Aborts {
 
   /** Changes the code, which no check may be reading at the time. */
   public void insert() {
-    Set<MethodNode> changed = new HashSet<>();
+    Set<Method> changed = new HashSet<>();
     pending.forEach(
         (site, refusal) -> {
           MethodNode method = site.method().node();
@@ -72,7 +72,7 @@ public final class Aborts {
             inserted.put(code.instructions().getFirst(), refusal);
             guarded.add(site.instruction());
             method.instructions.insertBefore(site.instruction(), code.instructions());
-            method.maxStack += changed.add(method) ? 1 : 0;
+            method.maxStack += changed.add(site.method()) ? 1 : 0;
           }
         });
     pending.forEach(
@@ -82,7 +82,10 @@ public final class Aborts {
             inserted.put(site.method().node().instructions.getFirst(), refusal);
           }
         });
-    changed.forEach(DeadCode::remove);
+    for (Method method : changed) {
+      DeadCode.remove(method.node());
+      DeadCode.dropUnconstructed(method);
+    }
     pending.clear();
   }
 

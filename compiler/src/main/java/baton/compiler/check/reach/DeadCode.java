@@ -1,15 +1,23 @@
 package baton.compiler.check.reach;
 
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.NEW;
+
+import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.Origins;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Removes the instructions that control cannot reach, for which later stages have no frames. */
 final class DeadCode {
@@ -32,6 +40,21 @@ final class DeadCode {
     }
     if (method.localVariables != null) {
       method.localVariables.removeIf(variable -> !live.contains(variable.start));
+    }
+  }
+
+  /** An abort among a constructor's arguments leaves an object that no frame could hold. */
+  static void dropUnconstructed(Method method) {
+    Origins origins = new Origins(method, true);
+    Set<AbstractInsnNode> constructed = new HashSet<>();
+    Instructions.calls(method.node()).stream()
+        .filter(call -> call.name.equals("<init>"))
+        .forEach(
+            call -> constructed.addAll(origins.ofOperand(call, Type.getArgumentCount(call.desc))));
+    for (TypeInsnNode allocation : Instructions.of(method.node(), TypeInsnNode.class)) {
+      if (allocation.getOpcode() == NEW && !constructed.contains(allocation)) {
+        method.node().instructions.set(allocation, new InsnNode(ACONST_NULL));
+      }
     }
   }
 

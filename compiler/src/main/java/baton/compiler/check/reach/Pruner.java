@@ -159,7 +159,15 @@ public final class Pruner {
   }
 
   private void forgetDropped(ClassNode type) {
-    type.innerClasses.removeIf(inner -> hierarchy.find(inner.name) == null);
+    // A nested class may be loadable although the class around it is not.
+    type.innerClasses.removeIf(
+        inner ->
+            hierarchy.find(inner.name) == null
+                || (inner.outerName != null && hierarchy.find(inner.outerName) == null));
+    if (type.outerClass != null && !kept.contains(type.outerClass)) {
+      type.outerClass = null;
+      type.innerClasses.removeIf(inner -> inner.name.equals(type.name));
+    }
     for (InnerClassNode inner : type.innerClasses) {
       // Reflection takes a nested class's modifiers from here.
       int changed = ACC_ABSTRACT | ACC_FINAL | ACC_ENUM;
