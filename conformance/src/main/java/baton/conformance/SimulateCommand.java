@@ -1,6 +1,7 @@
 package baton.conformance;
 
 import baton.conformance.faults.FaultCampaign;
+import baton.conformance.faults.OutageCampaign;
 import baton.conformance.schedule.ScheduleCampaign;
 import picocli.CommandLine.Command;
 
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "simulate",
     description = "Runs the real engine in a seeded simulator, against the uncompiled classes.",
-    subcommands = {ScheduleCampaign.class, FaultCampaign.class})
+    subcommands = {ScheduleCampaign.class, FaultCampaign.class, OutageCampaign.class})
 final class SimulateCommand {}

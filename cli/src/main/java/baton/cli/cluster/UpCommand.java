@@ -89,6 +89,13 @@ final class UpCommand implements Callable<Integer> {
       description = "Workers on all hosts together; by default those on this one.")
   Integer totalWorkerCount;
 
+  @Option(
+      names = "--zone",
+      split = ",",
+      paramLabel = "NAME",
+      description = "This host's zone. Several are given to its workers and log nodes in turn.")
+  List<String> zones = new ArrayList<>();
+
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait.")
   int timeoutSeconds = 570;
 
@@ -193,7 +200,7 @@ final class UpCommand implements Callable<Integer> {
             index -> {
               String data = folder.dataOf("log-" + index).toString();
               String address = logAddresses().get(index).toString();
-              List<String> arguments = commonArguments("log", address, data);
+              List<String> arguments = commonArguments("log", index, address, data);
               return new Node(
                   "log-" + index, Node.LOG, Node.NO_PID, data, null, address, options, arguments);
             });
@@ -215,7 +222,7 @@ final class UpCommand implements Callable<Integer> {
     String data = folder.dataOf(name).toString();
     String address = new Address(host, ports.peer(index)).toString();
     int total = totalWorkerCount == null ? workerCount : totalWorkerCount;
-    List<String> arguments = commonArguments("worker", address, data);
+    List<String> arguments = commonArguments("worker", index, address, data);
     arguments.addAll(List.of("--name", name, "--port", Integer.toString(ports.http(index))));
     arguments.addAll(List.of("--expect-workers", Integer.toString(total)));
     arguments.addAll(Machine.thisOne().workerFlags(workerCount));
@@ -225,10 +232,13 @@ final class UpCommand implements Callable<Integer> {
     return new Node(name, Node.WORKER, Node.NO_PID, data, http, address, options, arguments);
   }
 
-  private List<String> commonArguments(String command, String address, String data) {
+  private List<String> commonArguments(String command, int index, String address, String data) {
     String log = Flags.joined(logAddresses());
     List<String> arguments =
         new ArrayList<>(List.of(command, "--address", address, "--log", log, "--dir", data));
+    if (!zones.isEmpty()) {
+      arguments.addAll(List.of("--zone", zones.get(index % zones.size())));
+    }
     if (open) {
       arguments.add("--open");
     }

@@ -5,6 +5,7 @@ import baton.cli.Mistake;
 import baton.server.net.Address;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.KafkaException;
@@ -38,6 +39,14 @@ public final class LogCommand implements Callable<Integer> {
       description = "Kafka broker properties that replace Baton's, such as those for TLS and SASL.")
   Path overrides;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "This node's availability zone. Give it to all nodes before the first worker starts, and"
+              + " each record's three copies go to different zones.")
+  String zone;
+
   @Option(names = "--open", description = "Allow an address that other hosts can reach.")
   boolean open;
 
@@ -58,9 +67,12 @@ public final class LogCommand implements Callable<Integer> {
       throw new Mistake(address + " can be reached from other hosts; add --open if that is meant.");
     }
     Flags.requireFreePorts(address, LogNodeSettings.PORT_COUNT);
+    Properties kafka = Flags.properties(overrides);
+    if (zone != null) {
+      kafka.setProperty("broker.rack", zone);
+    }
     var settings =
-        new LogNodeSettings(
-            nodes, nodes.indexOf(address), folder.toAbsolutePath(), Flags.properties(overrides));
+        new LogNodeSettings(nodes, nodes.indexOf(address), folder.toAbsolutePath(), kafka);
     try {
       new LogNode(settings).run(trustDisk);
     } catch (KafkaException failure) {

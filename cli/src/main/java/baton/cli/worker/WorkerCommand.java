@@ -67,6 +67,12 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "The log nodes, or the bootstrap servers of a Kafka of your own.")
   List<Address> logNodes;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "This worker's availability zone. Its standbys are placed in other zones.")
+  String zone = "";
+
   @Mixin TopicOptions topic = new TopicOptions();
 
   @Option(
@@ -130,7 +136,7 @@ public final class WorkerCommand implements Callable<Integer> {
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       RunningWorker worker =
           RunningWorker.inCluster(
-              name, identity, new RunningWorker.Parts(settings, code, log, disk));
+              name, zone, identity, new RunningWorker.Parts(settings, code, log, disk));
       HttpServer server = Serving.overHttp(worker, httpSettings);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "leave"));
       Serving.awaitEnd(worker);

@@ -142,6 +142,7 @@ final class Generation implements Channel, Scheduler.Effects {
 
   void answered(Frame.Pong pong) {
     links.answered(pong);
+    monitor.answered(pong);
     succession.claimIfSupported();
   }
 

@@ -119,7 +119,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("aac9ead7", "41804a5b", "ecb0e4f7");
+        .containsExactly("b943f1e1", "9449a5fb", "05012239");
   }
 
   private long link(long previous, Entry... entries) {

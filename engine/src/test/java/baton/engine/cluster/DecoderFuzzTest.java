@@ -40,7 +40,7 @@ class DecoderFuzzTest {
 
   @Test
   void frames() throws Exception {
-    Frame.Ping ping = new Frame.Ping(3, 1, 2, true, 40, 39, 500);
+    Frame.Ping ping = new Frame.Ping(3, 1, 2, true, 40, 39, 500, 7_000);
     Stream<Frame> numbered =
         Stream.of(
                 new Message.Packet(new byte[20]),
@@ -52,7 +52,7 @@ class DecoderFuzzTest {
     Stream<Frame> others =
         Stream.of(
             ping,
-            new Frame.Pong(ping, 8),
+            new Frame.Pong(ping, 8, 250),
             new Frame.Join(3, new Newcomer(Samples.member(1), PARTITIONS, true), true),
             new Frame.Suspect(3, 1, List.of(0, 2), true),
             new Frame.Copy(3, 4, PARTITIONS, List.of(new byte[9])),
@@ -71,7 +71,7 @@ class DecoderFuzzTest {
   @Test
   void framesOfDetoursHealthAndSmallBatches() throws Exception {
     Vitals vitals =
-        new Vitals(1, new Vitals.Speed(4, 50, 5, 0, 10_000), new Vitals.Reach(true, 0, 900));
+        new Vitals(1, new Vitals.Speed(4, 50, 5, 0, 10_000, 250), new Vitals.Reach(true, 0, 900));
     Stream<Frame> numbered =
         Stream.of(
                 new Message.Logged(5, 3, new Filing.Enclosure(new byte[20])),

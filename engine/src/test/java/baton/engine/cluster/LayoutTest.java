@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LayoutTest {
@@ -41,6 +42,29 @@ class LayoutTest {
     int mostGained = Math.ceilDiv(even, Math.min(12, workerCount - 1));
     assertThat(after.shares()).allMatch(share -> share.owned().cardinality() <= even + mostGained);
     assertEveryPartitionHasAStandby(after);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "9,1", "9,3", "10,4", "129,1", "129,43"})
+  void theLossOfAZoneLeavesAStandbyOfEachOfItsPartitionsAndIsSharedEvenly(int count, int inARow) {
+    List<Member> members =
+        IntStream.range(0, count)
+            .mapToObj(i -> new Member("worker-" + i, "host-" + i, "zone-" + i / inARow % 3, i))
+            .toList();
+    List<Member> survivors = members.stream().filter(it -> !it.zone().equals("zone-1")).toList();
+
+    Roster before = new Roster(0, Planner.afterFailure(Optional.empty(), members), CODE);
+    Roster after = new Roster(1, Planner.afterFailure(Optional.of(before), survivors), CODE);
+    Roster back = new Roster(2, Planner.balanced(after, members, List.of()), CODE);
+
+    for (Roster roster : List.of(before, after, back)) {
+      List<Member> owners = holders(roster, Share::owned);
+      List<Member> standbys = holders(roster, Share::standby);
+      assertThat(IntStream.range(0, Partitions.COUNT))
+          .noneMatch(p -> owners.get(p).zone().equals(standbys.get(p).zone()));
+    }
+    int even = Partitions.COUNT / survivors.size();
+    assertThat(after.shares()).allMatch(share -> share.owned().cardinality() <= even * 5 / 4);
   }
 
   @ParameterizedTest

@@ -20,7 +20,7 @@ final class Samples {
   private Samples() {}
 
   static Member member(int number) {
-    return new Member("worker-" + number, "host-" + number, number);
+    return new Member("worker-" + number, "host-" + number, "", number);
   }
 
   static List<Member> members(int count) {

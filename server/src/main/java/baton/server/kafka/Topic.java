@@ -3,10 +3,13 @@ package baton.server.kafka;
 import baton.engine.cluster.port.Halt;
 import baton.engine.cluster.port.Streams;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +21,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -51,7 +55,7 @@ public final class Topic {
     try (Admin admin = Admin.create(settings.forAdmin())) {
       for (long reminded = System.nanoTime(); ; Thread.sleep(RETRY_MILLIS)) {
         try {
-          return checked(admin, settings, describeOrCreate(admin, settings.topic()));
+          return checked(admin, settings, describeOrCreate(admin, settings));
         } catch (ExecutionException failure) {
           Throwable cause = failure.getCause();
           if (!isPassing(cause)) {
@@ -83,19 +87,26 @@ public final class Topic {
         || cause instanceof InvalidReplicationFactorException;
   }
 
-  private static TopicDescription describeOrCreate(Admin admin, String name)
+  private static TopicDescription describeOrCreate(Admin admin, KafkaSettings log)
       throws ExecutionException, InterruptedException {
+    String name = log.topic();
     try {
       return admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
+        Collection<Node> brokers = admin.describeCluster().nodes().get();
+        if (isTooEarlyToPlace(brokers, log.bootstrapServers().split(",", -1).length)) {
+          throw new ExecutionException(
+              new InvalidReplicationFactorException(
+                  "replicas are placed by zone once all the listed log nodes serve"));
+        }
         Map<String, String> settings = new HashMap<>(EXACTLY);
         settings.put("min.insync.replicas", "2");
         settings.put("max.message.bytes", Integer.toString(4 << 20));
         settings.put("message.timestamp.before.max.ms", Long.toString(Long.MAX_VALUE));
         settings.put("segment.bytes", Integer.toString(64 << 20)); // Trimming frees whole ones.
         settings.put("segment.index.bytes", Integer.toString(256 << 10));
-        NewTopic topic = placed(name, admin.describeCluster().nodes().get()).configs(settings);
+        NewTopic topic = placed(name, brokers).configs(settings);
         admin.createTopics(List.of(topic)).all().get();
       }
       throw failure;
@@ -103,24 +114,52 @@ public final class Topic {
   }
 
   /**
-   * Kafka gives neighbouring partitions nearly the same brokers, and the three streams of snapshots
-   * are neighbours with nearly all of the bytes. It is left to decide only where racks matter.
+   * Puts each stream's replicas into three zones, where a broker without one is a zone of its own.
+   * Kafka would give neighbouring partitions nearly the same brokers, and the three streams of
+   * snapshots are neighbours with nearly all of the bytes.
    */
   static NewTopic placed(String name, Collection<Node> brokers) {
-    if (brokers.size() <= REPLICAS || brokers.stream().anyMatch(Node::hasRack)) {
+    Map<String, ArrayDeque<Integer>> byZone = new LinkedHashMap<>();
+    for (Node broker : brokers.stream().sorted(Comparator.comparing(Node::id)).toList()) {
+      String zone = broker.hasRack() ? broker.rack() : "broker " + broker.id();
+      byZone.computeIfAbsent(zone, _ -> new ArrayDeque<>()).add(broker.id());
+    }
+    if (brokers.size() <= REPLICAS || byZone.size() < REPLICAS) {
       return new NewTopic(name, Streams.COUNT, REPLICAS);
     }
-    List<Integer> ids = brokers.stream().map(Node::id).sorted().toList();
+    List<ArrayDeque<Integer>> zones = List.copyOf(byZone.values());
     Map<Integer, List<Integer>> replicasByStream = new HashMap<>();
     for (int stream = 0; stream < Streams.COUNT; stream++) {
       List<Integer> replicas = new ArrayList<>();
       for (int replica = 0; replica < REPLICAS; replica++) {
-        replicas.add(ids.get((REPLICAS * stream + replica) % ids.size()));
+        ArrayDeque<Integer> zone = zones.get((REPLICAS * stream + replica) % zones.size());
+        replicas.add(zone.getFirst());
+        zone.add(zone.remove());
       }
-      Collections.rotate(replicas, REPLICAS * stream / ids.size()); // The first one leads.
+      Collections.rotate(replicas, REPLICAS * stream / zones.size()); // The first one leads.
       replicasByStream.put(stream, replicas);
     }
     return new NewTopic(name, replicasByStream);
+  }
+
+  /** Replicas never move, and the first few brokers to start may all be in one zone. */
+  static boolean isTooEarlyToPlace(Collection<Node> brokers, int listedCount) {
+    return brokers.stream().anyMatch(Node::hasRack) && brokers.size() < listedCount;
+  }
+
+  /** The streams that would be left with one copy, or none, if a certain zone were lost. */
+  static List<Integer> streamsThatNeedOneZone(TopicDescription topic) {
+    return topic.partitions().stream()
+        .filter(
+            part -> {
+              List<String> zones =
+                  part.replicas().stream().filter(Node::hasRack).map(Node::rack).toList();
+              return zones.stream()
+                  .anyMatch(
+                      zone -> part.replicas().size() - Collections.frequency(zones, zone) < 2);
+            })
+        .map(TopicPartitionInfo::partition)
+        .toList();
   }
 
   private static String checked(Admin admin, KafkaSettings settings, TopicDescription topic)
@@ -131,6 +170,10 @@ public final class Topic {
     if (!flaws.isEmpty()) {
       throw new Halt(
           "Refusing " + settings + ", which could lose writes: " + String.join("; ", flaws) + ".");
+    }
+    List<Integer> exposed = streamsThatNeedOneZone(topic);
+    if (!exposed.isEmpty()) {
+      LOG.warn("Partitions {} of {} would not outlast the loss of a zone", exposed, settings);
     }
     return topic.topicId().toString();
   }

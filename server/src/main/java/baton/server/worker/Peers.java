@@ -89,7 +89,7 @@ final class Peers {
       }
       byte[] answer = Pulse.answer(self, frame);
       if (answer == null) {
-        super.received(fromAddress, frame);
+        super.received(fromAddress, Pulse.timed(frame, System.nanoTime()));
       } else {
         pulse.send(fromAddress, answer);
       }

@@ -42,9 +42,10 @@ public final class RunningWorker {
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
   }
 
-  public static RunningWorker inCluster(String name, Identity identity, Parts parts) {
+  public static RunningWorker inCluster(String name, String zone, Identity identity, Parts parts) {
     Engine engine = new Engine(parts.settings());
-    Member self = new Member(name, identity.address().toString(), new SecureRandom().nextLong());
+    Member self =
+        new Member(name, identity.address().toString(), zone, new SecureRandom().nextLong());
     Peers peers = new Peers(engine, self, identity);
     peers.listen();
     return new RunningWorker(engine, self, parts, peers::send, peers.survey());
@@ -53,7 +54,7 @@ public final class RunningWorker {
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
   public static RunningWorker alone(String name, Parts parts) {
     Engine engine = new Engine(parts.settings());
-    Member self = new Member(name, name, new SecureRandom().nextLong());
+    Member self = new Member(name, name, "", new SecureRandom().nextLong());
     return new RunningWorker(
         engine,
         self,

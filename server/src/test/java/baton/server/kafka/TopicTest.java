@@ -6,7 +6,9 @@ import baton.engine.cluster.port.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.Test;
 
 class TopicTest {
@@ -25,6 +27,43 @@ class TopicTest {
     assertThat(IntStream.range(0, 3).mapToObj(choice -> replicas.get(Streams.state(choice))))
         .flatMap(each -> each)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void everyStreamIsInThreeZonesAndEveryBrokerIsUsed() {
+    for (String zones : List.of("aabbcc", "abcabc", "aaabc", "abcd", "aabbccdd", "aaabbbccc")) {
+      Map<Integer, List<Integer>> replicas =
+          Topic.placed("log", brokersIn(zones)).replicasAssignments();
+
+      assertThat(replicas.values())
+          .allSatisfy(ids -> assertThat(ids).map(zones::charAt).hasSize(3).doesNotHaveDuplicates());
+      assertThat(replicas.values().stream().flatMap(List::stream).distinct())
+          .hasSize(zones.length());
+    }
+  }
+
+  @Test
+  void brokersWithZonesMustAllBeThereBeforeReplicasArePlaced() {
+    assertThat(Topic.isTooEarlyToPlace(brokersIn("aab"), 6)).isTrue();
+    assertThat(Topic.isTooEarlyToPlace(brokersIn("aabbcc"), 6)).isFalse();
+  }
+
+  @Test
+  void aStreamWithTwoReplicasInOneZoneIsReported() {
+    List<TopicPartitionInfo> streams =
+        List.of(
+            new TopicPartitionInfo(0, null, brokersIn("abc"), List.of()),
+            new TopicPartitionInfo(1, null, brokersIn("aba"), List.of()));
+
+    assertThat(Topic.streamsThatNeedOneZone(new TopicDescription("log", false, streams)))
+        .containsExactly(1);
+  }
+
+  /** One broker for each letter, which is its zone. */
+  private static List<Node> brokersIn(String zones) {
+    return IntStream.range(0, zones.length())
+        .mapToObj(id -> new Node(id, "host" + id, 9092, zones.substring(id, id + 1)))
+        .toList();
   }
 
   private static Map<Integer, List<Integer>> replicasOn(int brokerCount) {

@@ -4,6 +4,7 @@ import static baton.simulator.cluster.Truth.require;
 
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
+import baton.engine.cluster.port.Member;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.util.Arrays;
@@ -30,12 +31,28 @@ final class Audit {
             .equals(truth.requestIds()),
         "the disks do not hold one record for each request ID");
     if (roster.size() > 1) {
+      checkZones(roster);
       Map<StateKey, byte[]> spare = contents(cluster, roster, Share::standby);
       require(
           spare.keySet().equals(owned.keySet()), "the standbys have other keys than the owners");
       owned.forEach(
           (key, value) ->
               require(Arrays.equals(value, spare.get(key)), "a standby differs on " + key));
+    }
+  }
+
+  private static void checkZones(Roster roster) {
+    if (roster.members().stream().map(Member::zone).distinct().count() > 1) {
+      int[] owners = roster.holders(Share::owned);
+      int[] standbys = roster.holders(Share::standby);
+      for (int partition = 0; partition < Partitions.COUNT; partition++) {
+        require(
+            !roster
+                .member(owners[partition])
+                .zone()
+                .equals(roster.member(standbys[partition]).zone()),
+            "a standby is in its owner's zone");
+      }
     }
   }
 

@@ -24,6 +24,9 @@ final class Cluster {
   /** False once workers must fetch the application from the log. */
   boolean startsWithCode = true;
 
+  /** New machines are put into this many zones in turn. */
+  int zoneCount = 1;
+
   Consumer<Notice> noticeObserver = _ -> {};
 
   /** The chance that a job takes very long to start, or to report. */

@@ -47,6 +47,7 @@ public final class FaultSimulation {
       // From a generator of its own, so that it changes no seed's faults.
       RandomTuning.tighten(cluster.settings.tuning, new SplittableRandom(~seed));
     }
+    cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
     ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);
     clients = new Clients(cluster, truth, workload.calls());

@@ -13,6 +13,7 @@ final class Machine {
   private static final long DUTY_CYCLE = 100 * MILLI;
 
   final int number;
+  final String zone;
   final SimulatedDisk disk = new SimulatedDisk();
 
   /** Added to everything that it sends or gets. */
@@ -37,6 +38,7 @@ final class Machine {
   Machine(Cluster cluster, int number) {
     this.cluster = cluster;
     this.number = number;
+    zone = "zone-" + number % cluster.zoneCount;
     settings = () -> cluster.settings;
   }
 

@@ -20,7 +20,8 @@ final class Network {
   private final Timeline timeline;
   private final Map<String, Machine> machines = new HashMap<>();
   private final Map<Long, Path> paths = new HashMap<>();
-  private final long mostDelayMicros;
+
+  long mostDelayMicros;
 
   /**
    * The chance that a frame is lost, and that it is repeated (maybe cut short), and that it is

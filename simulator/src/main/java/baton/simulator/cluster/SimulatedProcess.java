@@ -51,7 +51,8 @@ final class SimulatedProcess implements Effects {
     this.machine = machine;
     timeline = cluster.timeline;
     clockOriginNanos = timeline.random.nextLong() >> 4;
-    member = new Member(machine.name(), machine.address(), timeline.random.nextLong());
+    member =
+        new Member(machine.name(), machine.address(), machine.zone, timeline.random.nextLong());
     Log log =
         cluster.log.connect(() -> timeline.now() < machine.cutFromLogUntil, () -> timedOut = true);
     byte[] code = cluster.startsWithCode ? Releases.codeOf(cluster.startRelease) : null;
@@ -96,7 +97,9 @@ final class SimulatedProcess implements Effects {
       whenThawed(() -> send(from, pong));
     }
     if (reachesWorker) {
-      post(target -> target.receive(from, frame));
+      long frozenNanos = 1_000 * Math.max(0, frozenUntil - timeline.now());
+      byte[] timed = Pulse.timed(frame, monotonicNanos() + frozenNanos);
+      post(target -> target.receive(from, timed));
       if (Codec.holds(frame, Frame.Numbered.class)) {
         afterMessage.run();
       }

@@ -5,10 +5,12 @@ import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Submission;
+import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,62 @@ class EvictionTest extends ClusterFixture {
 
     victim.lagMicros = 0;
     assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWorkerTwentyMillisecondsAwayIsTheOnlyOneToGoAndStaysOutUntilItIsNear(int worker) {
+    form(5);
+    machineOf(1).burden(SimulatedProcess::occupy, 0.95, LONG_FAULT);
+    Machine victim = machineOf(worker);
+    victim.lagMicros = 10 * MILLI;
+
+    serveFor(30 * SECOND);
+    assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+
+    victim.lagMicros = 0;
+    assertThat(timeline.runUntil(cluster::isWhole, 30 * SECOND)).isTrue();
+  }
+
+  @Test
+  void latencyThatEveryWorkerHasCostsNobodyItsPlace() {
+    form(5);
+    clients.sendOver(10 * SECOND);
+    for (int turn = 0; turn < 6; turn++) {
+      long lagMicros = turn % 2 == 0 ? 10 * MILLI : 0;
+      cluster.machines.forEach(machine -> machine.lagMicros = lagMicros);
+      timeline.runFor(4_300 * MILLI);
+    }
+    assertThat(count(Notice.CLAIM_WON)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLostZoneIsTakenOverByItsStandbysWithEveryAnswerKept(int worker) {
+    cluster.zoneCount = 3;
+    form(6);
+    clients.sendOver(4 * SECOND);
+    timeline.runFor(2 * SECOND);
+    Roster before = truth.roster().orElseThrow();
+    String zone = machineOf(worker).zone;
+    for (Machine machine : cluster.machines) {
+      if (machine.zone.equals(zone)) {
+        machine.stop();
+        machine.isPowered = false;
+      }
+    }
+
+    timeline.runFor(15 * SECOND);
+    clients.repeatAll();
+    assertThat(timeline.runUntil(() -> clients.openCount() == 0, LONG_FAULT)).isTrue();
+    Roster after = truth.roster().orElseThrow();
+    assertThat(after.size()).isEqualTo(4);
+    for (Share share : after.shares()) {
+      BitSet fetched = (BitSet) share.owned().clone();
+      fetched.andNot(before.shares().get(before.indexOf(share.member())).kept());
+      assertThat(fetched.isEmpty()).isTrue();
+    }
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Post;
+import baton.engine.cluster.wire.RoundTrips;
 import baton.engine.cluster.wire.Vitals;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,11 @@ public final class Monitor {
   private final Post post;
   private final Channel channel;
   private final LogProbe probe;
+  private final RoundTrips roundTrips;
   private final Every turn;
   private final long periodMillis;
   private final Map<Integer, Vitals> subtree = new TreeMap<>();
-  private Vitals.Speed speed = new Vitals.Speed(0, 0, 0, 0, 0);
+  private Vitals.Speed speed = new Vitals.Speed(0, 0, 0, 0, 0, Vitals.Speed.UNMEASURED);
 
   // The open window. It goes by the real clock, since a throttled worker's own runs slow.
   private long openedMillis;
@@ -38,6 +40,7 @@ public final class Monitor {
     this.post = post;
     this.channel = channel;
     probe = new LogProbe(environment, jobs);
+    roundTrips = new RoundTrips(channel.roster().size() - 1);
     turn = new Every(environment);
     periodMillis = Timeouts.of(environment.settings, channel.roster().size()).checkupMillis();
     openWindow(environment.effects.pace());
@@ -45,6 +48,10 @@ public final class Monitor {
 
   public void probeLog() {
     probe.ask();
+  }
+
+  public void answered(Frame.Pong pong) {
+    roundTrips.add(channel.roster().member(pong.ping().to()).address(), pong.roundTripMicros());
   }
 
   public void told(List<Vitals> vitals) {
@@ -85,7 +92,8 @@ public final class Monitor {
             (int) (pace.runningNanos() / nanosInAPercent),
             (int) (pace.heldUpNanos() / nanosInAPercent),
             100 * diskBehindTicks / tickCount,
-            pace.drillNanos());
+            pace.drillNanos(),
+            roundTrips.takeLatencyMicros().orElse(Vitals.Speed.UNMEASURED));
     openWindow(total);
   }
 

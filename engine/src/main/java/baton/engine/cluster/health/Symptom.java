@@ -1,5 +1,6 @@
 package baton.engine.cluster.health;
 
+import baton.engine.cluster.wire.RoundTrips;
 import baton.engine.cluster.wire.Vitals.Speed;
 import java.util.Locale;
 
@@ -34,6 +35,23 @@ enum Symptom {
     @Override
     boolean matters(Speed speed) {
       return speed.runningPercent() >= 50;
+    }
+  },
+
+  /**
+   * It is far from its peers, which every round of every batch pays for. A worker that has not
+   * measured counts as farthest, so that it makes nobody else stand out.
+   */
+  SLOW_NETWORK(3, 3) {
+    @Override
+    double slowness(Speed speed) {
+      return speed.latencyMicros();
+    }
+
+    @Override
+    boolean matters(Speed speed) {
+      return speed.latencyMicros() != Speed.UNMEASURED
+          && speed.latencyMicros() > RoundTrips.HARMLESS_MICROS;
     }
   },
 

@@ -10,6 +10,7 @@ import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,9 +172,31 @@ public final class Planner {
     }
   }
 
-  /** Keeps the standbys that are not overloaded, and finds the rest among the next few workers. */
+  /**
+   * The workers that may be its standbys, in the order to ask them: those in other zones, if there
+   * are any. The workers of a zone begin at different ones, so that its loss is shared evenly.
+   */
+  private List<Integer> candidatesOf(int owner) {
+    String zone = members.get(owner).zone();
+    List<Integer> inZone = new ArrayList<>();
+    List<Integer> elsewhere = new ArrayList<>();
+    for (int worker = 0; worker < members.size(); worker++) {
+      (members.get(worker).zone().equals(zone) ? inZone : elsewhere).add(worker);
+    }
+    if (elsewhere.isEmpty()) {
+      Collections.rotate(inZone, -owner);
+      return inZone.subList(1, inZone.size());
+    }
+    Collections.rotate(elsewhere, -inZone.indexOf(owner) * elsewhere.size() / inZone.size());
+    return elsewhere;
+  }
+
+  /** Keeps the standbys that are not overloaded, and finds the rest among the next candidates. */
   private void scatter(int owner, BitSet partitions, int[] standbyLoads) {
-    int quota = Math.ceilDiv(partitions.cardinality(), Math.min(SCATTER, members.size() - 1));
+    List<Integer> candidates = candidatesOf(owner);
+    BitSet allowed = new BitSet();
+    candidates.forEach(allowed::set);
+    int quota = Math.ceilDiv(partitions.cardinality(), Math.min(SCATTER, candidates.size()));
     int[] taken = new int[members.size()];
     BitSet uncovered = new BitSet();
     for (int partition = partitions.nextSetBit(0);
@@ -181,7 +204,7 @@ public final class Planner {
         partition = partitions.nextSetBit(partition + 1)) {
       int standby = standbys[partition];
       if (standby == NOBODY
-          || standby == owner
+          || !allowed.get(standby)
           || taken[standby] >= quota + Math.ceilDiv(quota, 2)
           || standbyLoads[standby] >= 2 * Math.ceilDiv(Partitions.COUNT, members.size())) {
         uncovered.set(partition);
@@ -190,15 +213,15 @@ public final class Planner {
         standbyLoads[standby]++;
       }
     }
-    int next = owner;
+    int next = 0;
     for (int partition = uncovered.nextSetBit(0);
         partition >= 0;
         partition = uncovered.nextSetBit(partition + 1)) {
-      while (next == owner || taken[next] >= quota) {
-        next = (next + 1) % members.size();
+      while (taken[candidates.get(next)] >= quota) {
+        next++;
       }
-      standbys[partition] = next;
-      taken[next]++;
+      standbys[partition] = candidates.get(next);
+      taken[candidates.get(next)]++;
     }
   }
 

@@ -9,6 +9,7 @@ import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Post;
+import baton.engine.cluster.wire.RoundTrips;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,8 @@ final class Audition {
   /** Those that have not promptly answered the latest round of pings. */
   private final Set<String> late;
 
+  private final RoundTrips roundTrips;
+  private long latencyMicros;
   private int promptRounds;
   private long roundStartMillis;
   private Pace paceAtRoundStart;
@@ -44,6 +47,7 @@ final class Audition {
                 .map(Member::address)
                 .filter(address -> !address.equals(environment.self.address()))
                 .toList();
+    roundTrips = new RoundTrips(neighbours.size());
     unheard = new HashSet<>(neighbours);
     late = new HashSet<>(neighbours);
     roundStartMillis = environment.realMillis();
@@ -51,7 +55,15 @@ final class Audition {
   }
 
   static Frame.Ping ping(Environment environment) {
-    return new Frame.Ping(History.NO_GENERATION, 0, 0, false, 0, 0, environment.now());
+    return new Frame.Ping(
+        History.NO_GENERATION,
+        0,
+        0,
+        false,
+        0,
+        0,
+        environment.now(),
+        environment.effects.monotonicNanos());
   }
 
   void nextRound() {
@@ -60,6 +72,7 @@ final class Audition {
     boolean wasHeldUp =
         MOST_HELD_UP_DIVISOR * heldUpMillis > environment.realMillis() - roundStartMillis;
     promptRounds = late.isEmpty() && !wasHeldUp ? promptRounds + 1 : 0;
+    latencyMicros = roundTrips.takeLatencyMicros().orElse(latencyMicros);
     roundStartMillis = environment.realMillis();
     paceAtRoundStart = pace;
     late.addAll(neighbours);
@@ -68,6 +81,7 @@ final class Audition {
 
   void answered(String address, Frame.Pong pong) {
     unheard.remove(address);
+    roundTrips.add(address, pong.roundTripMicros());
     if (environment.now() - pong.ping().sentAt() <= Links.PROMPT_MILLIS) {
       late.remove(address);
     }
@@ -75,6 +89,10 @@ final class Audition {
 
   boolean hasReachedAll() {
     return unheard.isEmpty();
+  }
+
+  boolean isNear() {
+    return latencyMicros <= RoundTrips.HARMLESS_MICROS;
   }
 
   boolean isPrompt() {

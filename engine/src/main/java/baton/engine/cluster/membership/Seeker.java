@@ -140,7 +140,12 @@ public final class Seeker {
     return audition != null
         && audition.hasReachedAll()
         && waitedMillis >= standing.penaltyMillis()
-        && (audition.isPrompt() || waitedMillis >= standing.probationMillis());
+        && (isWell() || waitedMillis >= standing.probationMillis());
+  }
+
+  /** Some clusters are far apart throughout, so latency counts only after a dismissal. */
+  private boolean isWell() {
+    return audition.isPrompt() && (audition.isNear() || !standing.wasDismissed());
   }
 
   private void consult(Supplier<History> work) {

@@ -26,11 +26,18 @@ public sealed interface Frame {
 
   /** Tells how many messages came before it, so that the loss of the last one shows. */
   record Ping(
-      long generation, int from, int to, boolean toChild, long sent, long confirmed, long sentAt)
+      long generation,
+      int from,
+      int to,
+      boolean toChild,
+      long sent,
+      long confirmed,
+      long sentAt,
+      long sentNanos)
       implements Inner {}
 
-  /** Shows only that the process lives. */
-  record Pong(Ping ping, long incarnation) implements Frame {}
+  /** Shows only that the process lives. The pinger's {@link Pulse} fills in the round trip. */
+  record Pong(Ping ping, long incarnation, long roundTripMicros) implements Frame {}
 
   /** Answers a ping from the worker's own thread, which has got that many messages. */
   record Received(long generation, int from, long count) implements Inner {}

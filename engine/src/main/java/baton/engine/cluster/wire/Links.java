@@ -239,7 +239,8 @@ public final class Links {
             link.isChild,
             link.sent,
             link.confirmed,
-            environment.now()));
+            environment.now(),
+            environment.effects.monotonicNanos()));
   }
 
   private void expect(Link link, long number) {

@@ -24,9 +24,26 @@ public final class Pulse {
       return null;
     }
     try {
-      return Frame.CODEC.encode(new Pong((Ping) Frame.CODEC.decode(frame), self.incarnation()));
+      return Frame.CODEC.encode(new Pong((Ping) Frame.CODEC.decode(frame), self.incarnation(), 0));
     } catch (MalformedBytes _) {
       return null; // The worker reports it.
+    }
+  }
+
+  /**
+   * Call it on the network thread too, and give the worker what it returns. A pong is timed here,
+   * since it may then wait long for the worker's own thread.
+   */
+  public static byte[] timed(byte[] frame, long monotonicNanos) {
+    if (!Codec.holds(frame, Pong.class)) {
+      return frame;
+    }
+    try {
+      Pong pong = (Pong) Frame.CODEC.decode(frame);
+      long micros = (monotonicNanos - pong.ping().sentNanos()) / 1_000;
+      return Frame.CODEC.encode(new Pong(pong.ping(), pong.incarnation(), Math.max(0, micros)));
+    } catch (MalformedBytes _) {
+      return frame; // The worker reports it.
     }
   }
 }

@@ -7,9 +7,17 @@ public record Vitals(int worker, Speed speed, Reach reach) {
    *
    * @param window counts from one in each generation
    * @param diskBehindPercent with a snapshot waiting for nothing but this worker's disk
+   * @param latencyMicros to its peers, by {@link RoundTrips}, or {@link #UNMEASURED}
    */
   public record Speed(
-      int window, int runningPercent, int heldUpPercent, int diskBehindPercent, long drillNanos) {}
+      int window,
+      int runningPercent,
+      int heldUpPercent,
+      int diskBehindPercent,
+      long drillNanos,
+      long latencyMicros) {
+    public static final long UNMEASURED = Long.MAX_VALUE;
+  }
 
   /**
    * For how long its probes of the log have all succeeded promptly, or none has succeeded.
