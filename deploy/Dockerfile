@@ -4,15 +4,14 @@
 FROM maven:3-eclipse-temurin-25 AS build
 WORKDIR /opt/baton
 COPY . .
-RUN bin/baton --version
+RUN bin/release && mkdir /release && tar -xzf target/release/baton-*.tar.gz -C /release --strip-components=1
 
 # A whole JDK, since Baton compiles applications from source.
 FROM eclipse-temurin:25-jdk
-COPY --from=build /opt/baton/bin /opt/baton/bin
-COPY --from=build /opt/baton/target/lib /opt/baton/target/lib
+COPY --from=build /release /opt/baton
 RUN useradd --system --uid 10001 baton && install -d -o baton /data
 USER 10001
-ENV BATON_NO_BUILD=1 PATH=/opt/baton/bin:$PATH
+ENV PATH=/opt/baton/bin:$PATH
 VOLUME /data
 EXPOSE 8080
 ENTRYPOINT ["baton"]

@@ -15,6 +15,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [What the checks refuse, and what they leave to the run](what-the-checks-refuse.md)
 - [Counting loops, allocation and the JDK's work](counted-limits.md)
 - [A price for every JDK call](pricing-the-jdk.md)
+- [The first project, and the release](first-project.md)
 - [Keys that are long, or that collide](long-and-colliding-keys.md)
 - [Judging the compiler](judging-the-compiler.md)
 - [An independent check of the compiler](independent-check-compiler.md)

@@ -58,6 +58,7 @@ public final class Main {
   private static final String OTHER_COMMANDS =
       """
 
+      In a clone of the repository there are more.
       To see it work:  demo
       To measure it:   bench, measure, hops, mix
       To test it:      faults, differ, simulate""";

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Builds a new project with the real Maven, which also tests the plugin. */
@@ -48,7 +49,7 @@ class NewProjectTest {
 
     Build first = maven(project, "test");
     assertThat(first.exitCode()).as(first.output()).isZero();
-    assertThat(first.output()).contains("Tests run: 1, Failures: 0");
+    assertThat(first.output()).contains("Tests run: 2, Failures: 0, Errors: 0");
     assertThat(jar).isRegularFile();
 
     Path wallet = project.resolve("src/main/java/myshop/Wallet.java");
@@ -59,6 +60,33 @@ class NewProjectTest {
     assertThat(second.output())
         .contains("myshop/Wallet.java:31: error[B005]", "return System.nanoTime();");
     assertThat(jar).doesNotExist();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aKotlinProjectBuildsAsItIs() throws Exception {
+    Path project = folder.resolve("my shop");
+    assertThat(Main.commandLine().execute("new", "--kotlin", project.toString())).isZero();
+
+    Build build = maven(project, "test");
+    assertThat(build.exitCode()).as(build.output()).isZero();
+    assertThat(build.output()).contains("Tests run: 2, Failures: 0, Errors: 0");
+    assertThat(project.resolve("src/main/java")).doesNotExist();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void theCommandCompilesAProjectWhoseOwnCodeUsesTheClient() throws Exception {
+    Path project = folder.resolve("my shop");
+    assertThat(Main.commandLine().execute("new", project.toString())).isZero();
+    Path pom = project.resolve("pom.xml");
+    Files.writeString(pom, Files.readString(pom).replaceFirst("<scope>test</scope>", ""));
+    Files.writeString(
+        project.resolve("src/main/java/myshop/Front.java"),
+        "package myshop; class Front { baton.client.BatonClient client; }");
+
+    String jar = folder.resolve("shop.jar").toString();
+    assertThat(Main.commandLine().execute("compile", project.toString(), "-o", jar)).isZero();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,9 +63,8 @@ record WorkflowReference(Method method, Entity target, List<Object> arguments) {
       Class<?>[] parameters =
           MethodType.fromMethodDescriptorString(lambda.getImplMethodSignature(), loader)
               .parameterArray();
-      Method method =
-          Class.forName(lambda.getImplClass().replace('/', '.'), false, loader)
-              .getMethod(lambda.getImplMethodName(), parameters);
+      Class<?> owner = Class.forName(lambda.getImplClass().replace('/', '.'), false, loader);
+      Method method = methodNamed(owner, lambda.getImplMethodName(), parameters);
       if (!method.isAnnotationPresent(Workflow.class)) {
         throw new IllegalArgumentException(method + " is not a @Workflow");
       }
@@ -72,6 +72,24 @@ record WorkflowReference(Method method, Entity target, List<Object> arguments) {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("name the workflow as Class::method, not by a lambda", e);
     }
+  }
+
+  /**
+   * Kotlin compiles a reference to a member into an adapter called {@code caller$member}, whose
+   * first parameter is the receiver. A number may follow, and a lambda has "lambda" for its member.
+   */
+  private static Method methodNamed(Class<?> owner, String name, Class<?>[] parameters)
+      throws NoSuchMethodException {
+    boolean isKotlin =
+        Arrays.stream(owner.getAnnotations())
+            .anyMatch(each -> each.annotationType().getName().equals("kotlin.Metadata"));
+    if (isKotlin && name.contains("$") && parameters.length > 0) {
+      String member = name.replaceFirst("(\\$\\d+)+$", "");
+      return parameters[0].getMethod(
+          member.substring(member.lastIndexOf('$') + 1),
+          Arrays.copyOfRange(parameters, 1, parameters.length));
+    }
+    return owner.getMethod(name, parameters);
   }
 
   private static SerializedLambda describe(Method writeReplace, Serializable reference) {

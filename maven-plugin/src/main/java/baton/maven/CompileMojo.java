@@ -57,13 +57,8 @@ public final class CompileMojo extends AbstractMojo {
   }
 
   private List<String> command() throws MojoFailureException, URISyntaxException {
-    Path jdk = javaHome != null ? javaHome.toPath() : Jdks.find().orElse(null);
-    if (jdk == null) {
-      throw new MojoFailureException(
-          "Baton's compiler needs JDK 25; install one, or name it with -Dbaton.javaHome=FOLDER.");
-    }
     return List.of(
-        jdk.resolve("bin/java").toString(),
+        Jdks.tool(Jdks.require(javaHome), "java"),
         "-XX:TieredStopAtLevel=1",
         "-Dstderr.encoding=UTF-8",
         "-cp",

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.maven.plugin.MojoFailureException;
 
 /** Finds a JDK that can run the compiler, in the places where bin/baton looks. */
 public final class Jdks {
@@ -18,7 +19,21 @@ public final class Jdks {
 
   private Jdks() {}
 
-  static Optional<Path> find() {
+  /** The JDK that the user has named, if that is not null, or else the first that is found. */
+  static Path require(File named) throws MojoFailureException {
+    Path jdk = named != null ? named.toPath() : find().orElse(null);
+    if (jdk == null) {
+      throw new MojoFailureException(
+          "Baton's compiler needs JDK 25; install one, or name it with -Dbaton.javaHome=FOLDER.");
+    }
+    return jdk;
+  }
+
+  static String tool(Path jdk, String name) {
+    return jdk.resolve("bin").resolve(name).toString();
+  }
+
+  private static Optional<Path> find() {
     List<Path> homes = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"))));
     Optional.ofNullable(System.getenv("JAVA_HOME")).map(Path::of).ifPresent(homes::add);
     homes.addAll(within("/usr/lib/jvm", ""));

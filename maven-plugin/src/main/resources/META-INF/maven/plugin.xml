@@ -55,5 +55,32 @@
         <sourceRoots default-value="${project.compileSourceRoots}"/>
       </configuration>
     </mojo>
+    <mojo>
+      <goal>jdk</goal>
+      <description>Has javac and the tests run on JDK 25, which the testkit needs.</description>
+      <phase>initialize</phase>
+      <implementation>baton.maven.JdkMojo</implementation>
+      <language>java</language>
+      <requiresProject>true</requiresProject>
+      <instantiationStrategy>per-lookup</instantiationStrategy>
+      <threadSafe>true</threadSafe>
+      <parameters>
+        <parameter>
+          <name>javaHome</name>
+          <type>java.io.File</type>
+          <editable>true</editable>
+          <description>The JDK, 25 or later. By default one is looked for.</description>
+        </parameter>
+        <parameter>
+          <name>properties</name>
+          <type>java.util.Properties</type>
+          <editable>false</editable>
+        </parameter>
+      </parameters>
+      <configuration>
+        <javaHome>${baton.javaHome}</javaHome>
+        <properties default-value="${project.properties}"/>
+      </configuration>
+    </mojo>
   </mojos>
 </plugin>

@@ -10,9 +10,14 @@ import baton.steps.run.Programs;
 import baton.testkit.compiled.CompiledTestkit;
 import baton.testkit.compiled.Mode;
 import baton.testkit.plain.PlainApplication;
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * One application's entities, and a way to run transactions on them one at a time. It starts empty.
@@ -30,6 +35,27 @@ public abstract class Testkit {
   /** Compiles the application, and runs it with every entity on a worker of its own. */
   public static Testkit compiled(Path application) {
     return new CompiledTestkit(compile(ApplicationReader.read(application)), Mode.REMOTE);
+  }
+
+  /** Runs the uncompiled application that this class belongs to, with the test's class path. */
+  public static Testkit plain(Class<?> anyOfItsClasses) {
+    return new PlainApplication(applicationOf(anyOfItsClasses)).newTestkit();
+  }
+
+  /** Compiles and runs the application that this class belongs to, with the test's class path. */
+  public static Testkit compiled(Class<?> anyOfItsClasses) {
+    return new CompiledTestkit(compile(applicationOf(anyOfItsClasses)), Mode.REMOTE);
+  }
+
+  private static Application applicationOf(Class<?> type) {
+    Path own =
+        Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
+    Stream<Path> others =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(Path::of)
+            .filter(entry -> Files.exists(entry) && !entry.endsWith("test-classes"));
+    return ApplicationReader.read(
+        Stream.concat(Stream.of(own), others).distinct().toList(), List.of());
   }
 
   /** Compiles and loads. It uses the application up. */
@@ -50,6 +76,19 @@ public abstract class Testkit {
     }
     this.time = time;
     return run(requestId, new Facts(++position, time.toEpochMilli(), 1, 2, Limits.DEFAULT), call);
+  }
+
+  /** Lets a client make the calls, until the server is closed. */
+  public final TestServer serve() {
+    return new TestServer(this);
+  }
+
+  final long position() {
+    return position;
+  }
+
+  final Instant time() {
+    return time;
   }
 
   /** Runs a transaction with an ID of its own, at the same time as the last. */

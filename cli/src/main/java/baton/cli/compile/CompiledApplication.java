@@ -4,13 +4,17 @@ import baton.cli.Mistake;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.server.files.DurableFiles;
+import baton.steps.Program;
 import baton.steps.run.Programs;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -79,10 +83,15 @@ public record CompiledApplication(Path jar) {
                   .getBytes(StandardCharsets.UTF_8)
               : sha256().digest(Files.readAllBytes(file)));
     }
-    Path built = Path.of(System.getProperty("baton.home", ""), "target", "lib", "built");
-    String versions = built.toFile().lastModified() + " " + Runtime.version();
+    String versions =
+        builtAt(Compiler.class) + " " + builtAt(Program.class) + " " + Runtime.version();
     digest.update(versions.getBytes(StandardCharsets.UTF_8));
     return HexFormat.of().formatHex(digest.digest(), 0, 12);
+  }
+
+  private static FileTime builtAt(Class<?> type) throws IOException {
+    URL jar = type.getProtectionDomain().getCodeSource().getLocation();
+    return Files.getLastModifiedTime(Path.of(URI.create(jar.toString())));
   }
 
   private static List<Path> filesIn(Path application) throws IOException {

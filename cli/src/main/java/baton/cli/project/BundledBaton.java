@@ -3,11 +3,14 @@ package baton.cli.project;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.Entity;
+import baton.client.BatonClient;
 import baton.compiler.Compiler;
 import baton.maven.Jdks;
 import baton.steps.Program;
+import baton.testkit.Testkit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,8 +30,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes the running Baton's API, compiler and plugin as a Maven repository. Their version ends in
- * a digest of their contents, since Maven caches a version for ever and Baton is built from source.
+ * Writes the running Baton's API, client, testkit and plugin as a Maven repository. Their version
+ * ends in a digest of their contents, since Maven caches a version for ever and Baton is built from
+ * source.
  */
 final class BundledBaton {
   private static final Map<String, Class<?>> A_CLASS_OF_MODULE =
@@ -35,6 +40,8 @@ final class BundledBaton {
           "api", Entity.class,
           "steps", Program.class,
           "compiler", Compiler.class,
+          "client", BatonClient.class,
+          "testkit", Testkit.class,
           "maven-plugin", Jdks.class);
   private static final String PLUGIN_DESCRIPTOR = "META-INF/maven/plugin.xml";
   private static final Pattern FIRST_VERSION = Pattern.compile("<version>(.*?)</version>");
@@ -44,11 +51,15 @@ final class BundledBaton {
 
   private final SortedMap<String, SortedMap<String, byte[]>> files = new TreeMap<>();
 
+  /** Where a release keeps its jars of sources and Javadoc. A clone has none. */
+  private final Path sources;
+
   BundledBaton(Path home) throws IOException {
-    poms.put("baton", Files.readString(home.resolve("pom.xml")));
+    sources = home.resolve("sources");
+    poms.put("baton", pom("pom.xml"));
     for (Map.Entry<String, Class<?>> module : A_CLASS_OF_MODULE.entrySet()) {
       String artifact = "baton-" + module.getKey();
-      poms.put(artifact, Files.readString(home.resolve(module.getKey()).resolve("pom.xml")));
+      poms.put(artifact, pom(module.getKey() + "/pom.xml"));
       files.put(artifact, filesBeside(module.getValue()));
     }
   }
@@ -64,19 +75,36 @@ final class BundledBaton {
       if (files.containsKey(artifact)) {
         write(folder.resolve(name + ".jar"), jarOf(files.get(artifact), version));
       }
+      for (String ending : List.of("-sources.jar", "-javadoc.jar")) {
+        Path attached = sources.resolve(artifact + "-" + declaredVersion() + ending);
+        if (Files.exists(attached)) {
+          write(folder.resolve(name + ending), Files.readAllBytes(attached));
+        }
+      }
     }
     return version;
+  }
+
+  /** This module's build copies the poms among its resources, since a release has no sources. */
+  private static String pom(String path) throws IOException {
+    try (InputStream in = BundledBaton.class.getResourceAsStream("poms/" + path)) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
   }
 
   private String version() {
     MessageDigest digest = sha1();
     poms.values().forEach(pom -> digest.update(pom.getBytes(UTF_8)));
     files.values().forEach(module -> module.values().forEach(digest::update));
+    return declaredVersion() + "-" + HexFormat.of().formatHex(digest.digest(), 0, 5);
+  }
+
+  private String declaredVersion() {
     Matcher declared = FIRST_VERSION.matcher(poms.get("baton"));
     if (!declared.find()) {
       throw new IllegalStateException("Baton's pom.xml has no version");
     }
-    return declared.group(1) + "-" + HexFormat.of().formatHex(digest.digest(), 0, 5);
+    return declared.group(1);
   }
 
   /** In each of these files, the first version is Baton's own. */

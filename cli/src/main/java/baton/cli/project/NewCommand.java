@@ -1,14 +1,17 @@
 package baton.cli.project;
 
 import baton.cli.Mistake;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.lang.model.SourceVersion;
 import picocli.CommandLine.Command;
@@ -19,6 +22,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "new", description = "Makes a Maven project with an entity, a workflow and a test.")
 public final class NewCommand implements Callable<Integer> {
+  /** A line of a template that only a Kotlin project gets. */
+  private static final Pattern KOTLIN_LINE = Pattern.compile("(?m)^#kotlin(.*\n)");
+
   @Spec private CommandSpec command;
 
   @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
@@ -29,6 +35,9 @@ public final class NewCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "The Java package. By default it is made from the folder's name.")
   private String javaPackage;
+
+  @Option(names = "--kotlin", description = "Writes it in Kotlin instead of Java.")
+  private boolean isKotlin;
 
   @Override
   public Integer call() throws IOException {
@@ -46,9 +55,12 @@ public final class NewCommand implements Callable<Integer> {
     write("pom.xml", "pom.xml", words);
     write("README.md", "README.md", words);
     write("gitignore", ".gitignore", words);
-    write("Wallet.java", "src/main/java/" + packagePath + "/Wallet.java", words);
-    write("Payments.java", "src/main/java/" + packagePath + "/Payments.java", words);
-    write("PaymentsTest.java", "src/test/java/" + packagePath + "/PaymentsTest.java", words);
+    String language = isKotlin ? "kotlin" : "java";
+    for (String type : List.of("Wallet", "Payments", "PaymentsTest")) {
+      String file = type + (isKotlin ? ".kt" : ".java");
+      String root = type.endsWith("Test") ? "src/test" : "src/main";
+      write(language + "/" + file, String.join("/", root, language, packagePath, file), words);
+    }
     command
         .commandLine()
         .getOut()
@@ -56,10 +68,10 @@ public final class NewCommand implements Callable<Integer> {
             """
             Made %1$s. Next:
               mvn -f %1$s package
-              bin/baton dev %1$s --dir %1$s/data --port 8080
+              %2$s dev %1$s --dir %1$s/data --port 8080
               curl -d '["ada", "bob", 2500]' localhost:8080/v1/call/Payments/pay
             """,
-            folder)
+            folder, commandName())
         .flush();
     return 0;
   }
@@ -82,6 +94,13 @@ public final class NewCommand implements Callable<Integer> {
     return Path.of(home);
   }
 
+  /** How to run this Baton from any folder. */
+  private static String commandName() {
+    Path bin = home().resolve("bin");
+    List<String> path = List.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator));
+    return path.contains(bin.toString()) ? "baton" : bin.resolve("baton").toString();
+  }
+
   private static String packageFor(String name) {
     String letters = name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
     return isUsable(letters) ? letters : "app";
@@ -93,7 +112,10 @@ public final class NewCommand implements Callable<Integer> {
 
   private void write(String template, String target, Map<String, String> words) throws IOException {
     try (InputStream in = NewCommand.class.getResourceAsStream(template + ".template")) {
-      String text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+      String text =
+          KOTLIN_LINE
+              .matcher(new String(in.readAllBytes(), StandardCharsets.UTF_8))
+              .replaceAll(isKotlin ? "$1" : "");
       for (Map.Entry<String, String> word : words.entrySet()) {
         text = text.replace(word.getKey(), word.getValue());
       }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class MavenProject {
   private static final Pattern DEPENDENCY = Pattern.compile("(?s)<dependency>.*?</dependency>");
   private static final Pattern NOT_FOR_WORKFLOWS =
-      Pattern.compile("<groupId>dev\\.baton</groupId>|<scope>test</scope>");
+      Pattern.compile("<artifactId>baton-api</artifactId>|<scope>test</scope>");
   private static final int REPORTED_LINES = 40;
 
   private MavenProject() {}

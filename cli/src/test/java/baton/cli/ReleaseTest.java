@@ -1,0 +1,48 @@
+package baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds a release from a copy of the sources, and uses it once that copy is gone. */
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
+class ReleaseTest {
+  @TempDir Path folder;
+
+  @Test
+  void itHoldsOnlyTheProductAndRunsWithoutMaven() throws Exception {
+    run("mkdir clone; tar -C \"$CLONE\" --exclude=target --exclude=.git -c . | tar -C clone -x");
+    run("clone/bin/release");
+    assertThat(run("ls clone/target/release/maven/dev/baton/baton-client/*"))
+        .contains("-sources.jar", "-javadoc.jar");
+    run("tar -xzf clone/target/release/*.tar.gz; mv baton-* release; rm -r clone");
+    assertThat(run("ls release/lib"))
+        .contains("baton-server")
+        .doesNotContain("simulator", "benchmarks", "conformance", "workloads", "jmh");
+
+    run("mkdir failing; ln -s /bin/false failing/mvn");
+    String baton = "PATH=$PWD/failing:$PATH release/bin/baton ";
+    run(baton + "new shop");
+    assertThat(run("ls shop/.baton/dev/baton/baton-api/*")).contains("-sources.jar");
+    int port = FreePorts.run(1_000);
+    try {
+      run(baton + "cluster up shop --workers 2 --worker-memory 700 --dir nodes --port " + port);
+      assertThat(run(baton + "call Payments.pay a b 1 --dir nodes")).contains("9999");
+    } finally {
+      run(baton + "cluster down --dir nodes || true");
+    }
+  }
+
+  private String run(String script) throws Exception {
+    ProcessBuilder bash = new ProcessBuilder("bash", "-ec", script).directory(folder.toFile());
+    bash.environment().put("CLONE", System.getProperty("baton.home"));
+    Process process = bash.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("%s%n%s", script, output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,102 @@
+package baton.testkit;
+
+import baton.steps.calls.BadCall;
+import baton.testkit.json.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Lets a {@code BatonClient} call a testkit, so that code which uses the client can be tested with
+ * no cluster. It serves only {@code POST /v1/batch}, on a free port of the loopback address. As on
+ * a cluster, a repeated request ID gets the first reply, but here it must be spelt the same.
+ */
+public final class TestServer implements AutoCloseable {
+  private record Answered(Call call, ObjectNode reply) {}
+
+  private final Testkit testkit;
+  private final HttpServer server;
+  private final Map<String, Answered> answered = new HashMap<>();
+
+  TestServer(Testkit testkit) {
+    this.testkit = testkit;
+    try {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.createContext("/v1/batch", this::serve);
+    server.start();
+  }
+
+  /** What to give to {@code BatonClient.connect}. */
+  public String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+      ArrayNode replies = Json.NODES.arrayNode();
+      Json.parse(body).forEach(entry -> replies.add(replyTo(entry)));
+      byte[] bytes = replies.toString().getBytes(StandardCharsets.UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      exchange.sendResponseHeaders(200, bytes.length);
+      exchange.getResponseBody().write(bytes);
+    }
+  }
+
+  private ObjectNode replyTo(JsonNode entry) {
+    String id = entry.path("id").asText();
+    Call call =
+        new Call(
+            entry.path("class").asText(),
+            entry.path("key").textValue(),
+            entry.path("method").asText(),
+            entry.has("args") ? entry.get("args").toString() : "[]");
+    try {
+      Answered first = answered.computeIfAbsent(id, _ -> new Answered(call, run(id, call)));
+      return first.call.equals(call)
+          ? first.reply
+          : rejected(id, "conflict", "this ID was used for another call");
+    } catch (BadCall mistake) {
+      return rejected(
+          id, mistake.isUnknownWorkflow() ? "unknown" : "malformed", mistake.getMessage());
+    } catch (IllegalArgumentException mistake) {
+      return rejected(id, "malformed", mistake.getMessage());
+    }
+  }
+
+  private ObjectNode run(String id, Call call) {
+    synchronized (testkit) {
+      Reply reply = testkit.run(id, testkit.time(), call);
+      return Json.NODES
+          .objectNode()
+          .put("id", id)
+          .put("status", reply.committed() ? "committed" : "aborted")
+          .put("position", testkit.position())
+          .put("time", testkit.time().toEpochMilli())
+          .set(reply.committed() ? "result" : "error", Json.parse(reply.json()));
+    }
+  }
+
+  private static ObjectNode rejected(String id, String type, String message) {
+    ObjectNode reply = Json.NODES.objectNode().put("id", id).put("status", "rejected");
+    reply.putObject("error").put("type", type).put("message", message);
+    return reply;
+  }
+}
