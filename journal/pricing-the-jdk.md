@@ -102,6 +102,7 @@ The survey times single calls, and so missed everything below. `bin/baton survey
 | passing a list of 20,000; of 1,000 zoned dates | 1,248; 3,637 | 27; 35 | a copy pays by its size, and by the text that is parsed |
 | returning a stored list of 500,000 | 51,080 | 17 | the same, and the copy stops when it cannot be paid for |
 | returning 4,096 stored arrays of that entity | 25,031 | 27 | the search of the state for the array is charged |
+| returning new arrays from that entity | 21,966 | 67 | a search that finds nothing cannot be charged, so one search serves until an array is stored |
 
 Passing values was the one part that nobody had surveyed, and it was by far the worst. `sort` was on our list for nested collections, but no collection is `Comparable`, and
 a comparator pays for itself.
@@ -117,7 +118,8 @@ exception now crosses free.
 A charge may not depend on where entities live or on what a worker has cached, so this work is not counted, and none of it has been timed:
 
 - Decoding an entity when it is first used, and measuring one whose bound on its size has passed 16 MB. Each takes time in proportion to that entity.
-- Searching the sender's state for an array that turns out not to be there. It is skipped for the last few arrays that a visit made.
+- Searching the sender's state for an array that turns out not to be there. One search serves many calls, but not if an array is stored between
+  them or two large entities take turns. Such a request should still take about the 22 s in the table.
 - Walking a large value each time that it is stored again into the same entity, with a call between.
 
 These could be counted, and are not:

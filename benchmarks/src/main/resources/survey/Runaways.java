@@ -22,6 +22,7 @@ public class Runaways {
     int take(Object value) { return 1; }
     List<Long> numbers() { return numbers; }
     long[] cells(int row) { return cells[row]; }
+    long[][] grid() { return new long[20][1]; }
     void keep(Object value) { kept = value; }
   }
 
@@ -148,6 +149,8 @@ public class Runaways {
   @Workflow public static void returningStoredState() { while (true) large().numbers(); }
 
   @Workflow public static void returningStoredArrays() { for (int row = 0; ; row++) large().cells(row); }
+
+  @Workflow public static void returningNewArrays() { while (true) large().grid(); }
 
   @Workflow public static void storingInALargeEntity() {
     List<Integer> list = IntStream.range(0, 20_000).boxed().toList();

@@ -52,7 +52,7 @@ final class Crossing implements Walk {
     this.keeper = keeper;
     this.moves = moves;
     journal = context.journal;
-    heldArrays = new HeldArrays(context, kinds);
+    heldArrays = new HeldArrays(context, kinds, keeper);
     writer = new ValueWriter(kinds);
     reader = new ValueReader(kinds, context);
   }

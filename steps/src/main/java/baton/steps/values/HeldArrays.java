@@ -19,6 +19,7 @@ final class HeldArrays implements Walk {
 
   private final Context context;
   private final Journal journal;
+  private final Keeper keeper;
   private final ValueWriter writer;
   private final ByteWriter scratch = new ByteWriter();
   private Set<Object> inRemoved;
@@ -29,7 +30,13 @@ final class HeldArrays implements Walk {
 
   private long unpaidBytes;
 
-  HeldArrays(Context context, KindTable kinds) {
+  /** What the last search of a state found. It spares the next for an array that was not there. */
+  private record Search(Entity sender, long arrayVersion, Set<Object> found) {}
+
+  private Search last;
+
+  HeldArrays(Context context, KindTable kinds, Keeper keeper) {
+    this.keeper = keeper;
     this.context = context;
     journal = context.journal;
     writer = new ValueWriter(kinds);
@@ -47,11 +54,12 @@ final class HeldArrays implements Walk {
       context.values.showings.lookingAway(
           () -> removed.forEach(value -> search(value, limitBytes)));
     }
-    if (inState == null && sender != null && !journal.arrays().isNewborn(array)) {
+    if (inState == null && sender != null && mayBeInState(array, sender)) {
       inState = Showings.newIdentitySet();
       reached = inState;
       writer.begin(scratch.clear(), this, limitBytes).writeState(sender);
       unpaidBytes = writer.sizeBytes();
+      last = new Search(sender, keeper.arrayVersion(), inState);
     }
     if (inState != null && inState.contains(array)) {
       context.meter.spendTicks(unpaidBytes / BYTES_PER_TICK);
@@ -59,6 +67,13 @@ final class HeldArrays implements Walk {
       return true;
     }
     return inRemoved.contains(array);
+  }
+
+  private boolean mayBeInState(Object array, Entity sender) {
+    if (last != null && (last.sender != sender || last.arrayVersion != keeper.arrayVersion())) {
+      last = null;
+    }
+    return !journal.arrays().isNewborn(array) && (last == null || last.found.contains(array));
   }
 
   void forget() {

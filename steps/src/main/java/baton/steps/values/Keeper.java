@@ -45,6 +45,7 @@ final class Keeper implements Walk {
   private boolean inDoubt;
 
   private boolean isInArray;
+  private long arrayVersion;
 
   Keeper(Context context, KindTable kinds) {
     this.context = context;
@@ -56,9 +57,15 @@ final class Keeper implements Walk {
 
   void beginVisit(long position) {
     this.position = position;
+    arrayVersion++;
     isInArray = false;
     additions.clear();
     inDoubt = false;
+  }
+
+  /** Changes whenever an array may have joined some entity's state, and with each visit. */
+  long arrayVersion() {
+    return arrayVersion;
   }
 
   void leave(CompiledEntity entity) {
@@ -101,6 +108,7 @@ final class Keeper implements Walk {
     try {
       writer.begin(scratch.clear(), this, limitBytes()).writeValue(value);
     } catch (Unencodable tooLarge) {
+      arrayVersion++;
       inDoubt = true;
     }
     return writer.sizeBytes();
@@ -109,6 +117,7 @@ final class Keeper implements Walk {
   @Override
   public boolean meet(Object value, Object holder) {
     if (Marks.isKept(Marks.of(value))) {
+      arrayVersion++;
       inDoubt |= wasMeasuredInThisTransaction();
       return false;
     }
@@ -126,6 +135,7 @@ final class Keeper implements Walk {
     if (Marks.isFrozen(mark)) {
       context.values.showings.stored(value, mark, isInArray);
     } else if (value.getClass().isArray()) {
+      arrayVersion++;
       journal.arrays().forgetNewborn(value);
     } else if (canKeep(value)) {
       Marks.keep(value);
