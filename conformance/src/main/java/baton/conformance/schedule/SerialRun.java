@@ -11,7 +11,9 @@ import baton.testkit.Testkit;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 
 /** What a log must give: the uncompiled classes, one request at a time, once for each ID. */
@@ -32,6 +34,7 @@ public final class SerialRun {
   private final Testkit oracle;
   private final Map<Sent, Call> sent = new HashMap<>();
   private final Map<String, Expected> expected = new HashMap<>();
+  private final Map<String, byte[]> firstBodies = new HashMap<>();
   private long position;
   private long timeMillis;
 
@@ -74,6 +77,31 @@ public final class SerialRun {
     }
     position = result.logged().endPosition();
     result.answers().forEach(this::check);
+    checkPositions(result);
+  }
+
+  /**
+   * A call that took effect is answered by the same batch. A refusal or an empty look-up has a
+   * position of its own in that batch, without which it could claim to precede anything.
+   */
+  private static void checkPositions(BatchSimulator.Result result) {
+    Batch batch = result.logged().batch();
+    Set<Long> taken = new HashSet<>();
+    Set<Long> answered = new HashSet<>();
+    result.logged().callsInOrder().forEach(logged -> taken.add(logged.position()));
+    result.answers().forEach(answer -> answered.add(answer.reply().position()));
+    require(answered.containsAll(taken), "a call was logged, but not answered");
+    for (BatchSimulator.Answer answer : result.answers()) {
+      Reply reply = answer.reply();
+      if (reply.status() == Reply.Status.UNKNOWN || reply.status() == Reply.Status.CONFLICT) {
+        require(
+            reply.position() >= batch.firstPosition()
+                && reply.position() < result.logged().endPosition()
+                && reply.timeMillis() == batch.timeMillis()
+                && taken.add(reply.position()),
+            answer.submission().name() + " was answered with a wrong position or time");
+      }
+    }
   }
 
   private void check(BatchSimulator.Answer answer) {
@@ -87,7 +115,7 @@ public final class SerialRun {
           requireSame(call.requestId(), first, reply);
         } else {
           require(
-              reply.status() == Reply.Status.CONFLICT,
+              reply.status() == Reply.Status.CONFLICT && reply.position() > first.position,
               "another call with the ID " + call.requestId() + " was not refused");
         }
       }
@@ -104,7 +132,7 @@ public final class SerialRun {
     }
   }
 
-  private static void requireSame(String id, Expected wanted, Reply actual) {
+  private void requireSame(String id, Expected wanted, Reply actual) {
     baton.testkit.Reply outcome =
         baton.testkit.Reply.of(actual.status() == Reply.Status.COMMITTED, actual.body());
     boolean agrees =
@@ -118,6 +146,9 @@ public final class SerialRun {
           "%s%n  expected %s%n  but was  %s"
               .formatted(id, wanted, Arrays.asList(actual.status(), actual.position(), outcome)));
     }
+    require(
+        Arrays.equals(firstBodies.computeIfAbsent(id, _ -> actual.body()), actual.body()),
+        "a retry of " + id + " got other bytes than the first reply");
   }
 
   private static void require(boolean holds, String otherwise) {

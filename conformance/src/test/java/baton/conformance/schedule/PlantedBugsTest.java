@@ -9,7 +9,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.Constructor;
-import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,13 +17,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows that the campaign can fail, by running it on an engine with one method emptied. */
 class PlantedBugsTest {
+  private static final int FEW_SEEDS = 20;
+  private static final int MANY_SEEDS = 200;
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "KeptCopies.sendRevocation",
         "Reconnaissance.undoAllThatDoNotStand",
         "Huddle.undoRunning",
-        "Huddle.strikeFromFirstOf",
         "WriteBacks.verify",
         "WriteBacks.verifyAgainstThoseThatStand",
         "Ledger.forgetOutcomes",
@@ -32,25 +34,32 @@ class PlantedBugsTest {
         "Lender.report"
       })
   void isCaught(String emptiedMethod) throws ReflectiveOperationException {
-    assertThat(countFailures(emptiedMethod)).isPositive();
+    assertThat(countFailures(emptiedMethod, FEW_SEEDS)).isPositive();
+  }
+
+  /** Few seeds reach this method, so the campaign is less sensitive to it. */
+  @Test
+  void aBugOnARarePathIsCaught() throws ReflectiveOperationException {
+    assertThat(countFailures("Huddle.strikeFromFirstOf", MANY_SEEDS)).isPositive();
   }
 
   @Test
   void theSameSeedsPassWithNothingPlanted() throws ReflectiveOperationException {
-    assertThat(countFailures("Nothing.atAll")).isZero();
+    assertThat(countFailures("Nothing.atAll", MANY_SEEDS)).isZero();
   }
 
-  private static int countFailures(String emptiedMethod) throws ReflectiveOperationException {
+  private static int countFailures(String emptiedMethod, int seedCount)
+      throws ReflectiveOperationException {
     Constructor<?> seeds =
         new PlantingLoader(emptiedMethod).loadClass(Seeds.class.getName()).getDeclaredConstructor();
     seeds.setAccessible(true);
-    return ((IntSupplier) seeds.newInstance()).getAsInt();
+    return ((IntUnaryOperator) seeds.newInstance()).applyAsInt(seedCount);
   }
 
-  static final class Seeds implements IntSupplier {
+  static final class Seeds implements IntUnaryOperator {
     @Override
-    public int getAsInt() {
-      return (int) LongStream.range(0, 200).filter(n -> fails(4 * n)).limit(1).count();
+    public int applyAsInt(int seedCount) {
+      return (int) LongStream.range(0, seedCount).filter(n -> fails(4 * n)).limit(1).count();
     }
 
     private static boolean fails(long seed) {

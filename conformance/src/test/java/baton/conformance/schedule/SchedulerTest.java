@@ -148,6 +148,18 @@ class SchedulerTest {
   }
 
   @Test
+  void repliesOfUniformChainsSpreadOverTheWorkers() {
+    tuning.hoppingPercent = 0;
+    start(32);
+    open(20_000);
+    run(Stream.generate(() -> chain("collect", random.ints(6, 0, 20_000))).limit(1_000));
+
+    LongSummaryStatistics replies = cluster.acrossWorkers(Counter.RETURNS_RECEIVED);
+    assertThat(replies.getSum()).isGreaterThan(4_000);
+    assertThat((double) replies.getMax()).isLessThan(2 * replies.getAverage());
+  }
+
+  @Test
   void repliesThatNeedNoStateSkipTheObjectsThatTheCallsWentThrough() {
     tuning.hoppingPercent = 0;
     start(32);
@@ -173,6 +185,20 @@ class SchedulerTest {
     assertThat(bodyOf(run(Stream.of(fresh(Call.of("Relay", "addToAll", keys)))).getFirst()))
         .isEqualTo("600");
     assertThat(roundCounts).singleElement().matches(rounds -> rounds <= 10);
+  }
+
+  @Test
+  void aTransactionThatListsItsKeysHasThemBroughtToIt() {
+    start(8);
+    open(300);
+    List<String> keys = IntStream.range(0, 300).mapToObj(n -> "r" + n).toList();
+    Call early = Call.on("Relay", "r299", "add");
+    Stream.of(early, Call.of("Relay", "addToAll", keys), early)
+        .forEach(call -> cluster.submit(0, fresh(call)));
+
+    assertThat(finish()).hasSize(3);
+    assertThat(total(Counter.LOANS)).isGreaterThan(200);
+    assertThat(total(Counter.RETURNS_RECEIVED)).isLessThanOrEqualTo(tuning.mostHops);
   }
 
   @Test

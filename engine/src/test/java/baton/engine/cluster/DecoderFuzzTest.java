@@ -44,6 +44,8 @@ class DecoderFuzzTest {
     Stream<Frame> numbered =
         Stream.of(
                 new Message.Packet(new byte[20]),
+                new Message.Open(6, 1_000),
+                new Message.Serve(Samples.manifest(5, 9).batch()),
                 new Message.Replay(
                     List.of(Samples.manifest(5, 9).batch()), 9, List.of(Samples.RECEIPT)),
                 new Message.Logged(5, 3, Samples.RECEIPT),

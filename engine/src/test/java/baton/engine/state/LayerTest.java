@@ -13,9 +13,9 @@ class LayerTest {
     Random random = new Random(1);
     Layer layer = new Layer(0);
     Map<Integer, byte[]> expected = new LinkedHashMap<>();
-    for (int i = 0; i < 20_000; i++) {
+    for (int i = 0; i < 30_000; i++) {
       int number = random.nextInt(3_000);
-      if (random.nextInt(i < 10_000 ? 1 : 100) == 0) {
+      if (random.nextInt(i < 20_000 ? 1 : 100) == 0) {
         layer.index();
         Change found = layer.changeTo(new HashedKey(keyOf(number), hashOf(number)));
         assertThat(found != null).isEqualTo(expected.containsKey(number));

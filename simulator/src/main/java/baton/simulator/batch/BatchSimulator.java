@@ -53,6 +53,9 @@ public final class BatchSimulator {
     public int mostPieceSize = 1 << 22;
   }
 
+  /** Enough for the longest transaction that the default limits allow, many times over. */
+  private static final long MOST_ROUNDS = 2_000_000;
+
   private final RandomGenerator random;
   private final Options options;
   private final Map<StateKey, byte[]> stored;
@@ -195,9 +198,14 @@ public final class BatchSimulator {
   }
 
   private List<Settlement> settle() {
+    SchedulerCounters counters = workers.getFirst().scheduler().counters();
+    long lastRound = counters.get(Counter.ROUNDS) + MOST_ROUNDS;
     for (SimulatedWorker worker : workers) {
       while (!worker.hasSettled()) {
         step("a batch does not settle");
+        if (counters.get(Counter.ROUNDS) > lastRound) {
+          throw new AssertionError("a batch goes on for ever");
+        }
       }
     }
     List<Settlement> settlements = workers.stream().map(SimulatedWorker::takeSettlement).toList();
