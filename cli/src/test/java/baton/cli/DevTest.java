@@ -61,6 +61,35 @@ class DevTest {
     assertThat(segment).hasBinaryContent(damaged);
   }
 
+  @Test
+  void aLineIsWrittenOnceWithItsRequestIdAndNotForARetryOrAReplay() throws Exception {
+    Path application = Files.createDirectories(folder.resolve("app"));
+    Files.writeString(
+        application.resolve("Account.java"),
+        """
+      public class Account {
+        @baton.Workflow public static void onlyIn_one(int amount) {}
+        @baton.Workflow public static void quote(int amount) {
+          System.getLogger("quotes").log(System.Logger.Level.INFO, "asked\\nfor {0}", amount);
+        }
+      }
+      """);
+    start(application);
+    bank.callFirstVersion("a-", 1);
+    bank.callFirstVersion("a-", 1);
+    bank.callFirstVersion("b-", 2);
+    Patience.until(() -> output().contains("request b-quote: quotes: asked\\nfor 2"));
+    assertThat(output()).containsOnlyOnce("request a-quote: ");
+    kill();
+
+    Files.delete(folder.resolve("output"));
+    start(application);
+    bank.callFirstVersion("b-", 2);
+    bank.callFirstVersion("c-", 3);
+    Patience.until(() -> output().contains("request c-quote: "));
+    assertThat(output()).containsOnlyOnce("quotes: ");
+  }
+
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();

@@ -2,6 +2,11 @@ package baton.steps;
 
 /** How a visit ends. */
 public sealed interface Outcome {
+  /** All that the transaction has logged, once it has committed or aborted. */
+  default RequestLog log() {
+    return RequestLog.NONE;
+  }
+
   /** The transaction goes on wherever that entity name lives. */
   record Call(EntityType type, String key, byte[] message) implements Outcome {}
 
@@ -9,10 +14,18 @@ public sealed interface Outcome {
   record Return(int worker, byte[] message) implements Outcome {}
 
   /** The workflow returned this JSON value, in UTF-8. */
-  record Committed(byte[] resultJson) implements Outcome {}
+  record Committed(byte[] resultJson, RequestLog log) implements Outcome {
+    public Committed(byte[] resultJson) {
+      this(resultJson, RequestLog.NONE);
+    }
+  }
 
   /** The workflow threw. The JSON is an object with its "type" and "message". */
-  record Aborted(byte[] errorJson) implements Outcome {}
+  record Aborted(byte[] errorJson, RequestLog log) implements Outcome {
+    public Aborted(byte[] errorJson) {
+      this(errorJson, RequestLog.NONE);
+    }
+  }
 
   /** The message answers a frame that is not parked here, so a repair is on its way. */
   record Stranded() implements Outcome {}

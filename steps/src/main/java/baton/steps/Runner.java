@@ -1,7 +1,6 @@
 package baton.steps;
 
 import baton.Entity;
-import java.util.List;
 
 /**
  * Runs a program's steps for one worker, on one thread at a time. Many runners may share a thread.
@@ -63,12 +62,4 @@ public interface Runner {
 
   /** Calls of entity methods and constructors so far, repeats included, for measuring work. */
   long callCount();
-
-  /**
-   * What the last visit's transaction has logged, in all its visits. It is complete once a visit
-   * has committed or aborted, and must be written only if that run is the one that counts.
-   */
-  default List<LogLine> logLines() {
-    return List.of();
-  }
 }

@@ -74,6 +74,7 @@ final class BatchRun {
   private Plan plan;
   private Phase phase = Phase.ORDER;
   private Tally lastWriteBack;
+  private Outcomes outcomes;
   private int roundCount;
   private long hoppingNanos;
   private long lapNanos;
@@ -214,7 +215,8 @@ final class BatchRun {
     // Even an empty batch takes a position, so that a position names one batch.
     long endPosition = batch.firstPosition() + Math.max(1, order.size());
     Settlement settlement =
-        new Settlement(batch, endPosition, answers, returned, log.toBytes(), totals);
+        new Settlement(
+            batch, endPosition, answers, returned, log.toBytes(), outcomes.logs(), totals);
     lap(Counter.COMMIT_NANOS);
     return settlement;
   }
@@ -345,7 +347,7 @@ final class BatchRun {
   }
 
   private Phase writeBack(Phase next) {
-    Outcomes outcomes = new Outcomes(mail, order, batch);
+    outcomes = new Outcomes(mail, order, batch);
     reconnaissance.sendOutcomes(outcomes, order, plan);
     huddle.writeBack(outcomes);
     space.kept().releaseIdle(mail);

@@ -4,13 +4,17 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.Reply;
 import baton.engine.schedule.plan.Order;
 import baton.steps.Outcome;
+import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Sends each outcome to its origin and its ledger, and adds up their digest. */
 final class Outcomes {
   private final Mail mail;
   private final Order order;
   private final Batch batch;
+  private final List<RequestLog> logs = new ArrayList<>();
   private long digest;
 
   Outcomes(Mail mail, Order order, Batch batch) {
@@ -43,6 +47,14 @@ final class Outcomes {
     Piece.sendResult(mail, order, transaction, hasCommitted, body);
     Ledger.sendOutcome(mail, ledger, transaction, hasCommitted, body);
     digest += digestOf(batch.firstPosition() + transaction, outcome);
+    if (!outcome.log().lines().isEmpty()) {
+      logs.add(outcome.log());
+    }
+  }
+
+  /** These stay on the worker where their transactions ended. */
+  List<RequestLog> logs() {
+    return logs;
   }
 
   long digest() {

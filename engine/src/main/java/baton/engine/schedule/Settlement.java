@@ -4,6 +4,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Request;
+import baton.steps.RequestLog;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ import java.util.List;
  * @param answers for some of this worker's requests, from this batch or an earlier one
  * @param returned fresh requests for which there was no room, to be queued again
  * @param logPart this worker's {@link BatchPart}, which may be empty
+ * @param requestLogs what the transactions that ended on this worker have logged; none in a replay
  * @param totals the same on every worker
  */
 public record Settlement(
@@ -21,6 +23,7 @@ public record Settlement(
     List<Answer> answers,
     List<Request> returned,
     byte[] logPart,
+    List<RequestLog> requestLogs,
     Totals totals) {
   /** The reply is null if the request cannot run on this cluster. */
   public record Answer(Request request, Reply reply) {}
@@ -34,6 +37,12 @@ public record Settlement(
 
   static Settlement ofReplay(Batch last, long endPosition, long digest, int rounds) {
     return new Settlement(
-        last, endPosition, List.of(), List.of(), new byte[0], new Totals(digest, rounds, 0, false));
+        last,
+        endPosition,
+        List.of(),
+        List.of(),
+        new byte[0],
+        List.of(),
+        new Totals(digest, rounds, 0, false));
   }
 }

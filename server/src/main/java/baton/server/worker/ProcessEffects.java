@@ -8,6 +8,7 @@ import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
+import baton.steps.RequestLog;
 import baton.steps.RunnerThread;
 import java.security.SecureRandom;
 import java.util.EnumMap;
@@ -28,6 +29,7 @@ final class ProcessEffects implements Effects {
   private final BiConsumer<String, byte[]> sender;
   private final SecureRandom random = new SecureRandom();
   private final RecentEvents events = new RecentEvents();
+  private final ApplicationLog applicationLog = new ApplicationLog();
   private final Executor jobs;
   private final Map<Rehearser.Lane, Executor> lanes = new EnumMap<>(Rehearser.Lane.class);
   private final Releases releases;
@@ -124,5 +126,10 @@ final class ProcessEffects implements Effects {
   public void delayed(Delay delay, long millis, String detail) {
     long ownMillis = delay == Delay.NETWORK ? engine.awayMillis() : 0;
     engine.delays().note(delay, millis - ownMillis, detail);
+  }
+
+  @Override
+  public void logged(RequestLog log) {
+    applicationLog.add(log);
   }
 }

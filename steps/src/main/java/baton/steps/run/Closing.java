@@ -2,6 +2,7 @@ package baton.steps.run;
 
 import baton.NotFound;
 import baton.steps.Outcome;
+import baton.steps.RequestLog;
 import baton.steps.values.Showings;
 
 /**
@@ -19,9 +20,23 @@ record Closing(Execution execution, Messages messages) {
       }
     }
     if (unchecked.failure() instanceof NotFound missing) {
+      // A plain run would have failed before the workflow logged anything.
       return Finish.aborted(execution, missing);
     }
-    return ending instanceof Outcome.Committed ? pin(ending) : ending;
+    return withLog(ending instanceof Outcome.Committed ? pin(ending) : ending);
+  }
+
+  private Outcome withLog(Outcome outcome) {
+    Transaction transaction = execution.transaction;
+    if (transaction.log.isEmpty()) {
+      return outcome;
+    }
+    RequestLog log = new RequestLog(transaction.requestId, transaction.log.lines());
+    return switch (outcome) {
+      case Outcome.Committed committed -> new Outcome.Committed(committed.resultJson(), log);
+      case Outcome.Aborted aborted -> new Outcome.Aborted(aborted.errorJson(), log);
+      default -> outcome;
+    };
   }
 
   private Outcome pin(Outcome committed) {

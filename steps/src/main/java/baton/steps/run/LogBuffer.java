@@ -55,14 +55,13 @@ final class LogBuffer {
 
   void write(ByteWriter out) {
     out.writeUnsigned(lines.size());
-    lines.forEach(
-        line -> out.writeString(line.level()).writeString(line.logger()).writeString(line.text()));
+    lines.forEach(line -> line.writeTo(out));
     out.writeUnsigned(dropped);
   }
 
   void read(ByteReader in) {
     for (long left = in.readUnsigned(); left > 0; left--) {
-      LogLine line = new LogLine(in.readString(), in.readString(), in.readString());
+      LogLine line = LogLine.readFrom(in);
       lines.add(line);
       characters += line.text().length() + line.logger().length();
     }

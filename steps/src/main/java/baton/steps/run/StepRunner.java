@@ -7,7 +7,6 @@ import baton.steps.Context;
 import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Host;
-import baton.steps.LogLine;
 import baton.steps.Outcome;
 import baton.steps.Runner;
 import baton.steps.Undo;
@@ -16,7 +15,6 @@ import baton.steps.codec.Unencodable;
 import baton.steps.meter.Meter;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
-import java.util.List;
 import java.util.function.Supplier;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
@@ -275,10 +273,5 @@ final class StepRunner implements Runner {
   @Override
   public long callCount() {
     return execution.callCount;
-  }
-
-  @Override
-  public List<LogLine> logLines() {
-    return execution.transaction.log.lines();
   }
 }

@@ -1,11 +1,9 @@
 package baton.testkit.compiled;
 
-import baton.steps.LogLine;
 import baton.steps.Outcome;
 import baton.steps.Program;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -19,8 +17,6 @@ final class Cluster {
   private final Set<Worker> visited = new LinkedHashSet<>();
   private final Map<Name, byte[]> stored = new HashMap<>();
   private final Map<Name, byte[]> storedBefore = new HashMap<>();
-
-  private Worker last;
 
   Cluster(Program program, Mode mode) {
     this.program = program;
@@ -66,12 +62,7 @@ final class Cluster {
   /** Entities that the transaction has not entered yet appear in their pretended state, if any. */
   Outcome run(Transaction transaction, Visit visit, Function<Name, byte[]> pretended) {
     visited.add(visit.worker());
-    last = visit.worker();
-    return last.visit(transaction, visit.message(), pretended);
-  }
-
-  List<LogLine> logLines() {
-    return last == null ? List.of() : last.logLines();
+    return visit.worker().visit(transaction, visit.message(), pretended);
   }
 
   /** The stored form of what the running transaction has changed so far. */

@@ -24,6 +24,7 @@ public final class CompiledTestkit extends Testkit {
   private final Mode mode;
   private final Cluster cluster;
   private Map<byte[], String> textOfStored = Map.of();
+  private List<LogLine> logLines = List.of();
   private IntSummaryStatistics messageBytes = new IntSummaryStatistics();
 
   public CompiledTestkit(Program program, Mode mode) {
@@ -51,6 +52,7 @@ public final class CompiledTestkit extends Testkit {
           case Outcome.Aborted aborted -> Reply.of(false, aborted.errorJson());
           default -> throw new AssertionError("a true answer found no frame waiting for it");
         };
+    logLines = outcome.log().lines();
     cluster.finish(reply.committed());
     return reply;
   }
@@ -97,6 +99,6 @@ public final class CompiledTestkit extends Testkit {
 
   /** What the last transaction logged, whether it committed or aborted. */
   public List<LogLine> logLines() {
-    return cluster.logLines();
+    return logLines;
   }
 }

@@ -4,7 +4,6 @@ import baton.Entity;
 import baton.steps.Cell;
 import baton.steps.EntityType;
 import baton.steps.Host;
-import baton.steps.LogLine;
 import baton.steps.Outcome;
 import baton.steps.Program;
 import baton.steps.Runner;
@@ -108,10 +107,6 @@ final class Worker implements Host {
             : runner.resume(parking, transaction.facts(), message.clone());
     reenter(null);
     return outcome;
-  }
-
-  List<LogLine> logLines() {
-    return runner.logLines();
   }
 
   Map<Name, byte[]> changes() {

@@ -10,6 +10,7 @@ import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
+import baton.steps.RequestLog;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -42,7 +43,11 @@ public final class Agenda {
     }
   }
 
-  private record Answers(long endPosition, List<Settlement.Answer> answers, long settledNanos) {}
+  private record Answers(
+      long endPosition,
+      List<Settlement.Answer> answers,
+      List<RequestLog> logs,
+      long settledNanos) {}
 
   private final Environment environment;
   private final Jobs jobs;
@@ -137,8 +142,10 @@ public final class Agenda {
       scribe.contribute(settlement.batch().firstPosition(), settlement.logPart());
       admission.requeue(settlement.returned());
     }
-    if (!settlement.answers().isEmpty()) {
-      undurable.add(new Answers(settlement.endPosition(), settlement.answers(), nanos));
+    if (!settlement.answers().isEmpty() || !settlement.requestLogs().isEmpty()) {
+      undurable.add(
+          new Answers(
+              settlement.endPosition(), settlement.answers(), settlement.requestLogs(), nanos));
     }
     settledPosition = settlement.endPosition();
     running = null;
@@ -153,6 +160,7 @@ public final class Agenda {
       environment.count(
           "durability_wait_nanos", environment.effects.monotonicNanos() - answers.settledNanos());
       admission.answer(answers.answers());
+      answers.logs().forEach(environment.effects::logged);
     }
   }
 

@@ -3,6 +3,7 @@ package baton.engine.cluster.port;
 import baton.engine.cluster.control.Code;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
+import baton.steps.RequestLog;
 
 /** What a worker asks of its process. Called on the worker's thread, and none of it may block. */
 public interface Effects {
@@ -45,4 +46,7 @@ public interface Effects {
 
   /** Something took {@link Settings#delayMillis} or longer. It may come many times a second. */
   default void delayed(Delay delay, long millis, String detail) {}
+
+  /** A request that logged has counted. Each comes at most once in the whole cluster. */
+  default void logged(RequestLog log) {}
 }

@@ -4,6 +4,7 @@ import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.EntityType;
 import baton.steps.Outcome;
+import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns
 
   public void writeTo(ByteWriter out) {
     out.writeBoolean(outcome instanceof Outcome.Committed).writeBytes(body());
+    outcome.log().writeTo(out);
     out.writeUnsigned(accesses.size());
     for (Access access : accesses) {
       out.writeUnsigned(access.type.number()).writeString(access.key);
@@ -52,8 +54,8 @@ public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns
   public static RehearsalResult readFrom(ByteReader in, StepExecutor executor) {
     Outcome outcome =
         in.readBoolean()
-            ? new Outcome.Committed(in.readBytes())
-            : new Outcome.Aborted(in.readBytes());
+            ? new Outcome.Committed(in.readBytes(), RequestLog.readFrom(in))
+            : new Outcome.Aborted(in.readBytes(), RequestLog.readFrom(in));
     List<Access> accesses = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
       accesses.add(
@@ -67,8 +69,8 @@ public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns
   }
 
   private byte[] body() {
-    return outcome instanceof Outcome.Committed(byte[] result)
-        ? result
+    return outcome instanceof Outcome.Committed committed
+        ? committed.resultJson()
         : ((Outcome.Aborted) outcome).errorJson();
   }
 }
