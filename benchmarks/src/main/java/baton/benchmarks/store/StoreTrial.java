@@ -63,7 +63,7 @@ public final class StoreTrial implements Callable<Integer> {
   @Option(names = "--after-loading", hidden = true, description = "A shell command.")
   private String afterLoading = "true";
 
-  @Option(names = "--no-base", description = "Do not time a base at the end.")
+  @Option(names = "--no-base", description = "Do not time a base and a restart at the end.")
   private boolean skipsBase;
 
   @Option(
@@ -81,7 +81,7 @@ public final class StoreTrial implements Callable<Integer> {
   private final ArrayDeque<Runnable> unapplied = new ArrayDeque<>();
   private final BitSet all = new BitSet();
   private Sales sales;
-  private Disk owner;
+  private HashDisk owner;
   private Disk standby;
   private Overlay overlay;
   private long deltaBytes;
@@ -110,6 +110,7 @@ public final class StoreTrial implements Callable<Integer> {
     }
     if (!skipsBase) {
       timeBase();
+      timeStart(memoryBytes);
     }
     return 0;
   }
@@ -225,6 +226,13 @@ public final class StoreTrial implements Callable<Integer> {
         bytes >> 20,
         (threads.getCurrentThreadCpuTime() - startCpu) / 1e9,
         (System.nanoTime() - start) / 1e9);
+  }
+
+  private void timeStart(long memoryBytes) throws IOException {
+    owner.close();
+    long start = System.nanoTime();
+    HashDisk.open(folder.resolve("owner"), memoryBytes).close();
+    System.out.printf("a restart: elapsed %.1f s%n", (System.nanoTime() - start) / 1e9);
   }
 
   private void time(Stage stage, Runnable work) {

@@ -222,7 +222,7 @@ public final class HashDisk implements Disk, Closeable {
     copies.forEach(expiring::add);
     segments.dropBefore(next);
     if (next % fileBytes == 0) {
-      tables.clearEndedSlots();
+      tables.forgetDroppedRecords();
     }
   }
 

@@ -32,6 +32,7 @@ final class Table {
   record Shared(Segments segments, Entries entries, ReadLock readLock, TableSpace space) {}
 
   private final Shared shared;
+  private final long firstAddress;
   private volatile long[] recent;
 
   /** Null until the first merge. */
@@ -45,12 +46,18 @@ final class Table {
   private long startAtLastMerge;
   private long liveBytes;
 
-  Table(Shared shared) {
+  Table(Shared shared, long firstAddress) {
     this.shared = shared;
+    this.firstAddress = firstAddress;
     // Partitions fill evenly, so tables of one size would all grow and merge in the same second.
     recent = new long[LEAST_CAPACITY + ThreadLocalRandom.current().nextInt(LEAST_CAPACITY)];
     startAtLastMerge = shared.segments().start();
     shared.space().tableAdded();
+  }
+
+  /** Whatever the partition had before that address has been erased. */
+  long firstAddress() {
+    return firstAddress;
   }
 
   /** Only to bring into the processor's cache. */

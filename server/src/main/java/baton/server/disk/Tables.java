@@ -26,6 +26,7 @@ final class Tables {
 
   private final ThreadLocal<Lookups> forReaders;
   private final Lookups forWriter;
+  private final OutdatedRegions outdated = new OutdatedRegions();
   private long liveBytes;
 
   Tables(Table.Shared shared) {
@@ -77,7 +78,7 @@ final class Tables {
   /** Makes each the latest of its key, in order. */
   void putAll(List<Entry> entries) throws IOException {
     for (int from = 0; from < entries.size(); from += MOST_KEYS) {
-      Lookups group = groupOf(entries, from, true);
+      Lookups group = groupOf(entries, from);
       group.findNewest(true);
       for (int i = 0; i < group.count(); i++) {
         Entry entry = entries.get(from + i);
@@ -89,6 +90,7 @@ final class Tables {
           table.addNew(tag, entry);
         } else if (table.put(tag, entry) instanceof Entry replaced) {
           liveBytes -= replaced.liveBytes();
+          outdated.add(replaced.address());
         }
       }
     }
@@ -96,17 +98,26 @@ final class Tables {
 
   /** Those that are the latest of their keys. Only for the thread that may change the tables. */
   List<Entry> latestAmong(List<Entry> entries) throws Damage {
-    List<Entry> latest = new ArrayList<>();
-    for (int from = 0; from < entries.size(); from += MOST_KEYS) {
-      Lookups group = groupOf(entries, from, false);
+    List<Entry> unerased = entries.stream().filter(entry -> !isErased(entry)).toList();
+    List<Entry> doubtful = unerased.stream().filter(it -> outdated.contains(it.address())).toList();
+    List<Entry> replaced = new ArrayList<>();
+    for (int from = 0; from < doubtful.size(); from += MOST_KEYS) {
+      Lookups group = groupOf(doubtful, from);
       group.findNewest(false);
       for (int i = 0; i < group.count(); i++) {
-        Entry entry = entries.get(from + i);
-        if (group.newest(i) == entry.address()
-            || (group.newest(i) > entry.address()
-                && group.table(i).isLatest(entry, group.tag(i)))) {
-          latest.add(entry);
+        Entry entry = doubtful.get(from + i);
+        if (group.newest(i) != entry.address() && !group.table(i).isLatest(entry, group.tag(i))) {
+          replaced.add(entry);
         }
+      }
+    }
+    List<Entry> latest = new ArrayList<>(unerased.size() - replaced.size());
+    int nextReplaced = 0;
+    for (Entry entry : unerased) {
+      if (nextReplaced < replaced.size() && replaced.get(nextReplaced).equals(entry)) {
+        nextReplaced++;
+      } else {
+        latest.add(entry);
       }
     }
     return latest;
@@ -122,7 +133,7 @@ final class Tables {
       liveBytes -= original.liveBytes();
     }
     for (int from = 0; from < copies.size(); from += MOST_KEYS) {
-      Lookups group = groupOf(copies, from, false);
+      Lookups group = groupOf(copies, from);
       group.prefetchRecent();
       for (int i = 0; i < group.count(); i++) {
         // The original's slot ends with its record, so there is no need to find it.
@@ -133,7 +144,8 @@ final class Tables {
   }
 
   /** Call it after each file that is dropped. */
-  void clearEndedSlots() throws IOException {
+  void forgetDroppedRecords() throws IOException {
+    outdated.forgetBefore(shared.segments().start());
     for (int partition = 0; partition < PARTITION_LIMIT; partition++) {
       if (tables.get(partition) instanceof Table table) {
         table.mergeIfFarBehind();
@@ -162,13 +174,19 @@ final class Tables {
     return entry == null ? null : entry.change().value();
   }
 
-  private Lookups groupOf(List<Entry> entries, int from, boolean addsTables) {
+  private boolean isErased(Entry entry) {
+    Table table = tables.get(entry.change().partition());
+    return table == null || entry.address() < table.firstAddress();
+  }
+
+  /** Adds a table for each entry that is the first of its partition. */
+  private Lookups groupOf(List<Entry> entries, int from) {
     forWriter.clear();
     for (int i = from; i < Math.min(entries.size(), from + MOST_KEYS); i++) {
       Change change = entries.get(i).change();
       int partition = change.partition();
-      if (addsTables && tables.get(partition) == null) {
-        tables.set(partition, new Table(shared));
+      if (tables.get(partition) == null) {
+        tables.set(partition, new Table(shared, entries.get(i).address()));
       }
       forWriter.add(tables.get(partition), change.keyHash(seed));
     }
