@@ -21,7 +21,10 @@ public record HashedKey(byte[] bytes, long hash) {
     return Change.partitionOf(bytes);
   }
 
-  /** Takes sixteen bytes in each multiplication, and the seed hides both of its factors. */
+  /**
+   * Takes sixteen bytes in each multiplication, and the seed hides both of its factors. Disks keep
+   * hashes with the seed zero, so a change to it needs a new format.
+   */
   static long hash(byte[] bytes, int from, int to, long seed) {
     long mask = multiply(seed ^ ODD, OTHER_ODD);
     long hash = (seed + to - from) * ODD;

@@ -120,6 +120,15 @@ class OverlayTest {
     }
   }
 
+  /** If this fails, a disk that an earlier version wrote would hide its cold keys. */
+  @Test
+  void theHashHasNotChanged() {
+    assertThat(HashedKey.of(StateKey.ofRequest("r").encode(), 0).hash())
+        .isEqualTo(0x7D34664371A7848L);
+    assertThat(HashedKey.of(StateKey.ofRequest(DATED).encode(), 0).hash())
+        .isEqualTo(0xBFC4C442E4EDFAFAL);
+  }
+
   private StateKey anyKey() {
     return new StateKey(random.nextBoolean() ? "Thing" : "", "key" + random.nextInt(100));
   }

@@ -38,7 +38,7 @@ final class Table {
   /** Null until the first merge. */
   private SlotFile older;
 
-  /** The older places whose keys have recent slots. Readers do without, by looking there first. */
+  /** The older places whose keys have recent slots, which the next merge leaves out. */
   private int[] outdated = {};
 
   private int outdatedCount;

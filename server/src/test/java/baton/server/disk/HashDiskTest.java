@@ -60,6 +60,34 @@ class HashDiskTest {
   }
 
   @Test
+  void addressesMayPassWhatASlotCanHold() throws IOException {
+    long start = (1L << Slot.ADDRESS_BITS) - (12L << FILE_BITS);
+    new Bounds(start, start).writeTo(folder);
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      for (int step = 0; step < 400; step++) {
+        act(disk, 100);
+        for (int i = 0; i < 20; i++) {
+          byte[] key = key(random.nextInt(PARTITIONS), random.nextInt(1_000));
+          assertThat(disk.read(key)).isEqualTo(expected(key));
+        }
+      }
+      assertThat(contents(disk)).isEqualTo(model);
+    }
+    assertThat(Bounds.readFrom(folder, 1 << FILE_BITS).start())
+        .isGreaterThan(1L << Slot.ADDRESS_BITS);
+  }
+
+  @Test
+  void aDamagedBlockStopsTheWorker() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
+      writeCold(disk, List.of(new Change(key(1, 1), new byte[9])));
+      overwrite(files().getFirst(), 4, new byte[] {0x55, 0x66}); // The hash of its key.
+      assertThatThrownBy(() -> disk.read(key(1, 1))).isInstanceOf(Halt.class);
+      assertThatThrownBy(() -> contents(disk)).isInstanceOf(Halt.class);
+    }
+  }
+
+  @Test
   void coldValuesThatResembleEachOtherTakeLittleRoomAndComeBackWhole() throws IOException {
     byte[] phrases = new byte[300];
     random.nextBytes(phrases);
