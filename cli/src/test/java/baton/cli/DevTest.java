@@ -1,12 +1,24 @@
 package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.client.BatonClient;
+import baton.client.Call;
+import baton.client.ClientSettings;
+import baton.client.Expired;
+import baton.client.Rejected;
+import baton.engine.state.DatedIds;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,16 +102,38 @@ class DevTest {
     assertThat(output()).containsOnlyOnce("quotes: ");
   }
 
+  @Test
+  void theClientsIdsExpireAndOthersCanBeRefused() throws Exception {
+    Path application = Bank.writeSource(folder.resolve("app"), "one");
+    start(application, "--set=keepRepliesSeconds=3600", "--set=datedIdsOnly=true");
+    Instant longAgo = Instant.now().minus(Duration.ofHours(2));
+    String oldId = DatedIds.of(longAgo.toEpochMilli(), UUID.randomUUID());
+    try (BatonClient client =
+        new BatonClient(ClientSettings.of(List.of("http://127.0.0.1:" + port)))) {
+      Call<JsonNode> call =
+          Call.named("Account", null, "version", JsonNodeFactory.instance.arrayNode());
+      assertThat(client.replyTo(call)).isEqualTo(client.replyTo(call));
+      assertThatThrownBy(() -> client.replyTo(call.withId(oldId)))
+          .isInstanceOfSatisfying(
+              Expired.class,
+              expired ->
+                  assertThat(expired.horizon())
+                      .isBetween(longAgo, Instant.now().minusSeconds(3_600)));
+      assertThatThrownBy(() -> client.replyTo(call.withId("undated"))).isInstanceOf(Rejected.class);
+    }
+  }
+
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();
   }
 
-  private void start(Path application) throws IOException {
-    dev =
-        Commands.start(
-            folder.resolve("output"),
+  private void start(Path application, String... flags) throws IOException {
+    List<Object> arguments =
+        new ArrayList<>(
             List.of("dev", application, "--dir", folder.resolve("data"), "--port", port));
+    arguments.addAll(List.of(flags));
+    dev = Commands.start(folder.resolve("output"), arguments);
   }
 
   private String output() throws IOException {

@@ -160,9 +160,17 @@ public final class Call<R> {
         workflow.owner().getClassLoader());
   }
 
+  /** A UUIDv7, whose date lets a cluster forget its reply in the end. */
+  private static String newId() {
+    UUID random = UUID.randomUUID();
+    long high =
+        System.currentTimeMillis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF);
+    return new UUID(high, random.getLeastSignificantBits()).toString();
+  }
+
   private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {
     ObjectNode entry = JsonForms.MAPPER.createObjectNode();
-    entry.put("id", UUID.randomUUID().toString()).put("class", className);
+    entry.put("id", newId()).put("class", className);
     if (key != null) {
       entry.put("key", key);
     }

@@ -2,6 +2,7 @@ package baton.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -37,6 +38,9 @@ final class Delivery {
       boolean isCertain = !mayHaveRun || reason.equals("conflict");
       answer.completeExceptionally(
           isCertain ? new Rejected(reason, message) : new InDoubt(id, message));
+    } else if (status.equals("expired") && id.equals(reply.path("id").asText())) {
+      answer.completeExceptionally(
+          new Expired(id, Instant.ofEpochMilli(reply.path("horizon").asLong())));
     } else if (status.matches("committed|aborted") && id.equals(reply.path("id").asText())) {
       answer.complete(new Reply(reply));
     }

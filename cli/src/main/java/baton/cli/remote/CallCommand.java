@@ -4,6 +4,7 @@ import baton.cli.Mistake;
 import baton.cli.TokenFiles;
 import baton.client.BatonClient;
 import baton.client.Call;
+import baton.client.Expired;
 import baton.client.InDoubt;
 import baton.client.Rejected;
 import baton.client.Reply;
@@ -74,6 +75,8 @@ public final class CallCommand implements Callable<Integer> {
       reply = client.replyTo(call);
     } catch (Rejected e) {
       throw new Mistake("The call was rejected: " + e.getMessage() + ".", e);
+    } catch (Expired e) {
+      throw new Mistake("The " + e.getMessage() + ".", e);
     } catch (InDoubt e) {
       throw new Mistake("There was " + e.getMessage() + "; it is safe to repeat with --id.", e);
     }

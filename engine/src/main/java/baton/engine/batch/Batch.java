@@ -8,7 +8,17 @@ import baton.steps.Limits;
  * first position, is its position. The seed and the limits are the same throughout a generation.
  */
 public record Batch(
-    long firstPosition, long timeMillis, long seedHigh, long seedLow, Limits limits) {
+    long firstPosition,
+    long timeMillis,
+    long seedHigh,
+    long seedLow,
+    Limits limits,
+    IdRules idRules) {
+  /** One that refuses no ID. */
+  public Batch(long firstPosition, long timeMillis, long seedHigh, long seedLow, Limits limits) {
+    this(firstPosition, timeMillis, seedHigh, seedLow, limits, IdRules.NONE);
+  }
+
   public Facts factsAt(long position) {
     return factsAt(position, limits);
   }
@@ -18,7 +28,7 @@ public record Batch(
     return new Facts(position, timeMillis, seedHigh, seedLow, lowerLimits);
   }
 
-  public Batch movedTo(long position, long laterTimeMillis) {
-    return new Batch(position, laterTimeMillis, seedHigh, seedLow, limits);
+  public Batch movedTo(long position, long laterTimeMillis, IdRules laterRules) {
+    return new Batch(position, laterTimeMillis, seedHigh, seedLow, limits, laterRules);
   }
 }

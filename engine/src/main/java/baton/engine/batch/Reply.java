@@ -13,6 +13,10 @@ public record Reply(Status status, long position, long timeMillis, byte[] body) 
     CONFLICT,
     /** There is no such request or entity. */
     UNKNOWN,
-    INSPECTED
+    INSPECTED,
+    /** The request ID is dated before the horizon, which the reply has in place of a time. */
+    EXPIRED,
+    /** The request ID is new and has no date, which this cluster does not allow. */
+    UNDATED
   }
 }

@@ -9,6 +9,7 @@ import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.plan.Order;
 import baton.engine.schedule.plan.Report;
 import baton.engine.schedule.plan.Strike;
+import baton.engine.state.DatedIds;
 import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
@@ -119,6 +120,8 @@ final class Ledger {
     for (Question question : questions) {
       if (question.kind == Kind.INSPECTION) {
         inspect(question, inspector);
+      } else if (hasExpired(question)) {
+        expire(question);
       } else if (firsts.putIfAbsent(question.name.key(), question) == null) {
         distinct.add(question);
       } else {
@@ -181,7 +184,8 @@ final class Ledger {
 
   /** {@code others} have the same ID, and may be null. */
   private void judge(Question first, List<Question> others, byte[] stored) {
-    if (stored == null && others == null && first.kind == Kind.CALL) {
+    boolean needsDate = stored == null && lacksRequiredDate(first);
+    if (stored == null && others == null && first.kind == Kind.CALL && !needsDate) {
       allowed.put(first.transaction, first);
       return;
     }
@@ -198,6 +202,8 @@ final class Ledger {
         answer(
             question,
             isMisuse ? replyOf(question, Reply.Status.CONFLICT, NO_BODY) : record.reply());
+      } else if (needsDate && question.kind == Kind.CALL) {
+        answer(question, replyOf(question, Reply.Status.UNDATED, NO_BODY));
       } else if (isTaken) {
         duplicates.add(question.transaction);
       } else if (question.kind == Kind.CALL) {
@@ -207,6 +213,24 @@ final class Ledger {
         answer(question, replyOf(question, Reply.Status.UNKNOWN, NO_BODY));
       }
     }
+  }
+
+  /** It is decided without the record, which a disk may or may not have dropped by now. */
+  private boolean hasExpired(Question question) {
+    long horizonMillis = batch.idRules().horizonMillis();
+    return horizonMillis > 0 && DatedIds.millisOf(question.name.key()) < horizonMillis;
+  }
+
+  private void expire(Question question) {
+    long position = batch.firstPosition() + question.transaction;
+    answer(
+        question,
+        new Reply(Reply.Status.EXPIRED, position, batch.idRules().horizonMillis(), NO_BODY));
+  }
+
+  private boolean lacksRequiredDate(Question question) {
+    return batch.idRules().requiresDates()
+        && DatedIds.millisOf(question.name.key()) == DatedIds.UNDATED;
   }
 
   private void inspect(Question question, Function<StateKey, byte[]> inspector) {

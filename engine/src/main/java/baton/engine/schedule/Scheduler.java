@@ -2,6 +2,7 @@ package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.IdRules;
 import baton.engine.batch.Request;
 import baton.engine.grid.Delivery;
 import baton.engine.grid.Exchange;
@@ -169,17 +170,17 @@ public final class Scheduler {
   }
 
   /**
-   * Every worker must begin each batch, with the same time. With one worker, the batch has settled
-   * by the time this returns.
+   * Every worker must begin each batch, with the same time and rules. With one worker, the batch
+   * has settled by the time this returns.
    *
    * @param takeFresh gives up to that many requests that this scheduler does not have yet
    */
-  public void begin(long timeMillis, IntFunction<List<Request>> takeFresh) {
+  public void begin(long timeMillis, IdRules idRules, IntFunction<List<Request>> takeFresh) {
     requireBetweenBatches();
     batch =
-        batch.movedTo(
-            nextPosition,
-            turns.isClockHeld() ? batch.timeMillis() : Math.max(batch.timeMillis(), timeMillis));
+        turns.isClockHeld()
+            ? batch.movedTo(nextPosition, batch.timeMillis(), batch.idRules())
+            : batch.movedTo(nextPosition, Math.max(batch.timeMillis(), timeMillis), idRules);
     run =
         new BatchRun(
             surroundings, space, tuning, batch, backlog.nextPiece(pieceLimit.count(), takeFresh));

@@ -1,5 +1,7 @@
 package baton.engine.state;
 
+import java.util.UUID;
+
 /**
  * A request ID in the canonical lower-case form of a UUIDv7 has a date. Its record may be dropped
  * once a counted snapshot's horizon is past that date.
@@ -14,6 +16,12 @@ public final class DatedIds {
   private static final String FORM = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
 
   private DatedIds() {}
+
+  /** An ID with that date, and with the other bits of a random UUID. */
+  public static String of(long millis, UUID random) {
+    long high = millis << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF);
+    return new UUID(high, random.getLeastSignificantBits()).toString();
+  }
 
   /** Milliseconds since 1970, or {@link #UNDATED}. */
   public static long millisOf(String id) {

@@ -119,7 +119,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("b943f1e1", "9449a5fb", "05012239");
+        .containsExactly("0dade4bd", "85bbfe3f", "64b196e3");
   }
 
   private long link(long previous, Entry... entries) {

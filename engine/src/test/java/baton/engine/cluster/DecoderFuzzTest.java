@@ -3,6 +3,7 @@ package baton.engine.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
@@ -44,7 +45,7 @@ class DecoderFuzzTest {
     Stream<Frame> numbered =
         Stream.of(
                 new Message.Packet(new byte[20]),
-                new Message.Open(6, 1_000),
+                new Message.Open(6, 1_000, new IdRules(5, true)),
                 new Message.Serve(Samples.manifest(5, 9).batch()),
                 new Message.Replay(
                     List.of(Samples.manifest(5, 9).batch()), 9, List.of(Samples.RECEIPT)),

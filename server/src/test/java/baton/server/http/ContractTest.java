@@ -5,7 +5,9 @@ import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Reply;
+import baton.engine.state.DatedIds;
 import baton.server.http.RawClient.Answer;
+import baton.server.http.backend.Parcel;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Collections;
@@ -129,7 +131,11 @@ class ContractTest extends ServerFixture {
 
     backend.keepsParcels = true;
     client.send(post("/v1/call/Echo/fail", ""));
-    backend.kept.take().answer(0, new Reply(Reply.Status.CONFLICT, 0, 0, new byte[0]));
+    Parcel unnamed = backend.kept.take();
+    assertThat(DatedIds.millisOf(unnamed.submissions().getFirst().name()))
+        .as("the server's own ID has a date")
+        .isLessThanOrEqualTo(System.currentTimeMillis());
+    unnamed.answer(0, new Reply(Reply.Status.CONFLICT, 0, 0, new byte[0]));
     assertThat(client.read().status()).isEqualTo(409);
 
     client.send(post("/v1/call/Echo/fail", "", "Idempotency-Key: k"));

@@ -57,6 +57,17 @@ class OldCallsTest extends ServerFixture {
   }
 
   @Test
+  void anExpiredIdIsNotToldThatItNeverRan() throws Exception {
+    var answer = send("/v1/call/Gone/pay", "[5]");
+    next(1).answer(0, new Reply(Reply.Status.EXPIRED, 0, 99, new byte[0]));
+
+    assertThat(answer.get().status()).isEqualTo(410);
+    assertThat(answer.get().json().get("status").asText()).isEqualTo("expired");
+    assertThat(answer.get().json().get("horizon").asInt()).isEqualTo(99);
+    assertThat(backend.kept).isEmpty();
+  }
+
+  @Test
   void aBatchMayMixThem() throws Exception {
     var answer =
         send(

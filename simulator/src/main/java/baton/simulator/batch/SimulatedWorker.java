@@ -1,5 +1,6 @@
 package baton.simulator.batch;
 
+import baton.engine.batch.IdRules;
 import baton.engine.batch.Request;
 import baton.engine.batch.Submission;
 import baton.engine.schedule.Scheduler;
@@ -71,6 +72,7 @@ final class SimulatedWorker implements Scheduler.Effects {
   void begin(long timeMillis) {
     scheduler.begin(
         timeMillis,
+        IdRules.NONE,
         most -> Stream.generate(queue::remove).limit(Math.min(most, queue.size())).toList());
   }
 

@@ -47,6 +47,7 @@ final class Truth {
   private int release = -1;
   private Roster roster;
   private Snapshot snapshot;
+  private long horizonMillis;
 
   Truth(Timeline timeline, SimulatedLog log, Workload workload) {
     this.timeline = timeline;
@@ -72,6 +73,11 @@ final class Truth {
 
   Optional<Roster> roster() {
     return Optional.ofNullable(roster);
+  }
+
+  /** That of the last manifest. */
+  long horizonMillis() {
+    return horizonMillis;
   }
 
   long generation() {
@@ -128,6 +134,8 @@ final class Truth {
     require(batch.firstPosition() == position, "a manifest does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
     timeMillis = batch.timeMillis();
+    require(batch.idRules().horizonMillis() >= horizonMillis, "the horizon went back");
+    horizonMillis = batch.idRules().horizonMillis();
     List<BatchPart.LoggedCall> calls =
         manifest.parts().stream()
             .flatMap(filing -> BatchPart.decode(bytesOf(filing)).calls().stream())

@@ -1,6 +1,7 @@
 package baton.engine.cluster.batching;
 
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.port.Delay;
@@ -29,7 +30,7 @@ public final class Agenda {
   /** Something to do between two batches. */
   private record Interlude(Runnable action) implements Item {}
 
-  private record NewBatch(long timeMillis) implements Item {}
+  private record NewBatch(long timeMillis, IdRules idRules) implements Item {}
 
   private static final class LoggedBatches implements Item {
     final Message.Replay replay;
@@ -84,7 +85,7 @@ public final class Agenda {
   public void open(Message.Open open) {
     openedNumber = open.number();
     unbegunCount++;
-    items.add(new NewBatch(open.timeMillis()));
+    items.add(new NewBatch(open.timeMillis(), open.idRules()));
     advance();
   }
 
@@ -174,10 +175,10 @@ public final class Agenda {
       items.remove();
       action.run();
     }
-    if (items.peek() instanceof NewBatch(long timeMillis)) {
+    if (items.peek() instanceof NewBatch(long timeMillis, IdRules idRules)) {
       begin();
       unbegunCount--;
-      scheduler.begin(timeMillis, admission::take);
+      scheduler.begin(timeMillis, idRules, admission::take);
     } else if (items.peek() instanceof LoggedBatches logged && logged.parts != null) {
       begin();
       readAhead();

@@ -1,6 +1,7 @@
 package baton.engine.cluster.batching;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.History;
 import baton.engine.cluster.control.Manifest;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
 /** The leader's part in batches: when to open each, its time, and its manifest. */
 public final class Sequencer {
   /** Where the batches have got to once one has settled. The digest is that of all so far. */
-  public record Progress(long position, long timeMillis, long digest) {}
+  public record Progress(long position, long timeMillis, long horizonMillis, long digest) {}
 
   private static final int REQUESTS_FOR_A_GAP_MILLI = 100;
 
@@ -48,6 +49,7 @@ public final class Sequencer {
   private final ReplayPlan replay;
   private final int replayCount;
   private final Batch firstServed;
+  private final Horizon horizon;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
   private final Map<Long, Consumer<Progress>> awaitedByNumber = new HashMap<>();
 
@@ -80,13 +82,20 @@ public final class Sequencer {
     this.channel = channel;
     this.chain = chain;
     this.marks = marks;
-    settled = new Progress(snapshot.position(), snapshot.timeMillis(), snapshot.digest());
+    settled =
+        new Progress(
+            snapshot.position(),
+            snapshot.timeMillis(),
+            snapshot.horizonMillis(),
+            snapshot.digest());
     snapshotPosition = snapshot.position();
     durablePosition = snapshot.position();
     long timeMillis = snapshot.timeMillis();
+    long horizonMillis = snapshot.horizonMillis();
     for (Manifest manifest : history.manifests()) {
       durablePosition = manifest.endPosition();
       timeMillis = manifest.batch().timeMillis();
+      horizonMillis = Math.max(horizonMillis, manifest.batch().idRules().horizonMillis());
       manifest.parts().forEach(marks::note);
     }
     firstServed =
@@ -95,7 +104,10 @@ public final class Sequencer {
             timeMillis,
             environment.effects.secretRandom(),
             environment.effects.secretRandom(),
-            environment.settings.limits);
+            environment.settings.limits,
+            new IdRules(horizonMillis, environment.settings.datedIdsOnly));
+    long keptMillis = 1_000L * environment.settings.keepRepliesSeconds;
+    horizon = new Horizon(keptMillis, horizonMillis, timeMillis, environment.realMillis());
     replay = new ReplayPlan(history);
     List<Message.Replay> replays = replay.replays();
     replays.forEach(each -> channel.send(Tree.LEADER, each));
@@ -161,6 +173,7 @@ public final class Sequencer {
         new Progress(
             settlement.endPosition(),
             settlement.batch().timeMillis(),
+            Math.max(settled.horizonMillis, settlement.batch().idRules().horizonMillis()),
             settled.digest + settlement.totals().digest());
     if (settledNumber <= replayCount) {
       replay.check(settled.position, settled.digest);
@@ -249,7 +262,10 @@ public final class Sequencer {
         && settled.position - snapshotPosition < environment.settings.maxUnsnapshotted) {
       environment.count("batches_opened", 1);
       leaveGap();
-      channel.send(Tree.LEADER, new Message.Open(++openedNumber, environment.effects.wallMillis()));
+      long timeMillis = environment.effects.wallMillis();
+      long horizonMillis = horizon.advance(timeMillis, environment.realMillis());
+      IdRules idRules = new IdRules(horizonMillis, environment.settings.datedIdsOnly);
+      channel.send(Tree.LEADER, new Message.Open(++openedNumber, timeMillis, idRules));
     }
   }
 

@@ -19,6 +19,17 @@ public final class Settings {
 
   public final Tuning tuning = new Tuning();
 
+  /**
+   * A request whose ID is a UUIDv7 expires when its date is at least this old. Zero keeps every
+   * reply for good, though what has already expired stays so.
+   */
+  @Agreed
+  @Range(min = 0)
+  public int keepRepliesSeconds;
+
+  /** Whether a new request is refused unless its ID is a UUIDv7, since no other can expire. */
+  @Agreed public boolean datedIdsOnly;
+
   /** A cluster that starts from cold waits a little longer while it has fewer workers than this. */
   @Range(min = 1, max = 4_096)
   public int expectedWorkers = 1;

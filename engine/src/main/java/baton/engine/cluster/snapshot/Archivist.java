@@ -163,7 +163,7 @@ public final class Archivist {
         channel.roster().generation(),
         done.progress.position(),
         done.progress.timeMillis(),
-        latest.horizonMillis(),
+        done.progress.horizonMillis(),
         done.progress.digest(),
         Stream.concat(Stream.of(done.index), latest.recentIndexes().stream())
             .limit(Index.REACH)

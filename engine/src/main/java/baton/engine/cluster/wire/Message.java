@@ -1,6 +1,7 @@
 package baton.engine.cluster.wire;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Filing;
@@ -23,7 +24,7 @@ public sealed interface Message {
   record Want(long afterNumber) implements Upward {}
 
   /** Every worker is to run another batch, after those before it. */
-  record Open(long number, long timeMillis) implements Broadcast {}
+  record Open(long number, long timeMillis, IdRules idRules) implements Broadcast {}
 
   /** A worker's part of a batch that has run, for its scribe. It may be empty. */
   record Contribution(long batchStart, byte[] part) implements Message {}

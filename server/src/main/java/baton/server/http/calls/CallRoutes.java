@@ -2,6 +2,7 @@ package baton.server.http.calls;
 
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
+import baton.engine.state.DatedIds;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
 import baton.server.http.exchange.Exchange;
@@ -38,7 +39,7 @@ public final class CallRoutes {
 
   public void call(Exchange exchange, String className, String key, String method) {
     if (exchange.id == null) {
-      exchange.id = UUID.randomUUID().toString();
+      exchange.id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
     }
     run(
         exchange,

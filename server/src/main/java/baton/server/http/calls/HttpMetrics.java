@@ -69,6 +69,7 @@ public final class HttpMetrics {
     add(committed, counts[Reply.Status.COMMITTED.ordinal()]);
     add(aborted, counts[Reply.Status.ABORTED.ordinal()]);
     add(rejected, counts[Reply.Status.CONFLICT.ordinal()]);
+    add(rejected, counts[Reply.Status.EXPIRED.ordinal()] + counts[Reply.Status.UNDATED.ordinal()]);
     add(retried, inDoubt);
     waits.record(System.nanoTime() - arrivedNanos, TimeUnit.NANOSECONDS);
   }

@@ -87,6 +87,8 @@ final class OldCalls {
     for (int i = 0; i < doubts.size(); i++) {
       if (found.get(i) == null) {
         leaveInDoubt(doubts.get(i));
+      } else if (found.get(i).status() == Reply.Status.EXPIRED) {
+        expire(doubts.get(i), found.get(i));
       } else if (found.get(i).status() != Reply.Status.UNKNOWN) {
         taken.add(doubts.get(i));
         positions.add(found.get(i).position());
@@ -141,6 +143,12 @@ final class OldCalls {
       entries[index] = Entry.of(rereading.call());
       replies[index] = answer;
     }
+  }
+
+  /** Other code may have run it, so it must not be told that it never ran. */
+  private void expire(int index, Reply expiry) {
+    entries[index] = Entry.of(new Submission.Call(entries[index].id(), new byte[0]));
+    replies[index] = expiry;
   }
 
   private void giveUp(List<Integer> doubts) {

@@ -19,6 +19,11 @@ public final class ReplyJson {
   private static final Refusal UNKNOWN =
       new Refusal(Refusal.Kind.UNKNOWN, "no request with this ID has a reply");
 
+  private static final Refusal UNDATED =
+      Refusal.malformed("this cluster takes only request IDs that are UUIDv7s, in lower case");
+  private static final byte[] EXPIRED =
+      Errors.json("expired", "this ID is too old: it may have run, and will never run again");
+
   private ReplyJson() {}
 
   /** A null reply tells the client to retry. */
@@ -31,6 +36,8 @@ public final class ReplyJson {
       case ABORTED -> verdict(id, reply, false, out);
       case CONFLICT -> refusal(id, CONFLICT, out);
       case UNKNOWN -> refusal(id, UNKNOWN, out);
+      case EXPIRED -> expiry(id, reply.timeMillis(), out);
+      case UNDATED -> refusal(id, UNDATED, out);
       case INSPECTED -> throw new IllegalStateException("a call was answered as an inspection");
     };
   }
@@ -45,6 +52,12 @@ public final class ReplyJson {
     out.raw(Errors.json(refusal.kind.name().toLowerCase(Locale.ROOT), refusal.getMessage()));
     out.mark('}');
     return refusal.kind.httpStatus;
+  }
+
+  private static int expiry(String id, long horizonMillis, JsonWriter out) {
+    out.ascii("{\"id\":").string(id).ascii(",\"status\":\"expired\"");
+    out.ascii(",\"horizon\":").number(horizonMillis).ascii(",\"error\":").raw(EXPIRED).mark('}');
+    return 410;
   }
 
   private static int verdict(String id, Reply reply, boolean isCommitted, JsonWriter out) {

@@ -1,0 +1,239 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.port.Settings;
+import baton.engine.state.DatedIds;
+import baton.engine.state.Partitions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Replies are kept for two seconds, and the simulated disks drop each record as early as they may.
+ * {@link Truth} fails at an ID that takes effect twice, and at a horizon that goes back.
+ */
+class ExpiryTest {
+  private static final int SEEDS = Boolean.getBoolean("baton.long") ? 1_000 : 12;
+  private static final long EPOCH_MILLIS = 1_700_000_000_000L;
+  private static final long KEPT_MILLIS = 2_000;
+  private static final long CALLS_FROM = 5 * SECOND;
+  private static final long CALLS_FOR = 15 * SECOND;
+
+  @Test
+  void aRetryGetsItsFirstReplyOrAnExpiryThroughCrashesOldDisksAndClockJumps() {
+    int expiredAfterRunning = 0;
+    int expiredUnrun = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Run run = new Run(seed);
+      for (int i = 0; i < 6; i++) {
+        run.timeline.after(run.timeline.random.nextLong(CALLS_FOR + 5 * SECOND), run::strike);
+      }
+      for (Submission.Call call : run.calls) {
+        long micros = (DatedIds.millisOf(call.requestId()) - EPOCH_MILLIS) * MILLI;
+        long untilDue = micros - run.timeline.now();
+        for (int attempt = 0; attempt < 5; attempt++) {
+          Submission sent = attempt < 4 ? call : new Submission.Lookup(call.requestId());
+          long at = untilDue + run.timeline.random.nextLong(7 * SECOND);
+          run.timeline.after(at, () -> run.send(sent, call.requestId()));
+        }
+      }
+      run.timeline.runFor(CALLS_FROM + CALLS_FOR + 10 * SECOND);
+      for (String id : run.expiredUnrun) {
+        assertThat(run.truth.verdictOn(id)).as("seed %d ran an expired ID", seed).isEmpty();
+      }
+      expiredUnrun += run.expiredUnrun.size();
+      expiredAfterRunning += run.expiredAfterRunningCount;
+    }
+    assertThat(expiredAfterRunning).isGreaterThan(10 * SEEDS);
+    assertThat(expiredUnrun).isGreaterThan(SEEDS);
+  }
+
+  @Test
+  void expiredRecordsLeaveEveryDiskAndStayExpiredWhenTheSettingIsOff() {
+    Run run = new Run(1);
+    Submission.Call first = run.calls.getFirst();
+    run.timeline.runFor(CALLS_FROM - run.timeline.now());
+    assertThat(run.ask(first).status()).isEqualTo(Reply.Status.COMMITTED);
+    run.timeline.runFor(SECOND);
+    assertThat(run.ask(first).status()).isEqualTo(Reply.Status.COMMITTED);
+    assertThat(run.datedRecordCount()).isEqualTo(2);
+
+    run.timeline.runFor(3 * SECOND);
+    assertThat(run.ask(first).status()).isEqualTo(Reply.Status.EXPIRED);
+    run.timeline.runFor(3 * SECOND);
+    assertThat(run.datedRecordCount()).isZero();
+
+    run.settings.keepRepliesSeconds = 0;
+    run.restartAll();
+    assertThat(run.ask(first).status()).isEqualTo(Reply.Status.EXPIRED);
+  }
+
+  @Test
+  void aClockThatJumpsAheadOnlyDoublesTheSpeedOfTheHorizon() {
+    Run run = new Run(1);
+    Submission lookup = new Submission.Lookup("any");
+    run.ask(lookup);
+    long horizonMillis = run.truth.horizonMillis();
+    long start = run.timeline.now();
+    run.cluster.machines.forEach(machine -> machine.wallSkewMillis = 3_600_000);
+    run.timeline.runFor(SECOND);
+    run.restartAll();
+    run.timeline.runFor(SECOND);
+    run.ask(lookup);
+
+    long elapsedMillis = (run.timeline.now() - start) / MILLI;
+    assertThat(run.truth.horizonMillis() - horizonMillis)
+        .isBetween(2_000L, 2 * elapsedMillis + 200);
+  }
+
+  @Test
+  void onlyANewIdIsRefusedForHavingNoDate() {
+    Run run = new Run(1);
+    Submission.Call undated = run.undated;
+    Submission.Call another = new Submission.Call("another", undated.call());
+    long position = run.ask(undated).position();
+    run.settings.datedIdsOnly = true;
+    run.restartAll();
+
+    assertThat(run.ask(undated).position()).isEqualTo(position);
+    assertThat(run.ask(another).status()).isEqualTo(Reply.Status.UNDATED);
+    assertThat(run.ask(new Submission.Lookup("another")).status()).isEqualTo(Reply.Status.UNKNOWN);
+    assertThat(run.ask(run.calls.getLast()).status()).isEqualTo(Reply.Status.COMMITTED);
+  }
+
+  /** Three workers, and calls whose IDs are dated evenly over some seconds. */
+  private static final class Run {
+    final Timeline timeline;
+    final Settings settings = new Settings();
+    final List<Submission.Call> calls = new ArrayList<>();
+    final Submission.Call undated;
+    final Cluster cluster;
+    final Truth truth;
+    final Set<String> expiredUnrun = new HashSet<>();
+    int expiredAfterRunningCount;
+
+    private final Map<String, Long> expiredAt = new HashMap<>();
+
+    Run(int seed) {
+      timeline = new Timeline(seed, null);
+      List<Submission.Call> all = new Relays(seed, 0).calls();
+      undated = all.getLast();
+      for (int i = 0; i < all.size() - 1; i++) {
+        long millis = EPOCH_MILLIS + (CALLS_FROM + CALLS_FOR * i / all.size()) / MILLI;
+        String id = DatedIds.of(millis, new UUID(i, Long.MIN_VALUE));
+        calls.add(new Submission.Call(id, all.get(i).call()));
+      }
+      Workload workload =
+          new Relays(seed, 0) {
+            @Override
+            public List<Submission.Call> calls() {
+              List<Submission.Call> renamed = new ArrayList<>(calls);
+              renamed.add(undated);
+              return renamed;
+            }
+          };
+      settings.expectedWorkers = 3;
+      settings.keepRepliesSeconds = (int) (KEPT_MILLIS / 1_000);
+      settings.snapshotMillis = 100;
+      settings.minBytesBetweenBases = 4_096;
+      cluster = new Cluster(timeline, settings, new Releases(workload.releases()));
+      truth = new Truth(timeline, cluster.log, workload);
+      for (int i = 0; i < settings.expectedWorkers; i++) {
+        cluster.addMachine().start();
+      }
+      assertThat(timeline.runUntil(cluster::isWhole, CALLS_FROM)).isTrue();
+    }
+
+    void strike() {
+      Machine victim = cluster.anyMachine();
+      if (timeline.chance(0.3)) {
+        victim.wallSkewMillis = timeline.random.nextLong(-3_000, 3_000);
+      } else if (victim.process().isPresent()) {
+        victim.stop();
+        victim.disk.goBack(timeline.random.nextInt(1 + victim.disk.stepCount()));
+        timeline.after(timeline.span(10, SECOND), victim::start);
+      }
+    }
+
+    void restartAll() {
+      cluster.machines.forEach(Machine::stop);
+      cluster.machines.forEach(Machine::start);
+      assertThat(timeline.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
+    }
+
+    void send(Submission submission, String id) {
+      long sentAt = timeline.now();
+      submit(submission, reply -> check(id, sentAt, reply));
+    }
+
+    Reply ask(Submission submission) {
+      List<Reply> replies = new ArrayList<>();
+      submit(submission, replies::add);
+      assertThat(timeline.runUntil(() -> !replies.isEmpty(), 5 * SECOND)).isTrue();
+      return replies.getFirst();
+    }
+
+    long datedRecordCount() {
+      List<Long> dates = new ArrayList<>();
+      for (Machine machine : cluster.machines) {
+        machine.disk.scan(0, Partitions.COUNT, change -> dates.add(change.dateMillis()));
+      }
+      return dates.stream().filter(millis -> millis != DatedIds.UNDATED).count();
+    }
+
+    private void submit(Submission submission, Consumer<Reply> answered) {
+      Consumer<Reply[]> unlessInDoubt =
+          replies -> {
+            if (replies[0] != null) {
+              answered.accept(replies[0]);
+            }
+          };
+      cluster
+          .anyMachine()
+          .process()
+          .ifPresent(
+              process ->
+                  process.post(
+                      worker -> worker.submit(0, List.of(submission), unlessInDoubt::accept)));
+    }
+
+    private void check(String id, long sentAt, Reply reply) {
+      if (reply.status() == Reply.Status.EXPIRED) {
+        assertThat(reply.timeMillis()).isGreaterThan(DatedIds.millisOf(id));
+        assertThat(reply.timeMillis())
+            .as("a logged horizon")
+            .isLessThanOrEqualTo(truth.horizonMillis());
+        expiredAt.putIfAbsent(id, timeline.now());
+        if (truth.verdictOn(id).isEmpty()) {
+          expiredUnrun.add(id);
+        } else {
+          expiredAfterRunningCount++;
+        }
+        return;
+      }
+      assertThat(sentAt)
+          .as("%s came back", id)
+          .isLessThan(expiredAt.getOrDefault(id, Long.MAX_VALUE));
+      if (reply.status() == Reply.Status.UNKNOWN) {
+        truth
+            .verdictOn(id)
+            .ifPresent(it -> assertThat(it.facts().position()).isGreaterThan(reply.position()));
+        return;
+      }
+      Truth.Verdict verdict = truth.verdictOn(id).orElseThrow();
+      assertThat(reply.position()).isEqualTo(verdict.facts().position());
+      assertThat(verdict.isRight().test(reply)).isTrue();
+    }
+  }
+}
