@@ -119,6 +119,11 @@ public final class BenchCommand implements Callable<Integer> {
   int inFlight = 400_000;
 
   @Option(
+      names = "--dated-ids",
+      description = "Give transfers UUIDv7s for their IDs, which a cluster can let expire.")
+  boolean datesIds;
+
+  @Option(
       names = "--bulk",
       paramLabel = "N",
       description = "Entities in each loading or audit request (default: ${DEFAULT-VALUE}).")
@@ -170,6 +175,9 @@ public final class BenchCommand implements Callable<Integer> {
     require(
         bulk > 0 && inFlight > 0 && threads > 0,
         "--bulk, --in-flight and --threads must be above 0.");
+    require(
+        !datesIds || profile.name().startsWith("TRANSFERS"),
+        "--dated-ids is only for the profiles of transfers, whose audits do not use IDs.");
     require(share.count() == 1 || seed != null, "Drivers that --share a run need a common --seed.");
     require(
         fault == null
@@ -187,7 +195,7 @@ public final class BenchCommand implements Callable<Integer> {
         batchSize,
         fault,
         share.count(),
-        new Settings.Driver(threads, inFlight, bulk, loadWindow));
+        new Settings.Driver(threads, inFlight, bulk, loadWindow, datesIds));
   }
 
   private Report merged() throws IOException {

@@ -91,6 +91,6 @@ public final class DemoCommand implements Callable<Integer> {
         Pace.LARGEST_BATCH,
         cluster ? "kill:hot@" + chosenSeconds / 2 : null,
         1,
-        new Settings.Driver(1, 100_000, Plan.USUAL_BULK, 1_000));
+        new Settings.Driver(1, 100_000, Plan.USUAL_BULK, 1_000, false));
   }
 }

@@ -7,6 +7,7 @@ import baton.benchmarks.drive.Pace;
 import baton.benchmarks.drive.Source;
 import baton.benchmarks.drive.Wire;
 import baton.benchmarks.report.Tally;
+import baton.engine.state.DatedIds;
 import baton.workloads.Call;
 import baton.workloads.Ledger;
 import baton.workloads.Share;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +45,7 @@ final class Traffic {
   private final Share share;
   private final Stage stage;
   private final Ledger ledger;
+  private final boolean datesIds;
   private final long zeroNanos;
   private final long endNanos;
   private final AtomicLong nextIndex;
@@ -55,6 +58,7 @@ final class Traffic {
     this.ledger = ledger;
     workload = schedule.workload();
     share = schedule.share();
+    datesIds = schedule.settings().driver().datesIds();
     zeroNanos = System.nanoTime() + stage.leadInSeconds() * SECOND_NANOS;
     endNanos = zeroNanos + stage.seconds() * SECOND_NANOS;
     nextIndex = new AtomicLong(stage.first() + share.index());
@@ -150,7 +154,11 @@ final class Traffic {
       if (index >= stage.end()) {
         throw new IllegalStateException("chance brought more arrivals than the stage has requests");
       }
-      Arrival arrival = new Arrival(index, workload.request(index), dueNanos - zeroNanos, tally);
+      Call call = workload.request(index);
+      if (datesIds) {
+        call = call.withId(DatedIds.of(System.currentTimeMillis(), UUID.randomUUID()));
+      }
+      Arrival arrival = new Arrival(index, call, dueNanos - zeroNanos, tally);
       advance();
       return arrival;
     }

@@ -17,7 +17,7 @@ public record Settings(
     String fault,
     int shares,
     Driver driver) {
-  public record Driver(int threads, int inFlight, int bulk, int loadWindow) {}
+  public record Driver(int threads, int inFlight, int bulk, int loadWindow, boolean datesIds) {}
 
   /** Several faults are used in turn. */
   public Optional<String> faultOfRun(int number) {
