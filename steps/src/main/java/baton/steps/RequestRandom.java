@@ -1,5 +1,6 @@
 package baton.steps;
 
+import baton.steps.bytes.SipHash;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,24 +15,20 @@ public final class RequestRandom implements RandomGenerator {
   private final Facts facts;
   private final long streamName;
   private long draws;
-  private long v0;
-  private long v1;
-  private long v2;
-  private long v3;
 
   public RequestRandom(Facts facts, String requestId, long draws) {
     this.facts = facts;
     this.draws = draws;
-    begin();
+    SipHash hash = new SipHash(facts.seedLow(), facts.seedHigh());
     long word = 0;
     for (int i = 0; i < requestId.length(); i++) {
       word = word << Character.SIZE | requestId.charAt(i);
       if ((i + 1) % CHARACTERS_IN_A_WORD == 0) {
-        absorb(word);
+        hash.absorb(word);
       }
     }
-    absorb(word);
-    streamName = finish(-1L - requestId.length());
+    hash.absorb(word);
+    streamName = hash.finish(-1L - requestId.length());
   }
 
   /** A keyed hash of the request ID. It says nothing about the numbers that are drawn. */
@@ -41,44 +38,9 @@ public final class RequestRandom implements RandomGenerator {
 
   @Override
   public long nextLong() {
-    begin();
-    absorb(streamName);
-    absorb(draws++);
-    return finish(16L << 56);
-  }
-
-  private void begin() {
-    v0 = facts.seedLow() ^ 0x736f6d6570736575L;
-    v1 = facts.seedHigh() ^ 0x646f72616e646f6dL;
-    v2 = facts.seedLow() ^ 0x6c7967656e657261L;
-    v3 = facts.seedHigh() ^ 0x7465646279746573L;
-  }
-
-  private long finish(long lastWord) {
-    absorb(lastWord);
-    v2 ^= 0xFF;
-    mix(4);
-    return v0 ^ v1 ^ v2 ^ v3;
-  }
-
-  private void absorb(long word) {
-    v3 ^= word;
-    mix(2);
-    v0 ^= word;
-  }
-
-  private void mix(int rounds) {
-    for (int round = 0; round < rounds; round++) {
-      v0 += v1;
-      v1 = Long.rotateLeft(v1, 13) ^ v0;
-      v0 = Long.rotateLeft(v0, 32);
-      v2 += v3;
-      v3 = Long.rotateLeft(v3, 16) ^ v2;
-      v0 += v3;
-      v3 = Long.rotateLeft(v3, 21) ^ v0;
-      v2 += v1;
-      v1 = Long.rotateLeft(v1, 17) ^ v2;
-      v2 = Long.rotateLeft(v2, 32);
-    }
+    SipHash hash = new SipHash(facts.seedLow(), facts.seedHigh());
+    hash.absorb(streamName);
+    hash.absorb(draws++);
+    return hash.finish(16L << 56);
   }
 }

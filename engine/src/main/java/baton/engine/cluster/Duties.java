@@ -162,6 +162,7 @@ final class Duties {
               roster.placement(),
               channel.self(),
               environment.disk,
+              firstSnapshot.clusterId(),
               schedulerEffects);
       environment.effects.programChanged(code.program(), roster.code());
       reports.add(

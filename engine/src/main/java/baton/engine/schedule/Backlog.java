@@ -87,12 +87,13 @@ final class Backlog {
       guaranteed = null;
     }
     int rehearsedCount = 0;
+    long mostBytes = Math.min(tuning.rehearsedPieceBytes, tuning.budgetBytes / 8);
     for (long bytes = 0;
-        !rehearsed.isEmpty() && rehearsedCount <= mostCount / 2 && bytes <= tuning.budgetBytes / 8;
+        !rehearsed.isEmpty() && rehearsedCount <= mostCount / 2 && bytes <= mostBytes;
         rehearsedCount++) {
       attempts.add(rehearsed.remove());
       long size = attempts.getLast().rehearsed().sizeBytes();
-      bytes += size;
+      bytes += size + attempts.getLast().call().call().length;
       rehearsedBytes -= size;
     }
     plainLane.setPaused(rehearsedBytes > tuning.budgetBytes);
@@ -171,7 +172,10 @@ final class Backlog {
   }
 
   void reservationsReleased() {
-    blocked.forEach(attempt -> queueOf(attempt).add(attempt));
+    for (Attempt attempt : blocked) {
+      rehearsedBytes -= bytesOf(attempt);
+      queueOf(attempt).add(attempt);
+    }
     blocked.clear();
   }
 
@@ -184,6 +188,7 @@ final class Backlog {
         || (strike == Strike.MISS && next.history().misses() == tuning.missesBeforeRehearsal)) {
       rehearse(next, batch);
     } else if (strike == Strike.BLOCKED) {
+      rehearsedBytes += bytesOf(next);
       blocked.add(next);
     } else {
       queueOf(next).add(next);
@@ -199,6 +204,7 @@ final class Backlog {
           if (results.isEmpty()) {
             refuse(attempt);
           } else {
+            counters.increment(Counter.REHEARSALS_ENDED);
             Attempt ready = attempt.with(results.getFirst());
             queueOf(ready).add(ready);
             plainLane.setPaused(rehearsedBytes > tuning.budgetBytes);
@@ -209,6 +215,10 @@ final class Backlog {
   private void refuse(Attempt attempt) {
     counters.increment(Counter.OVERSIZED_REQUESTS);
     oversized.add(attempt.request());
+  }
+
+  private static long bytesOf(Attempt attempt) {
+    return attempt.rehearsed() == null ? 0 : attempt.rehearsed().sizeBytes();
   }
 
   /** The caller must add the attempt to it. */

@@ -107,7 +107,7 @@ final class BatchRun {
     lapNanos = surroundings.nanos();
     piece.header().writeTo(exchange.toSummariser(), mail.self());
     budget.startClock(hopNanos());
-    piece.start(mail, reconnaissance);
+    piece.start(mail, reconnaissance, space.fingerprintKey());
     endHop(Counter.START_NANOS);
   }
 

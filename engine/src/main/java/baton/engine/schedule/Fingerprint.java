@@ -4,7 +4,8 @@ import baton.steps.bytes.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * A 64-bit hash that guards against accidents, not attackers. It is stored, so it never changes.
+ * The hash behind the digests that replay compares. It guards against accidents, not attackers. It
+ * is logged, so it never changes.
  */
 final class Fingerprint {
   private Fingerprint() {}

@@ -78,10 +78,15 @@ final class Ledger {
   }
 
   /** Returns the worker that it went to. */
-  static int sendQuestion(Mail mail, int tag, Submission submission) {
+  static int sendQuestion(Mail mail, int tag, Submission submission, long fingerprintKey) {
     return switch (submission) {
       case Submission.Call(String id, byte[] call) ->
-          send(mail, tag, Kind.CALL, id, out -> out.writeLong(RequestRecord.fingerprintOf(call)));
+          send(
+              mail,
+              tag,
+              Kind.CALL,
+              id,
+              out -> out.writeLong(RequestRecord.fingerprintOf(call, fingerprintKey)));
       case Submission.Lookup(String id) -> send(mail, tag, Kind.LOOKUP, id, _ -> {});
       case Submission.Inspect(String typeName, String key) ->
           send(mail, tag, Kind.INSPECTION, key, out -> out.writeString(typeName));

@@ -52,11 +52,11 @@ final class Piece {
   /**
    * Sends each request's ID to its ledger and its known keys to their owners, and sets it going.
    */
-  void start(Mail mail, Reconnaissance reconnaissance) {
+  void start(Mail mail, Reconnaissance reconnaissance, long fingerprintKey) {
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
       int tag = Order.tagOf(mail.self(), index, mail.workerCount());
-      int ledger = Ledger.sendQuestion(mail, tag, attempt.request().submission());
+      int ledger = Ledger.sendQuestion(mail, tag, attempt.request().submission(), fingerprintKey);
       if (attempt.rehearsed() != null) {
         for (RehearsalResult.Access access : attempt.rehearsed().accesses()) {
           Lender.sendClaim(mail, tag, access.type().number(), access.key(), access.after() != null);

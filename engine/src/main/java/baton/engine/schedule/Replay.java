@@ -223,7 +223,9 @@ final class Replay implements StepExecutor.Scope {
     Reply reply =
         new Reply(status, logged.position(), batch.timeMillis(), Outcomes.bodyOf(outcome));
     byte[] record =
-        new RequestRecord(RequestRecord.fingerprintOf(logged.call().call()), reply).encode(scratch);
+        new RequestRecord(
+                RequestRecord.fingerprintOf(logged.call().call(), space.fingerprintKey()), reply)
+            .encode(scratch);
     to(space.mail().ownerOf(requestId), Kind.RECORD).writeString(requestId).writeBytes(record);
     return Outcomes.digestOf(logged.position(), outcome);
   }

@@ -3,14 +3,19 @@ package baton.engine.schedule;
 import baton.engine.batch.Reply;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.SipHash;
 import baton.steps.calls.CallBytes;
 
 /** What is kept for good about a request ID: which call first used it, and what that got. */
 record RequestRecord(long fingerprint, Reply reply) {
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
-  static long fingerprintOf(byte[] call) {
-    return Fingerprint.of(0, CallBytes.identity(call));
+  /**
+   * The key is secret, or a client could take another's ID first with a call that passes for the
+   * other's own, who would then get that call's reply and no conflict.
+   */
+  static long fingerprintOf(byte[] call, long secretKey) {
+    return SipHash.of(secretKey, ~secretKey, CallBytes.identity(call));
   }
 
   byte[] encode(ByteWriter scratch) {

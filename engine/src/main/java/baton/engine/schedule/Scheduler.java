@@ -90,8 +90,15 @@ public final class Scheduler {
   private long countedCalls;
   private boolean isAdvancing;
 
+  /** {@code fingerprintKey} is a secret that stays the same for as long as the store's records. */
   public Scheduler(
-      Tuning tuning, Program program, Placement placement, int self, Store store, Effects effects) {
+      Tuning tuning,
+      Program program,
+      Placement placement,
+      int self,
+      Store store,
+      long fingerprintKey,
+      Effects effects) {
     this.tuning = tuning;
     this.program = program;
     this.effects = effects;
@@ -115,6 +122,7 @@ public final class Scheduler {
             runAhead,
             new ByteWriter(),
             counters,
+            fingerprintKey,
             trace != null);
     fetches =
         new Fetches(

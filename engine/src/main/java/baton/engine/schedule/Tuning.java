@@ -53,6 +53,13 @@ public final class Tuning {
   @Range(min = 1)
   public long mostRepeatedTurns = 50_000_000;
 
+  /**
+   * A piece takes no further rehearsed results after this many bytes of them. No clock bounds the
+   * time to check and log those.
+   */
+  @Range(min = 0)
+  public long rehearsedPieceBytes = 2 << 20;
+
   /** After this many misses a request is rehearsed, to find the rest of its keys. */
   @Range(min = 1, max = 1_000)
   public int missesBeforeRehearsal = 2;

@@ -19,4 +19,5 @@ record Workspace(
     RunAhead runAhead,
     ByteWriter logBuffer,
     SchedulerCounters counters,
+    long fingerprintKey,
     boolean isTracing) {}

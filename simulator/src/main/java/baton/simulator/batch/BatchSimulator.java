@@ -51,6 +51,8 @@ public final class BatchSimulator {
     public long nanosPerLook;
 
     public int mostPieceSize = 1 << 22;
+
+    public long fingerprintKey;
   }
 
   /** Enough for the longest transaction that the default limits allow, many times over. */

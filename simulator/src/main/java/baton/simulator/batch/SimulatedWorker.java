@@ -54,7 +54,14 @@ final class SimulatedWorker implements Scheduler.Effects {
     this.later = later;
     this.network = network;
     scheduler =
-        new Scheduler(tuning, program, placement, number, key -> stored.get(own(key)), this);
+        new Scheduler(
+            tuning,
+            program,
+            placement,
+            number,
+            key -> stored.get(own(key)),
+            options.fingerprintKey,
+            this);
   }
 
   Scheduler scheduler() {

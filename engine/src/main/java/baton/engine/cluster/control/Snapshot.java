@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * The state of every partition at one position: a base, and the deltas numbered after it.
  *
+ * @param clusterId random, and never shown to clients, since it keys the fingerprints of calls
  * @param generation the one that cut its delta
  * @param horizonMillis no request after this position will read the record of an ID that is dated
  *     before it, so stores and bases may drop those

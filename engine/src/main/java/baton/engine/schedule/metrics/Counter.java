@@ -36,6 +36,8 @@ public enum Counter {
   ASSUMED_ABSENCES,
   /** Rehearsals that were begun. */
   REHEARSALS,
+  /** Those that gave a result. */
+  REHEARSALS_ENDED,
   /** Rehearsed results that were still right at the request's position. */
   REHEARSED_RESULTS_USED,
   /** Requests that were rehearsed with their objects reserved. */

@@ -92,7 +92,10 @@ public final class Rehearser {
     proceed();
   }
 
-  /** While paused it starts nothing new, so that results do not pile up ahead of the batches. */
+  /**
+   * While paused it advances no rehearsal, so that results do not pile up ahead of the batches.
+   * Even one that holds little so far may end with a large result.
+   */
   public void setPaused(boolean paused) {
     isPaused = paused;
     proceed();
@@ -130,7 +133,7 @@ public final class Rehearser {
     while (!isPaused && active.size() < MOST_AT_ONCE && !waiting.isEmpty()) {
       activate(waiting.remove());
     }
-    if (!isThreadBusy && !(ready.isEmpty() && abandoned.isEmpty())) {
+    if (!isPaused && !isThreadBusy && !(ready.isEmpty() && abandoned.isEmpty())) {
       startJob();
     }
   }

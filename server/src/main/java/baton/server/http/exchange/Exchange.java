@@ -185,12 +185,12 @@ public final class Exchange {
     if (isReleased) {
       throw Refusal.unavailable("the request has ended"); // This stops a parser's work on it.
     }
-    heldBytes += bytes;
-    if (!budget.take(bytes, heldBytes)) {
-      throw budget.couldEverHold(heldBytes)
+    if (!budget.take(bytes, heldBytes + bytes)) {
+      throw budget.couldEverHold(heldBytes + bytes)
           ? Refusal.unavailable("this worker is overloaded")
           : new Refusal(Refusal.Kind.TOO_LARGE, "this worker's heap needs smaller requests");
     }
+    heldBytes += bytes;
   }
 
   /** Returns whether the worker took the parcel, which a timeout then completes. */

@@ -17,12 +17,14 @@ public final class MemoryBudget {
   }
 
   /**
-   * Always takes the bytes, and says whether the total is still within the limit.
+   * Takes the bytes only if they fit. Otherwise a large request that is refused would, until it had
+   * been answered, fill the part that is kept for small ones.
    *
    * @param requestBytes all that the request holds, these included
    */
   boolean take(long bytes, long requestBytes) {
-    return usedBytes.addAndGet(bytes) <= limitFor(requestBytes);
+    long mostBefore = limitFor(requestBytes) - bytes;
+    return usedBytes.getAndUpdate(used -> used <= mostBefore ? used + bytes : used) <= mostBefore;
   }
 
   boolean couldEverHold(long requestBytes) {
