@@ -10,7 +10,14 @@ import baton.engine.schedule.metrics.Counter;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
+import baton.steps.EntityType;
+import baton.steps.Host;
+import baton.steps.Program;
+import baton.steps.Runner;
 import baton.testkit.Call;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -51,6 +58,9 @@ class HostileBatchesTest {
 
     assertThat(run(Collections.nCopies(200, read))).isLessThan(2 * BUDGET_BYTES);
     assertThat(run(Collections.nCopies(200, call("read", null)))).isLessThan(2 * BUDGET_BYTES);
+
+    tuning.budgetBytes = 1L << 30;
+    assertThat(run(Collections.nCopies(300, read))).isLessThan(10_000_000);
   }
 
   @Test
@@ -97,6 +107,17 @@ class HostileBatchesTest {
   }
 
   @Test
+  void aWaitingRehearsalHoldsNothingOfItsRunAhead() {
+    List<Integer> journalSizes = new ArrayList<>();
+    tuning.budgetAllocatedBytes = VALUE_BYTES / 2;
+    start(new JournalWatch(HEAPS.program(), journalSizes), 1); // So only a rehearsal resumes.
+
+    run(List.of(call("open", Call.of("Heap", "open", "h", VALUE_BYTES))));
+
+    assertThat(journalSizes).containsExactly(0);
+  }
+
+  @Test
   void aCallsFingerprintCannotBeKnownWithoutTheClustersSecret() {
     assertThat(storedFingerprint(1)).isEqualTo(storedFingerprint(1));
     assertThat(storedFingerprint(1)).isNotEqualTo(storedFingerprint(2));
@@ -112,10 +133,14 @@ class HostileBatchesTest {
   }
 
   private void start() {
+    start(HEAPS.program(), 3);
+  }
+
+  private void start(Program program, int workerCount) {
     tuning.budgetBytes = BUDGET_BYTES;
     cluster =
         new BatchSimulator(
-            HEAPS.program(), Placement.even(3), tuning, stored, new SplittableRandom(1), options);
+            program, Placement.even(workerCount), tuning, stored, new SplittableRandom(1), options);
     cluster.serve(SerialRun.FIRST_BATCH);
   }
 
@@ -137,5 +162,28 @@ class HostileBatchesTest {
     BatchSimulator.Result result = cluster.runBatch(0);
     serial.check(result);
     return result.answers().stream().map(BatchSimulator.Answer::reply).toList();
+  }
+
+  /** Notes the size of a runner's journal whenever a transaction resumes on it. */
+  private record JournalWatch(Program program, List<Integer> sizes) implements Program {
+    @Override
+    public List<EntityType> entityTypes() {
+      return program.entityTypes();
+    }
+
+    @Override
+    public Runner newRunner(Host host) {
+      Runner runner = program.newRunner(host);
+      InvocationHandler watcher =
+          (_, method, arguments) -> {
+            if (method.getName().equals("resume")) {
+              sizes.add(runner.undo().mark());
+            }
+            return method.invoke(runner, arguments);
+          };
+      return (Runner)
+          Proxy.newProxyInstance(
+              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, watcher);
+    }
   }
 }

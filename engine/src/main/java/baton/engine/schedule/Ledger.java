@@ -47,6 +47,9 @@ final class Ledger {
    */
   private static final int SMALL_REPLY_BYTES = 1024;
 
+  /** No clock bounds the copying of replies, so this does, however much memory there is. */
+  private static final int MOST_ANSWER_BYTES = 8 << 20;
+
   private final Mail mail;
   private final Order order;
   private final Batch batch;
@@ -61,6 +64,7 @@ final class Ledger {
   private final List<StateKey> recordNames = new ArrayList<>();
   private final List<byte[]> records = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
+  private long answerBytes;
 
   Ledger(
       Mail mail,
@@ -251,7 +255,8 @@ final class Ledger {
     int origin = order.originOf(question.transaction);
     if (reply.body().length <= SMALL_REPLY_BYTES
         || order.isExemptFromBudgets(question.transaction)
-        || (budget.hasMemory() && budget.canSendTo(origin))) {
+        || (answerBytes < MOST_ANSWER_BYTES && budget.hasMemory() && budget.canSendTo(origin))) {
+      answerBytes += reply.body().length;
       budget.send(origin, reply.body().length);
       Piece.sendAnswer(mail, order, question.transaction, reply);
       answered.add(question.transaction);

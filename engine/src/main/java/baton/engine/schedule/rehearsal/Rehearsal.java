@@ -163,7 +163,7 @@ final class Rehearsal {
       if (++missCount <= EAGER_MISSES || Integer.bitCount(missCount) == 1 || hasPaid) {
         Limits full = batch.limits();
         Limits limits = full.withLoopTurns(Math.min(full.loopTurns(), 2 * turns + RUN_AHEAD_TURNS));
-        executor.runWhole(new Guess(runAhead), batch.factsAt(-1L - missCount, limits), call);
+        new Guess(runAhead).run(batch.factsAt(-1L - missCount, limits), call);
         runAhead.finish(
             (type, key, _) -> {
               if (type.number() != waiting.type().number() || !key.equals(waiting.key())) {
@@ -224,15 +224,22 @@ final class Rehearsal {
     private final RunAhead runAhead;
     private final SlotTable scratch = new SlotTable();
 
+    /** Its own, since the real run's journal would keep all that the guess has made in memory. */
+    private final StepExecutor guesser = new StepExecutor(program, 0);
+
     Guess(RunAhead runAhead) {
       this.runAhead = runAhead;
+    }
+
+    void run(Facts facts, Submission.Call call) {
+      guesser.runWhole(this, facts, call);
     }
 
     @Override
     public Slot enter(EntityType type, String key, boolean creates) {
       Slot copy = copies.find(type, key);
       return copy == null
-          ? runAhead.standIn(type, key, creates, executor)
+          ? runAhead.standIn(type, key, creates, guesser)
           : scratch.findOrAdd(type, key, (_, _) -> Slot.of(type, key, copy.storedOrNull()));
     }
 
