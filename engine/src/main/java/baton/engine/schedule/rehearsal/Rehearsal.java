@@ -95,6 +95,9 @@ final class Rehearsal {
       }
       run = null;
     }
+    // Its decoded objects and buffers may be many times the size of its results.
+    copies.clear();
+    executor = null;
     return List.of();
   }
 
