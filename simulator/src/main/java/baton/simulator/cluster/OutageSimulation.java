@@ -51,6 +51,7 @@ public final class OutageSimulation {
     cluster = new Cluster(timeline, settings, new Releases(workload.releases()));
     cluster.zoneCount = ZONE_COUNT;
     cluster.network.mostDelayMicros = MILLI / 2;
+    cluster.log.lateLandingChance = 0; // These cuts last, so nothing gets through them late.
     truth = new Truth(timeline, cluster.log, workload);
     clients = new Clients(cluster, truth, workload.calls());
     for (int i = 0; i < workerCount; i++) {

@@ -4,6 +4,7 @@ import static baton.simulator.cluster.Timeline.MILLI;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Share;
@@ -33,6 +34,48 @@ class EvictionTest extends ClusterFixture {
 
     assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
     assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
+  @Test
+  void workersThatFallSilentWithTheLeaderGoWithItEvenIfNobodyWasTalkingToThem() {
+    form(7);
+    List.of(0, 4, 6)
+        .forEach(worker -> machineOf(worker).process().orElseThrow().freeze(LONG_FAULT));
+
+    timeline.runFor(10 * SECOND);
+    assertThat(memberNames()).hasSize(4);
+    assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
+  }
+
+  @Test
+  void aClaimOutlastsALogThatFailsTogetherWithTheLeader() {
+    form(5);
+    machineOf(0).stop();
+    cluster.log.lateLandingChance = 0;
+    cluster.log.takeDown(Streams.CONTROL, 3 * SECOND);
+
+    serveFor(20 * SECOND);
+    assertThat(memberNames()).hasSize(4);
+    assertThat(notices).doesNotContain(Notice.KNOCKED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "3,4"})
+  void aMinorityThatTakesOverKeepsItsClientsRequests(int first, int second) {
+    form(5);
+    List<Integer> minority = List.of(first, second);
+    List<Integer> majority =
+        IntStream.range(0, 5).boxed().filter(each -> !minority.contains(each)).toList();
+    SimulatedProcess entrance = machineOf(first).process().orElseThrow();
+    cluster.log.lateLandingChance = 0;
+    majority.forEach(worker -> machineOf(worker).cutFromLogUntil = timeline.now() + LONG_FAULT);
+    cut(minority, majority);
+    List<Reply> replies = new ArrayList<>();
+    List<Submission> call = List.of(workload.calls().getFirst());
+    entrance.post(worker -> worker.submit(0, call, got -> replies.add(got[0])));
+
+    timeline.runFor(10 * SECOND);
+    assertThat(replies).hasSize(1).doesNotContainNull();
   }
 
   @Test

@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 /**
  * What a member does when its generation is in trouble. It tells the leader, who claims the next
  * one. If the trouble is the leader, it claims itself. Either way only a worker that can still
- * reach half of its neighbours claims, so that one which is cut off does not take the cluster
- * along.
+ * reach half of its neighbours claims at once, so that one which is cut off does not take the
+ * cluster along. One that reaches a quarter claims if the others show no sign of life in the log.
  */
 public final class Succession implements Links.Trouble {
   private static final long STAGGER_MILLIS = 60;
@@ -60,8 +60,10 @@ public final class Succession implements Links.Trouble {
 
   private Roster plan;
   private boolean hasHeardSilence;
+  private boolean wasLeaderLate;
   private long knockedAt = NEVER;
   private boolean isKnocking;
+  private long unopposedSince = NEVER;
   private boolean claimed;
   private boolean claiming;
 
@@ -158,6 +160,10 @@ public final class Succession implements Links.Trouble {
   }
 
   public void tick() {
+    pingAllIfLeaderIsLate();
+    if (claiming && environment.now() - troubledSince >= environment.settings.logPatienceMillis) {
+      outcomes.gaveUp("it cannot reach the log");
+    }
     if (!isTroubled() || claiming) {
       return;
     }
@@ -174,26 +180,48 @@ public final class Succession implements Links.Trouble {
 
   /** Call it on each pong too, so that a claim waits for no tick. */
   public void claimIfSupported() {
-    if (canvassedAt == NEVER || claimed) {
+    if (canvassedAt == NEVER || claiming) {
       return;
     }
-    long supporters =
-        1
-            + neighbours.stream()
-                .filter(worker -> links.hasAnsweredSince(worker, canvassedAt))
-                .count();
-    long margin = 2 * supporters - (neighbours.size() + 1);
-    long delayMillis =
-        STAGGER_MILLIS * Math.clamp(self - 1, 0, LAST_RANK) + (margin == 0 ? TIE_MILLIS : 0);
+    long margin = 2 * supporterCount() - (neighbours.size() + 1);
+    long delayMillis = STAGGER_MILLIS * rank() + (margin == 0 ? TIE_MILLIS : 0);
     if (hasHeardSilence && hasHubs()) {
       // Each other worker that fell silent with that one has few witnesses, who ping in their turn.
       delayMillis += timeouts.heartbeatMillis() + Settings.TICK_MILLIS;
     }
-    if (margin >= 0 && environment.now() - canvassedAt >= delayMillis) {
+    if (margin >= 0 && !claimed && environment.now() - canvassedAt >= delayMillis) {
       claim();
     } else if (margin < 0 && isKnockDue()) {
       knock();
     }
+  }
+
+  /** Should this worker have to claim, it will know by then who fell silent with the leader. */
+  private void pingAllIfLeaderIsLate() {
+    boolean isLate =
+        self != Tree.LEADER && 4 * links.silentMillis(Tree.LEADER) >= timeouts.silenceMillis();
+    if (isLate && !wasLeaderLate) {
+      neighbours.forEach(links::pingOnce);
+    }
+    wasLeaderLate = isLate;
+  }
+
+  /** This worker, and the neighbours that answer it. */
+  private long supporterCount() {
+    return 1 + neighbours.stream().filter(this::answers).count();
+  }
+
+  private boolean answers(int neighbour) {
+    return links.hasAnsweredSince(neighbour, canvassedAt);
+  }
+
+  /** How many workers may claim before this one. Those that it cannot reach are not waited for. */
+  private long rank() {
+    long unreached =
+        neighbours.stream()
+            .filter(worker -> worker > Tree.LEADER && worker < self && !answers(worker))
+            .count();
+    return Math.clamp(self - 1 - unreached, 0, LAST_RANK);
   }
 
   private boolean hasHubs() {
@@ -208,7 +236,7 @@ public final class Succession implements Links.Trouble {
     return !isKnocking
         && (knockedAt == NEVER
             ? environment.now() - canvassedAt >= TIE_MILLIS
-            : environment.now() - knockedAt >= timeouts.silenceMillis() / 2);
+            : environment.now() - knockedAt >= timeouts.silenceMillis() / 4);
   }
 
   /** The other side may be cut off from the log, so the wait for a sign of its life starts now. */
@@ -228,8 +256,30 @@ public final class Succession implements Links.Trouble {
           if (history.hasUnansweredKnock()) {
             standing.knocked(history);
           }
+          claimIfUnopposed(history);
         },
-        () -> isKnocking = false);
+        () -> {
+          isKnocking = false;
+          unopposedSince = NEVER;
+        });
+  }
+
+  /**
+   * The other side has noticed the cut as soon as this one, so if the log works and still has no
+   * claim or answer from it, it cannot reach the log. A very small side leaves the question to the
+   * outsiders' longer wait, since it would be a poor replacement for a majority that is only late.
+   */
+  private void claimIfUnopposed(History history) {
+    boolean isUnopposed =
+        history.generation() == roster.generation()
+            && (self == Tree.LEADER || history.hasUnansweredKnock()); // A leader answers its own.
+    unopposedSince = isUnopposed ? Math.min(unopposedSince, environment.now()) : NEVER;
+    if (!claimed
+        && environment.now() - unopposedSince >= timeouts.silenceMillis() * 3 / 4
+        && 4 * supporterCount() >= neighbours.size() + 1) {
+      environment.count("claims_by_a_minority", 1);
+      claim();
+    }
   }
 
   private void alarm() {
@@ -255,11 +305,10 @@ public final class Succession implements Links.Trouble {
     claimed = true;
     claiming = true;
     ControlRecord claim = new ControlRecord.Claim(roster.generation(), environment.self);
-    Runnable failed = () -> outcomes.gaveUp("it cannot reach the log");
-    jobs.attempt(
-        () -> claim.appendTo(environment.log),
-        _ -> jobs.attempt(() -> History.read(environment.log), this::judge, failed),
-        failed);
+    // A log node often fails together with a worker, and Kafka takes longer to replace it.
+    jobs.insist(
+        _ -> claim.appendTo(environment.log),
+        _ -> jobs.insist(_ -> History.read(environment.log), this::judge));
   }
 
   private void judge(History history) {
@@ -268,6 +317,8 @@ public final class Succession implements Links.Trouble {
       environment.notice(Notice.CLAIM_LOST, "generation " + history.generation() + " came first");
     } else if (plan != null && accused.isEmpty()) {
       outcomes.won(new Victory.Planned(history, plan));
+    } else if (unopposedSince != NEVER && neighbours.size() + 1 < roster.size()) {
+      outcomes.won(new Victory.Cold(history, true)); // It has not asked everyone on its side yet.
     } else {
       outcomes.won(new Victory.Failover(history, survivors()));
     }

@@ -71,6 +71,11 @@ public final class Links {
     ping(link(worker));
   }
 
+  /** Pings that worker until it answers. */
+  public void pingOnce(int worker) {
+    ping(link(worker));
+  }
+
   /** A child's pings follow its roster, so it must know the generation when they arrive. */
   public void watchChild(int worker) {
     link(worker).isChild = true;
