@@ -3,12 +3,17 @@ package baton.cli;
 import baton.cli.cluster.ClusterCommand;
 import baton.cli.compile.CompileCommand;
 import baton.cli.compile.ExplainCommand;
+import baton.cli.data.BackupCommand;
+import baton.cli.data.ExportCommand;
+import baton.cli.data.RestoreCommand;
 import baton.cli.log.LogCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.CallCommand;
 import baton.cli.remote.DeployCommand;
+import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
+import baton.cli.remote.ListCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
 import baton.compiler.diagnostics.CompileFailed;
@@ -46,6 +51,11 @@ import picocli.CommandLine.ScopeType;
       LogCommand.class,
       CallCommand.class,
       InspectCommand.class,
+      ListCommand.class,
+      FeedCommand.class,
+      ExportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       DeployCommand.class,
       LeaveCommand.class,
       HelpCommand.class,

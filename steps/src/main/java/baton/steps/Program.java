@@ -27,6 +27,11 @@ public interface Program {
     return "{}";
   }
 
+  /** Like {@link #stateJson}, but for programs to read, so long collections are not cut short. */
+  default String wholeStateJson(EntityType type, String key, byte[] state) {
+    return stateJson(type, key, state);
+  }
+
   /**
    * The classes and constants that this program's runners have encoded into stored forms so far, by
    * numbers that later versions keep. Any thread may call it.

@@ -39,7 +39,10 @@ final class UpCommand implements Callable<Integer> {
       description = "After --, flags for every `baton worker`.")
   List<String> workerFlags = new ArrayList<>();
 
-  @Option(names = "--workers", paramLabel = "N", description = "Workers on this host.")
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Workers on this host. Give 0 for a log to restore into.")
   int workerCount = 3;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "All nodes' data.")
@@ -113,6 +116,10 @@ final class UpCommand implements Callable<Integer> {
       CompiledApplication compiled = CompiledApplication.in(folder.path(), application);
       nodes = bringAbout(wanted, compiled, processes);
     }
+    if (workerCount == 0) {
+      System.out.println("The log nodes are starting at " + Flags.joined(logAddresses()));
+      return 0;
+    }
     if (!processes.awaitServing(nodes, Duration.ofSeconds(timeoutSeconds))) {
       throw new Mistake(
           "The nodes run, but do not all serve after %d s; see %s."
@@ -128,8 +135,9 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void checkFlags() {
-    if (workerCount < 1 || workerCount > MOST_WORKERS) {
-      throw new Mistake("--workers must be from 1 to " + MOST_WORKERS + ".");
+    if (workerCount < (remoteLog == null ? 0 : 1) || workerCount > MOST_WORKERS) {
+      throw new Mistake(
+          "--workers must be from 1 to " + MOST_WORKERS + ", or 0 for log nodes alone.");
     }
     if (new Ports(port).last(workerCount) > Address.LAST_PORT) {
       throw new Mistake("--port " + port + " leaves too few ports below 65536.");
@@ -207,6 +215,9 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private Stream<Node> workers(ClusterFolder folder) {
+    if (workerCount == 0) {
+      return Stream.empty();
+    }
     Machine machine = Machine.thisOne();
     int megabytes = megabytesEach == null ? machine.megabytesForEachOf(workerCount) : megabytesEach;
     List<String> usual = machine.workerOptions(workerCount, megabytes);

@@ -7,11 +7,13 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +24,7 @@ import javax.net.ssl.SSLException;
  */
 final class AdminClient {
   private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final ClientSettings settings;
@@ -54,7 +57,9 @@ final class AdminClient {
         HttpRequest.Builder request = settings.request(worker, path).timeout(timeout);
         request.method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         try {
-          return accept(http.send(request.build(), HttpResponse.BodyHandlers.ofString()), worker);
+          HttpResponse<String> response =
+              http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+          return accept(response.statusCode(), response.body(), worker);
         } catch (SSLException e) {
           throw new Mistake("TLS with " + worker + " failed; check the URL and --ca.", e);
         } catch (IOException e) {
@@ -70,17 +75,42 @@ final class AdminClient {
     }
   }
 
+  /**
+   * Opens a response that has no end. Throws an {@link IOException} for what is worth another try.
+   */
+  InputStream open(HttpClient http, URI worker, String path)
+      throws IOException, InterruptedException {
+    HttpRequest request = settings.request(worker, path).timeout(OPENING_TIMEOUT).build();
+    HttpResponse<InputStream> response =
+        http.send(request, HttpResponse.BodyHandlers.ofInputStream());
+    if (response.statusCode() != 200) {
+      try (InputStream body = response.body()) {
+        accept(
+            response.statusCode(), new String(body.readAllBytes(), StandardCharsets.UTF_8), worker);
+      }
+    }
+    return response.body();
+  }
+
+  HttpClient newHttpClient() {
+    return settings.newHttpClient();
+  }
+
+  Duration timeout() {
+    return timeout;
+  }
+
   /** Throws an {@link IOException} for what is worth another try. */
-  private static String accept(HttpResponse<String> response, URI worker) throws IOException {
+  private static String accept(int status, String body, URI worker) throws IOException {
     JsonNode json;
     try {
-      json = new ObjectMapper().readTree(response.body());
+      json = new ObjectMapper().readTree(body);
     } catch (JacksonException e) {
       throw new Mistake(worker + " does not answer like a Baton worker.", e);
     }
     String problem = json.at("/error/message").asText().replaceFirst("\\.$", "");
-    return switch (response.statusCode()) {
-      case 200 -> response.body();
+    return switch (status) {
+      case 200 -> body;
       case 408, 503 -> throw new IOException(problem);
       default -> throw new Mistake("Refused: " + problem + ".");
     };

@@ -31,7 +31,7 @@ public final class InspectCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static String encode(String segment) {
+  static String encode(String segment) {
     return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

@@ -57,6 +57,26 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys) {
     }
   }
 
+  /**
+   * Parts without their calls from that position on. No call depends on a later one, so the rest
+   * replay as they first ran.
+   */
+  public static byte[] before(long endPosition, byte[] bytes) {
+    BatchPart part = decode(bytes);
+    ByteWriter out = new ByteWriter();
+    ByteWriter scratch = new ByteWriter();
+    for (LoggedCall logged : part.calls) {
+      if (logged.position < endPosition) {
+        Writer single = new Writer(scratch, logged.position, logged.group);
+        single.addCall(0, logged.call.requestId(), logged.call.call());
+        out.writeRaw(scratch.array(), 0, scratch.size());
+      }
+    }
+    Writer keys = new Writer(scratch, 0, 0);
+    part.keys.forEach(logged -> keys.addKey(logged.group, logged.typeNumber, logged.key));
+    return out.writeRaw(scratch.array(), 0, scratch.size()).toByteArray();
+  }
+
   public static BatchPart decode(byte[] bytes) {
     BatchPart part = new BatchPart(new ArrayList<>(), new ArrayList<>());
     long firstPosition = 0;

@@ -7,7 +7,7 @@ import baton.steps.bytes.SipHash;
 import baton.steps.calls.CallBytes;
 
 /** What is kept for good about a request ID: which call first used it, and what that got. */
-record RequestRecord(long fingerprint, Reply reply) {
+public record RequestRecord(long fingerprint, Reply reply) {
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
   /**
@@ -23,7 +23,7 @@ record RequestRecord(long fingerprint, Reply reply) {
     return scratch.toByteArray();
   }
 
-  static RequestRecord decode(byte[] bytes) {
+  public static RequestRecord decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return new RequestRecord(in.readLong(), readReply(in));
   }

@@ -137,7 +137,7 @@ public final class Change {
         bytes, keyStart, valueStart, other.bytes, other.keyStart, other.valueStart);
   }
 
-  boolean isRequest() {
+  public boolean isRequest() {
     return StateKey.isRequest(bytes, keyStart, valueStart);
   }
 

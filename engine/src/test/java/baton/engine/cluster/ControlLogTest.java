@@ -73,7 +73,8 @@ class ControlLogTest {
             first.base(),
             first.spare(),
             0,
-            first.storedKinds());
+            first.storedKinds(),
+            List.of());
     long counted = link(mark, Samples.roster(generation, 2), next);
     link(counted, manifest(5, 9));
 

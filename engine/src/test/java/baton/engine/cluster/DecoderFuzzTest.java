@@ -123,7 +123,7 @@ class DecoderFuzzTest {
   @Test
   void indexes() throws Exception {
     fuzz(
-        List.of(Index.CODEC.encode(new Index(4, List.of(Samples.RECEIPT), PARTS))),
+        List.of(Index.CODEC.encode(new Index(4, Snapshot.first(7, 0), PARTS, Samples.RECEIPT))),
         Index.CODEC::decode);
   }
 

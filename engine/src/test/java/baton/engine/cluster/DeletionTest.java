@@ -96,7 +96,7 @@ class DeletionTest {
       Chunk.Packer packer = new Chunk.Packer();
       ColdChanges.separate(overlay.cut(), 0, packer::addHot, packer::addCold);
       List<Chunk> chunks = packer.take();
-      Receipt index = append(number, last.recentIndexes(), chunks);
+      Receipt index = append(number, last, chunks);
       Base base = continueBase();
       snapshots.add(
           new Snapshot(
@@ -114,7 +114,8 @@ class DeletionTest {
               base == null ? last.base() : base,
               base == null ? last.spare() : last.base(),
               0,
-              last.storedKinds()));
+              last.storedKinds(),
+              List.of()));
       List<byte[]> bytes = chunks.stream().map(Chunk::bytes).toList();
       Chunk.writeAll(bytes, allPartitions(), disk);
       overlay.dropOldestCut();
@@ -174,13 +175,13 @@ class DeletionTest {
       baseReader = null;
       baseCount++;
       long number = baseStart.number();
-      return new Base(number, append(number, List.of(), baseChunks), 0, baseStart.marks());
+      return new Base(number, append(number, baseStart, baseChunks), 0, baseStart.marks());
     }
 
-    private Receipt append(long number, List<Receipt> earlier, List<Chunk> chunks) {
+    private Receipt append(long number, Snapshot previous, List<Chunk> chunks) {
       List<Part> parts = Chunk.appendAll(log, STATE, chunks);
       return Blobs.write(
-          log, Streams.CATALOG, Index.CODEC.encode(new Index(number, earlier, parts)));
+          log, Streams.CATALOG, Index.CODEC.encode(new Index(number, previous, parts)));
     }
   }
 

@@ -47,7 +47,11 @@ public final class FileLog implements Log, Closeable {
   }
 
   FileLog(Path folder, int segmentBytes) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this(Files.createDirectories(folder), segmentBytes, true);
+  }
+
+  private FileLog(Path folder, int segmentBytes, boolean isWriter) throws IOException {
+    this.folder = folder;
     this.segmentBytes = segmentBytes;
     List<Long> numbers = segmentNumbers();
     for (long number : numbers) {
@@ -55,6 +59,10 @@ public final class FileLog implements Log, Closeable {
     }
     if (!index.isComplete()) {
       throw damaged(folder, "a segment is missing or cut short");
+    }
+    if (!isWriter) {
+      openForReading(numbers);
+      return;
     }
     for (long number : numbers) {
       segments.put(number, FileChannel.open(pathOf(number), READ, WRITE));
@@ -65,6 +73,11 @@ public final class FileLog implements Log, Closeable {
     } else {
       dropTornEnd();
     }
+  }
+
+  /** The log as it is now, for reading only. Its open files outlast the writer's trims. */
+  static FileLog frozen(Path folder) throws IOException {
+    return new FileLog(folder, SEGMENT_BYTES, false);
   }
 
   @Override
@@ -146,6 +159,23 @@ public final class FileLog implements Log, Closeable {
     return new Halt(
         "The log is damaged in %s: %s; nothing was changed, so restore it from a copy."
             .formatted(where, how));
+  }
+
+  private void openForReading(List<Long> numbers) throws IOException {
+    try {
+      for (long number : numbers) {
+        segments.put(number, FileChannel.open(pathOf(number), READ));
+      }
+      if (!segments.isEmpty()) {
+        segments
+            .lastEntry()
+            .getValue()
+            .force(false); // The writer may not have synced all that was read.
+      }
+    } catch (IOException problem) {
+      close();
+      throw problem;
+    }
   }
 
   private void dropTornEnd() throws IOException {

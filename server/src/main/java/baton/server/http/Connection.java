@@ -81,6 +81,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
   private boolean isFinished;
   private boolean isAuthorized;
   private boolean isWriting;
+  private boolean isStreaming;
   private int anonymousRequests;
   private int unsentResponses;
 
@@ -237,14 +238,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
   private void writeResponses() {
     isWriting = true;
     boolean wrote = false;
-    while (!unanswered.isEmpty() && unanswered.peek().response() != null) {
+    while (!isStreaming && !unanswered.isEmpty() && unanswered.peek().response() != null) {
       write(unanswered.remove());
       wrote = true;
     }
     if (wrote) {
       context.flush();
     }
-    if (!takesRequests && arriving == null && unanswered.isEmpty() && !isFinished) {
+    if (!takesRequests && arriving == null && unanswered.isEmpty() && !isFinished && !isStreaming) {
       finish();
     }
     isWriting = false;
@@ -253,6 +254,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void write(Exchange exchange) {
+    if (exchange.response().streamer() != null) {
+      isStreaming = true;
+      takesRequests = false;
+      responseBytes -= memoryOf(exchange);
+      ChunkedBody.begin(exchange, channel, limits.patience(), this::close);
+      closeIfStreamIsUnwanted();
+      return;
+    }
     int length = exchange.response().length();
     boolean isHead = HttpMethod.HEAD.equals(exchange.head.method());
     FullHttpResponse response = exchange.response().toNetty(!isHead);
@@ -274,6 +283,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
                 report();
               }
             });
+  }
+
+  /** A quiet stream has no write that would fail, so the end of the client's input must end it. */
+  private void closeIfStreamIsUnwanted() {
+    if (isStreaming && isClientDone) {
+      close();
+    }
   }
 
   /** Closing with input unread would reset the connection, and might lose the last response. */
@@ -306,7 +322,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
 
   /** A small call that arrives in one read, and is answered in one write, never takes the lock. */
   private void report() {
-    awaitsWorker = !unanswered.isEmpty() && unanswered.peek() != arriving;
+    awaitsWorker = isStreaming || (!unanswered.isEmpty() && unanswered.peek() != arriving);
     long bytes = heldBytes();
     boolean isNews = bytes != reportedBytes || (bytes > 0 && hasProgressed);
     boolean movesToTheBack = hasProgressed;
@@ -360,7 +376,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
     if (decoder.isPaused()) {
       readDeadlineNanos += watchPeriodNanos(); // The wait is of our own making.
     }
-    boolean isReadLate = now - readDeadlineNanos > 0 && !decoder.isPaused();
+    boolean isReadLate = now - readDeadlineNanos > 0 && !decoder.isPaused() && !isStreaming;
     if (unsentResponses > 0 && now - writeDeadlineNanos > 0) {
       close();
     } else if (isReadLate && arriving != null) {
@@ -381,6 +397,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject>
       isClientDone = true;
       isFinished = false;
       abandonArriving(Refusal.malformed("the request was cut short"));
+      closeIfStreamIsUnwanted();
     }
   }
 

@@ -2,6 +2,7 @@ package baton.server.http;
 
 import baton.server.http.admin.AdminRoutes;
 import baton.server.http.admin.ConsoleFiles;
+import baton.server.http.admin.FeedRoutes;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
@@ -30,6 +31,7 @@ final class Router {
   private final HttpMetrics metrics;
   private final CallRoutes calls;
   private final AdminRoutes admin;
+  private final FeedRoutes feed;
 
   Router(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
     tokens = settings.tokens();
@@ -39,6 +41,7 @@ final class Router {
     this.metrics = metrics;
     calls = new CallRoutes(backend, metrics);
     admin = new AdminRoutes(backend, metrics, calls);
+    feed = new FeedRoutes(backend, calls, metrics.registry());
   }
 
   /** The request's route, or a {@link Refusal}. */
@@ -103,6 +106,10 @@ final class Router {
     } else if (matches(path, "v1", "admin", "entities", "*", "*")) {
       return new Route(
           Audience.OPERATORS, 0, exchange -> admin.inspect(exchange, path.get(3), path.get(4)));
+    } else if (matches(path, "v1", "admin", "entities", "*")) {
+      return new Route(Audience.OPERATORS, 0, exchange -> feed.list(exchange, path.get(3)));
+    } else if (matches(path, "v1", "admin", "feed")) {
+      return new Route(Audience.OPERATORS, 0, feed::feed);
     } else if (matches(path, "v1", "openapi.json")) {
       return page(Audience.CALLERS_AND_OPERATORS, admin::openApi);
     } else if (matches(path, "") || matches(path, "console")) {

@@ -35,7 +35,7 @@ public final class RunningWorker {
     Programs programs = new LoadedPrograms();
     Releases releases = new Releases(parts.log(), programs);
     ProcessEffects effects = new ProcessEffects(engine, sender, releases);
-    Admin admin = new WorkerAdmin(engine, self, survey, effects.events());
+    Admin admin = new WorkerAdmin(engine, self, survey, effects.events(), parts.log());
     backend = new WorkerBackend(engine, releases, admin);
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);

@@ -3,9 +3,12 @@ package baton.server.worker;
 import baton.engine.cluster.Status;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
+import baton.server.archive.LogReader;
 import baton.server.http.backend.Admin;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +22,9 @@ final class WorkerAdmin implements Admin {
   /** Time for the last replies to get out, the operator's among them. */
   private static final long FAREWELL_MILLIS = 300;
 
+  /** Long enough for the log to replace a node. */
+  private static final Duration LOG_PATIENCE = Duration.ofSeconds(15);
+
   record MemberView(String name, String address, int partitions, Survey.Report report) {}
 
   private final Engine engine;
@@ -26,8 +32,10 @@ final class WorkerAdmin implements Admin {
   private final Survey survey;
   private final RecentEvents events;
   private final WorkerMetrics metrics;
+  private final LogReader logReader;
 
-  WorkerAdmin(Engine engine, Member self, Survey survey, RecentEvents events) {
+  WorkerAdmin(Engine engine, Member self, Survey survey, RecentEvents events, Log log) {
+    logReader = new LogReader(log, LOG_PATIENCE);
     this.engine = engine;
     this.self = self;
     this.survey = survey;
@@ -63,6 +71,11 @@ final class WorkerAdmin implements Admin {
                   member.name(), member.address(), partitions, survey.reportOf(member));
             })
         .toList();
+  }
+
+  @Override
+  public LogReader logReader() {
+    return logReader;
   }
 
   @Override

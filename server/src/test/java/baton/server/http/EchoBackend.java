@@ -5,6 +5,8 @@ import baton.Workflow;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.server.archive.LogReader;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
@@ -194,6 +196,11 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public CompletableFuture<String> leave() {
     return CompletableFuture.failedFuture(new Refused("An echo never changes."));
+  }
+
+  @Override
+  public LogReader logReader() {
+    throw new LogUnavailable("an echo has no log");
   }
 
   @Override

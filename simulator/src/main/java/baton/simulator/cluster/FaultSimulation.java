@@ -157,6 +157,7 @@ public final class FaultSimulation {
     settings.snapshotMillis = 25 << random.nextInt(7);
     settings.minBytesBetweenBases = 4096L << random.nextInt(8);
     settings.trimMillis = 25 << random.nextInt(6);
+    settings.keepFeedSeconds = settings.trimMillis == 50 ? 2 : 0;
     settings.hedgeMillis = 25 << random.nextInt(3);
     settings.maxUnconfirmedBytes = 256L << random.nextInt(16);
     settings.slownessMillis = 4_000;

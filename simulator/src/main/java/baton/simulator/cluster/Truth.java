@@ -8,6 +8,7 @@ import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Entry;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Filing;
@@ -115,7 +116,7 @@ final class Truth {
         require(next.position() <= position, "a snapshot is ahead of the manifests");
         snapshot = next;
       }
-      case Agreement _ -> {}
+      case Agreement _, Restored _ -> {}
       case Roster next -> {
         int nextRelease = bytesOf(next.code().receipt())[0];
         require(

@@ -19,27 +19,56 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * An entity's fields as JSON, for people to read. It is cut short with "…" where it is long or
- * deep, and calls no method of the application's.
+ * An entity's fields as JSON, cut short with "…" where they lead back to themselves or pass a
+ * {@link Length}. It calls no method of the application's.
  */
 public final class StateJson {
-  private static final int MOST_VALUES = 20_000;
-  private static final int MOST_ELEMENTS = 1_000;
-  private static final int DEEPEST = 32;
+  /** How much is written. */
+  public enum Length {
+    /** For people to read. */
+    SHORT(20_000, 1_000, 32),
+    /** For programs. It still has bounds, since a shared object is written wherever it appears. */
+    WHOLE(Integer.MAX_VALUE, Integer.MAX_VALUE, 400);
+
+    private final int mostValues;
+    private final int mostElements;
+    private final int deepest;
+
+    Length(int mostValues, int mostElements, int deepest) {
+      this.mostValues = mostValues;
+      this.mostElements = mostElements;
+      this.deepest = deepest;
+    }
+  }
+
+  private static final int MOST_CHARS = 32 << 20;
+  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final ClassValue<Map<String, Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> type) {
+          return StoredClasses.fieldsOf(type);
+        }
+      };
   private static final String CUT = "…";
 
   private final JsonGenerator json;
   private final Set<Object> path = Collections.newSetFromMap(new IdentityHashMap<>());
-  private int valuesLeft = MOST_VALUES;
+  private final Length length;
+  private final StringWriter text;
+  private int valuesLeft;
 
-  private StateJson(JsonGenerator json) {
+  private StateJson(JsonGenerator json, StringWriter text, Length length) {
+    this.text = text;
+    this.length = length;
+    valuesLeft = length.mostValues;
     this.json = json;
   }
 
-  public static String of(Entity entity) {
+  public static String of(Entity entity, Length length) {
     StringWriter text = new StringWriter();
-    try (JsonGenerator json = new JsonFactory().createGenerator(text)) {
-      new StateJson(json).writeFields(entity);
+    try (JsonGenerator json = FACTORY.createGenerator(text)) {
+      new StateJson(json, text, length).writeFields(entity);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -47,7 +76,7 @@ public final class StateJson {
   }
 
   private void write(Object value) throws IOException {
-    valuesLeft--;
+    valuesLeft = text.getBuffer().length() > MOST_CHARS ? -1 : valuesLeft - 1;
     switch (value) {
       case null -> json.writeNull();
       case Boolean flag -> json.writeBoolean(flag);
@@ -58,7 +87,7 @@ public final class StateJson {
           when !StoredClasses.isOwn(number.getClass()) && Double.isFinite(number.doubleValue()) ->
           json.writeNumber(number.toString());
       default -> {
-        if (valuesLeft < 0 || path.size() > DEEPEST || !path.add(value)) {
+        if (valuesLeft < 0 || path.size() > length.deepest || !path.add(value)) {
           json.writeString(CUT);
         } else {
           writeComposite(value);
@@ -72,8 +101,9 @@ public final class StateJson {
     if (StoredClasses.isOwn(value.getClass())) {
       writeFields(value);
     } else if (value.getClass().isArray()) {
-      int length = Array.getLength(value);
-      writeElements(IntStream.range(0, length).mapToObj(i -> Array.get(value, i)).iterator());
+
+      writeElements(
+          IntStream.range(0, Array.getLength(value)).mapToObj(i -> Array.get(value, i)).iterator());
     } else if (value instanceof Collection<?> elements) {
       writeElements(elements.iterator());
     } else if (value instanceof Map<?, ?> map) {
@@ -90,7 +120,7 @@ public final class StateJson {
 
   private void writeFields(Object owner) throws IOException {
     json.writeStartObject();
-    for (Map.Entry<String, Field> field : StoredClasses.fieldsOf(owner.getClass()).entrySet()) {
+    for (Map.Entry<String, Field> field : FIELDS.get(owner.getClass()).entrySet()) {
       json.writeFieldName(field.getKey());
       write(StoredClasses.read(field.getValue(), owner));
     }
@@ -99,7 +129,7 @@ public final class StateJson {
 
   private void writeElements(Iterator<?> elements) throws IOException {
     json.writeStartArray();
-    for (int i = 0; i < MOST_ELEMENTS && valuesLeft > 0 && elements.hasNext(); i++) {
+    for (int i = 0; i < length.mostElements && valuesLeft > 0 && elements.hasNext(); i++) {
       write(elements.next());
     }
     if (elements.hasNext()) {
@@ -110,13 +140,18 @@ public final class StateJson {
 
   /** An object if the keys are plain, and otherwise an array of pairs. */
   private void writeMap(Map<?, ?> map) throws IOException {
-    if (map.size() > MOST_ELEMENTS || !map.keySet().stream().allMatch(StateJson::isPlainKey)) {
+    if (map.size() > length.mostElements
+        || !map.keySet().stream().allMatch(StateJson::isPlainKey)) {
       writeElements(map.entrySet().iterator());
       return;
     }
     json.writeStartObject();
     for (Map.Entry<?, ?> entry : map.entrySet()) {
       Object key = entry.getKey();
+      if (valuesLeft < 0) {
+        json.writeStringField(CUT, CUT);
+        break;
+      }
       json.writeFieldName(key instanceof Enum<?> constant ? constant.name() : key.toString());
       write(entry.getValue());
     }

@@ -10,6 +10,7 @@ import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.StaleCall;
+import baton.steps.calls.StateJson;
 import baton.steps.codec.Dictionary;
 import baton.steps.codec.KindTable;
 import baton.steps.codec.RetiredFields;
@@ -146,7 +147,13 @@ final class CompiledProgram implements Program {
   @Override
   public String stateJson(EntityType type, String key, byte[] state) {
     StepRunner reader = new StepRunner(this, null);
-    return reader.json(reader.decode(type, key, state));
+    return reader.json(reader.decode(type, key, state), StateJson.Length.SHORT);
+  }
+
+  @Override
+  public String wholeStateJson(EntityType type, String key, byte[] state) {
+    StepRunner reader = new StepRunner(this, null);
+    return reader.json(reader.decode(type, key, state), StateJson.Length.WHOLE);
   }
 
   @Override

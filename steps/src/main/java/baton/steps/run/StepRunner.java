@@ -257,8 +257,8 @@ final class StepRunner implements Runner {
     }
   }
 
-  String json(Entity entity) {
-    return asCurrent(() -> StateJson.of(entity));
+  String json(Entity entity, StateJson.Length length) {
+    return asCurrent(() -> StateJson.of(entity, length));
   }
 
   private <T> T asCurrent(Supplier<T> work) {

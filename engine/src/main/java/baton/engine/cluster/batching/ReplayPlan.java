@@ -33,7 +33,8 @@ final class ReplayPlan {
   }
 
   void check(long position, long digest) {
-    if (loggedDigests.get(position) != digest) {
+    long logged = loggedDigests.get(position);
+    if (logged != digest && logged != Manifest.UNKNOWN_DIGEST) {
       throw new Halt(
           "Replaying the log up to position %d gave other results than the first run did. Baton stops rather than contradict its replies; check that the JDK and Baton versions are unchanged."
               .formatted(position));
@@ -47,7 +48,9 @@ final class ReplayPlan {
       long bytes = manifests.get(first).memoryBytes();
       for (end = first + 1; end < manifests.size(); end++) {
         bytes += manifests.get(end).memoryBytes();
+        // Only the last digest of joined batches is checked, so it had better be known.
         if (bytes > MOST_JOINED_BYTES
+            || manifests.get(end).digest() == Manifest.UNKNOWN_DIGEST
             || manifests.get(end).endPosition() - firstPosition > MOST_JOINED_POSITIONS) {
           break;
         }

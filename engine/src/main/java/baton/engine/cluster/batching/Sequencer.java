@@ -53,6 +53,8 @@ public final class Sequencer {
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
   private final Map<Long, Consumer<Progress>> awaitedByNumber = new HashMap<>();
 
+  private final List<Manifest> unsnapshotted = new ArrayList<>();
+
   // Batches are numbered from one in each generation, the replayed ones first.
   private long openedNumber;
   private long closingNumber;
@@ -97,6 +99,7 @@ public final class Sequencer {
       timeMillis = manifest.batch().timeMillis();
       horizonMillis = Math.max(horizonMillis, manifest.batch().idRules().horizonMillis());
       manifest.parts().forEach(marks::note);
+      unsnapshotted.add(manifest);
     }
     firstServed =
         new Batch(
@@ -193,7 +196,13 @@ public final class Sequencer {
     openIfDue();
   }
 
+  /** The manifests that count, from the latest snapshot up to that position. */
+  public List<Manifest> manifestsUpTo(long position) {
+    return unsnapshotted.stream().filter(manifest -> manifest.endPosition() <= position).toList();
+  }
+
   public void snapshotted(long position) {
+    unsnapshotted.removeIf(manifest -> manifest.endPosition() <= position);
     snapshotPosition = position;
     openIfDue();
   }
@@ -287,6 +296,9 @@ public final class Sequencer {
   private void counted(Manifest manifest, long settledNanos, long loggedNanos) {
     durablePosition = manifest.endPosition();
     durableNumber++;
+    if (manifest.endPosition() > snapshotPosition) {
+      unsnapshotted.add(manifest);
+    }
     long nanos = environment.effects.monotonicNanos();
     environment.count("log_nanos", nanos - settledNanos);
     environment.took(

@@ -23,6 +23,7 @@ public final class History {
   private boolean knocked;
   private Member leader;
   private Roster roster;
+  private Code code;
   private Snapshot snapshot;
 
   private History() {}
@@ -42,6 +43,22 @@ public final class History {
     }
     history.checkWhole(start);
     return history;
+  }
+
+  /**
+   * Blocks, and reads only what has been appended since. Returns this history, changed, or a new
+   * one if the log has been trimmed past its end.
+   */
+  public History readOn(Log log) {
+    List<Log.Entry> logged = log.readFrom(Streams.CONTROL, nextOffset);
+    if (!logged.isEmpty() && logged.getFirst().offset() != nextOffset) {
+      return read(log);
+    }
+    for (Log.Entry entry : logged) {
+      follow(ControlRecord.from(entry), nextOffset);
+      nextOffset++;
+    }
+    return this;
   }
 
   public long generation() {
@@ -79,6 +96,11 @@ public final class History {
   /** Empty in a new cluster. */
   public Optional<Snapshot> snapshot() {
     return Optional.ofNullable(snapshot);
+  }
+
+  /** Empty in a new cluster, unless its log was restored from a backup. */
+  public Optional<Code> code() {
+    return Optional.ofNullable(code);
   }
 
   /** The batches after the snapshot, in order. */
@@ -132,7 +154,12 @@ public final class History {
       case Agreement _ -> {} // Each leader logs its own, and takes none from the last.
       case Roster next -> {
         roster = next;
+        code = next.code();
         leader = next.member(0);
+      }
+      case Restored restored -> {
+        code = restored.code();
+        leader = null;
       }
       case Snapshot next -> {
         snapshot = next;

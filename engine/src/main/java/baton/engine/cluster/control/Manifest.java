@@ -15,4 +15,11 @@ import java.util.List;
  */
 public record Manifest(
     Batch batch, long endPosition, List<Filing> parts, long digest, long memoryBytes)
-    implements Entry {}
+    implements Entry {
+  /** A restore cut this batch short, so no run has ever ended where it does. */
+  public static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
+
+  public Manifest withParts(List<Filing> moved) {
+    return new Manifest(batch, endPosition, moved, digest, memoryBytes);
+  }
+}

@@ -22,6 +22,10 @@ public final class Marks {
     }
   }
 
+  public List<Long> offsets() {
+    return List.copyOf(offsets);
+  }
+
   /** The control stream's mark is a record that counts, where a reader can start. */
   public List<Long> take(Chain chain) {
     offsets.set(Streams.CONTROL, chain.lastCounted());

@@ -17,6 +17,7 @@ import java.util.List;
  * @param spare the base before. Deltas after it are kept, for restores that are still reading them.
  * @param storedKinds every class and constant that this or any earlier state may hold, as the
  *     application numbers them. A deploy may remove the others.
+ * @param checkpoints oldest first, and empty unless {@code keepFeedSeconds} is set
  */
 public record Snapshot(
     long clusterId,
@@ -31,7 +32,8 @@ public record Snapshot(
     Base base,
     Base spare,
     long bytesSinceBase,
-    KindSet storedKinds)
+    KindSet storedKinds,
+    List<Checkpoint> checkpoints)
     implements Entry {
   private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
 
@@ -58,6 +60,19 @@ public record Snapshot(
         Base.EMPTY,
         Base.EMPTY,
         0,
-        KindSet.EMPTY);
+        KindSet.EMPTY,
+        List.of());
+  }
+
+  /** The log keeps every base and delta of this number or a later one. */
+  public long oldestKeptNumber() {
+    return checkpoints.isEmpty()
+        ? spare.number()
+        : Math.min(spare.number(), checkpoints.getFirst().number());
+  }
+
+  /** The log keeps the input that follows the snapshot of this number. */
+  public long oldestInputNumber() {
+    return checkpoints.isEmpty() ? Math.max(0, number - 1) : checkpoints.getFirst().number();
   }
 }

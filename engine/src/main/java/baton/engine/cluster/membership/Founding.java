@@ -66,7 +66,7 @@ public final class Founding {
     lastMembers = history.roster().map(Roster::members).orElse(List.of());
     timeouts = Timeouts.of(environment.settings, lastMembers.size());
     summons = new Every(environment);
-    code = history.roster().map(Roster::code).orElse(null);
+    code = history.code().orElse(null);
     switch (victory) {
       case Victory.Cold(_, boolean hasServed) ->
           gather(hasServed ? timeouts.silenceMillis() : timeouts.patienceMillis());

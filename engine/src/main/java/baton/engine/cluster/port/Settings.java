@@ -158,6 +158,14 @@ public final class Settings {
   @Range(min = TICK_MILLIS)
   public int trimMillis = 5_000;
 
+  /**
+   * The log keeps its deltas and input for at least this long, so that a reader of the feed can
+   * resume, and a backup can be restored to any position. No reader can make it keep more.
+   */
+  @Agreed
+  @Range(min = 0, max = 30 * 86_400)
+  public int keepFeedSeconds;
+
   /** Whatever holds batches up for this long is counted, and named in the worker's output. */
   @Range(min = 10)
   public int delayMillis = 250;

@@ -3,6 +3,7 @@ package baton.engine.cluster.snapshot;
 import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.Agreement;
 import baton.engine.cluster.control.Chain;
+import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Marks;
 import baton.engine.cluster.control.Snapshot;
@@ -39,6 +40,10 @@ public final class Archivist {
     Sequencer.Progress progress;
 
     List<Long> marks;
+
+    /** Null except between the last report and the writing of the index. */
+    List<Part> parts;
+
     Receipt index;
     long bytes;
     KindSet storedKinds;
@@ -122,19 +127,15 @@ public final class Archivist {
             bytesOf(parts),
             environment.settings.minBytesBetweenBases / MOST_DELTAS_ON_A_SMALL_BASE);
     parts.forEach(part -> marks.note(part.receipt()));
-    write(
-        new Index(latest.number() + 1, latest.recentIndexes(), parts),
-        receipt -> {
-          marks.note(receipt);
-          draft.index = receipt;
-          advance();
-        });
+    draft.parts = parts;
+    advance();
   }
 
   public void baseWritten(List<Part> parts) {
     Snapshot start = baseStart;
+    parts.forEach(part -> marks.note(part.receipt()));
     write(
-        new Index(start.number(), List.of(), parts),
+        new Index(start.number(), start, parts),
         receipt ->
             uncountedBase = new Base(start.number(), receipt, bytesOf(parts), start.marks()));
   }
@@ -144,15 +145,45 @@ public final class Archivist {
     if (draft == null || draft.recorded) {
       return;
     }
-    if (draft.progress != null
-        && draft.index != null
-        && sequencer.durablePosition() >= draft.progress.position()) {
+    boolean isDurable =
+        draft.progress != null && sequencer.durablePosition() >= draft.progress.position();
+    if (draft.parts != null && (isDurable || keepMillis() == 0)) {
+      writeIndex(draft.parts);
+      draft.parts = null;
+    }
+    if (isDurable && draft.index != null) {
       draft.recorded = true;
       Snapshot next = finish(draft);
       // The roster is said again, so that the records before this one can be trimmed.
       Agreement agreement = Agreement.of(environment.proposedSettings());
       chain.record(List.of(channel.roster(), agreement, next), () -> counted(next));
     }
+  }
+
+  /** Kept manifests go in the catalog, since every failover reads all of the control stream. */
+  private void writeIndex(List<Part> parts) {
+    Snapshot previous = latest;
+    Consumer<Receipt> next =
+        manifests ->
+            write(
+                new Index(previous.number() + 1, previous, parts, manifests),
+                receipt -> {
+                  marks.note(receipt);
+                  draft.index = receipt;
+                  advance();
+                });
+    if (keepMillis() == 0) {
+      next.accept(Receipt.NONE);
+    } else {
+      var kept = new Index.Manifests(sequencer.manifestsUpTo(draft.progress.position()));
+      jobs.insist(
+          _ -> Blobs.write(environment.log, Streams.CATALOG, Index.Manifests.CODEC.encode(kept)),
+          next);
+    }
+  }
+
+  private long keepMillis() {
+    return 1_000L * environment.settings.keepFeedSeconds;
   }
 
   private Snapshot finish(Draft done) {
@@ -172,7 +203,8 @@ public final class Archivist {
         rebased ? uncountedBase : latest.base(),
         rebased ? latest.base() : latest.spare(),
         done.bytes + latest.bytesSinceBase() - (rebased ? baseStart.bytesSinceBase() : 0),
-        done.storedKinds);
+        done.storedKinds,
+        Checkpoint.after(latest, environment.effects.wallMillis(), keepMillis()));
   }
 
   private void counted(Snapshot next) {

@@ -8,7 +8,8 @@ import baton.engine.cluster.support.Jobs;
 
 /**
  * Trims the log with one to spare: input below the snapshot before the latest, and deltas below the
- * base before the latest. Both have counted, so even a deposed leader trims safely.
+ * base before the latest. Both have counted, so even a deposed leader trims safely. Neither goes
+ * past the oldest {@link Checkpoint}.
  */
 final class Trimmer {
   private final Environment environment;
@@ -31,6 +32,10 @@ final class Trimmer {
         allowed[stream] = previous.marks().get(stream);
       } else if (Streams.isRestored(stream)) {
         allowed[stream] = latest.spare().marks().get(stream);
+      }
+      if (stream != Streams.CONTROL && !latest.checkpoints().isEmpty()) {
+        allowed[stream] =
+            Math.min(allowed[stream], latest.checkpoints().getFirst().marks().get(stream));
       }
     }
     changed = true;

@@ -145,7 +145,7 @@ public final class AdminRoutes {
     return json(new Inspection(className + "/" + key, reply.body().length, new RawValue(state)));
   }
 
-  private static EntityType typeNamed(Program program, String className) {
+  static EntityType typeNamed(Program program, String className) {
     return program.entityTypes().stream()
         .filter(type -> type.name().equals(className))
         .findAny()

@@ -1,6 +1,7 @@
 package baton.server.http.backend;
 
 import baton.engine.cluster.code.DeployRequest;
+import baton.server.archive.LogReader;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,4 +29,7 @@ public interface Admin {
 
   /** Hands this worker's partitions to the others, after which its process ends. */
   CompletableFuture<String> leave();
+
+  /** For the feed and for lists. Its methods block, so they need threads of their own. */
+  LogReader logReader();
 }

@@ -7,6 +7,7 @@ import baton.server.http.exchange.MemoryBudget;
 import baton.server.http.exchange.Response;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.ValueAtPercentile;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -86,6 +87,10 @@ public final class HttpMetrics {
     if (calls > 0) {
       counter.increment(calls);
     }
+  }
+
+  public MeterRegistry registry() {
+    return registry;
   }
 
   public Response scrape(Admin worker) {

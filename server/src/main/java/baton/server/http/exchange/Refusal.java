@@ -11,6 +11,7 @@ public final class Refusal extends RuntimeException {
     UNKNOWN(404),
     TOO_SLOW(408),
     CONFLICT(409),
+    TRIMMED(410),
     TOO_LARGE(413),
     UNAVAILABLE(503);
 

@@ -10,10 +10,25 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 
-/** A whole response. Its body is the first {@code length} bytes of the array. */
-public record Response(int status, CharSequence contentType, byte[] body, int length) {
+/**
+ * A response. Its body is the first {@code length} bytes of the array.
+ *
+ * @param streamer null, or else it is handed the body to write once the headers have been sent. The
+ *     connection then serves no other request.
+ */
+public record Response(
+    int status, CharSequence contentType, byte[] body, int length, Consumer<BodyStream> streamer) {
   private static final String PAGE_POLICY = "default-src 'self'; frame-ancestors 'none'";
+
+  public Response(int status, CharSequence contentType, byte[] body, int length) {
+    this(status, contentType, body, length, null);
+  }
+
+  public static Response streaming(String contentType, Consumer<BodyStream> streamer) {
+    return new Response(200, contentType, new byte[0], 0, streamer);
+  }
 
   public static Response json(int status, JsonWriter json) {
     return new Response(status, HttpHeaderValues.APPLICATION_JSON, json.array(), json.size());

@@ -1,0 +1,64 @@
+package baton.cli.data;
+
+import baton.cli.Mistake;
+import baton.server.archive.Head;
+import baton.server.archive.LogReader;
+import baton.server.feed.Export;
+import baton.server.files.PrivateFolders;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code baton export}. */
+@Command(
+    name = "export",
+    description =
+        "Writes every entity at one mark of the feed, in a JSON-lines file for each class, and prints that mark.")
+public final class ExportCommand implements Callable<Integer> {
+  @Mixin LogOptions log = new LogOptions();
+
+  @Option(
+      names = {"-o", "--output"},
+      required = true,
+      paramLabel = "DIR",
+      description = "A new or empty folder.")
+  Path folder;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+      if (files.findAny().isPresent()) {
+        throw new Mistake(folder + " is not empty.");
+      }
+    }
+    PrivateFolders.create(folder);
+    spec.commandLine().getOut().println(log.read(this::export).snapshot().position() - 1);
+    return 0;
+  }
+
+  private Head export(LogReader reader) throws IOException {
+    PrintWriter notes = spec.commandLine().getErr();
+    Head head =
+        reader
+            .awaitSnapshot()
+            .orElseGet(
+                () -> {
+                  notes.println(
+                      "No worker takes snapshots, so the last requests in the log are left out.");
+                  return reader.head();
+                });
+    Export.write(reader, head, folder)
+        .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
+    return head;
+  }
+}

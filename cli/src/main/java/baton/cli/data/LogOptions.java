@@ -1,0 +1,108 @@
+package baton.cli.data;
+
+import baton.cli.Mistake;
+import baton.cli.log.TopicOptions;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.server.archive.LogReader;
+import baton.server.archive.Trimmed;
+import baton.server.filelog.FileLog;
+import baton.server.filelog.FileLogView;
+import baton.server.files.FolderLock;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.KafkaSettings;
+import baton.server.kafka.Topic;
+import baton.server.net.Address;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The flags that name a log: Kafka's, or the one in the data folder of {@code baton dev}. */
+final class LogOptions {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  interface Work<S, T> {
+    T with(S subject) throws IOException;
+  }
+
+  @Option(
+      names = {"--log", "--kafka"},
+      required = true,
+      paramLabel = "LOG",
+      description = "The log nodes, as HOST:PORT,..., or the --dir of `baton dev`.")
+  String where;
+
+  @Mixin TopicOptions topic = new TopicOptions();
+
+  <T> T read(Work<LogReader, T> work) throws IOException {
+    try {
+      if (isKafka()) {
+        try (KafkaLog log = new KafkaLog(kafka())) {
+          return work.with(new LogReader(log, PATIENCE));
+        }
+      }
+      if (!Files.isDirectory(logFolder())) {
+        throw new Mistake(where + " is neither HOST:PORT nor the data folder of `baton dev`.");
+      }
+      try (FileLogView log = new FileLogView(logFolder())) {
+        return work.with(new LogReader(log, PATIENCE));
+      }
+    } catch (LogUnavailable failure) {
+      throw unusable(failure);
+    } catch (Trimmed trimmed) {
+      throw new Mistake(
+          "The log was trimmed faster than it was read; raise keepFeedSeconds.", trimmed);
+    }
+  }
+
+  <T> T write(Work<Log, T> work) throws IOException, InterruptedException {
+    try {
+      if (isKafka()) {
+        Topic.prepare(kafka());
+        try (KafkaLog log = new KafkaLog(kafka())) {
+          return work.with(log);
+        }
+      }
+      try (Closeable _ = FolderLock.take(logFolder().getParent());
+          FileLog log = new FileLog(logFolder())) {
+        return work.with(log);
+      }
+    } catch (LogUnavailable failure) {
+      throw unusable(failure);
+    }
+  }
+
+  private boolean isKafka() {
+    return where.matches("[^/]*:\\d+");
+  }
+
+  private Path logFolder() {
+    Path given = Path.of(where).toAbsolutePath();
+    return given.endsWith("log") && !Files.exists(given.resolve("log"))
+        ? given
+        : given.resolve("log");
+  }
+
+  private KafkaSettings kafka() throws IOException {
+    try {
+      return topic.at(Stream.of(where.split(",", -1)).map(Address::parse).toList());
+    } catch (IllegalArgumentException wrong) {
+      throw new Mistake(wrong.getMessage() + ".", wrong);
+    }
+  }
+
+  private Mistake unusable(LogUnavailable failure) {
+    return new Mistake(
+        "Cannot use the log at "
+            + where
+            + ": "
+            + failure.getMessage().replaceFirst("\\.$", "")
+            + ".",
+        failure);
+  }
+}

@@ -1,0 +1,47 @@
+package baton.cli.data;
+
+import baton.cli.Mistake;
+import baton.server.backup.Restoration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code baton restore}. */
+@Command(
+    name = "restore",
+    description =
+        "Fills an empty log from a backup, and prints its last position. Start the workers afterwards.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "The backup.")
+  Path folder;
+
+  @Mixin LogOptions log = new LogOptions();
+
+  @Option(
+      names = "--to-position",
+      paramLabel = "P",
+      description = "Leave out every request and deploy after this position.")
+  Long position;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (position != null && (position < -1 || position == Long.MAX_VALUE)) {
+      throw new Mistake(position + " is not a position.");
+    }
+    Restoration restoration =
+        new Restoration(
+            folder, position == null ? OptionalLong.empty() : OptionalLong.of(position));
+    long restored = log.write(restoration::fill);
+    spec.commandLine().getOut().println(restored);
+    return 0;
+  }
+}

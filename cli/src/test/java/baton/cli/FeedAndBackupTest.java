@@ -1,0 +1,395 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Manifest;
+import baton.server.filelog.FileLogView;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The feed, lists, exports, backups and restores, on real processes with the log in files. */
+@Timeout(300)
+class FeedAndBackupTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String SOURCE =
+      """
+      import baton.*;
+      import java.util.*;
+
+      public class Tally extends Entity {
+        private final List<Integer> seen = new ArrayList<>();
+
+        Tally(String key) {
+          super(key);
+        }
+
+        @Workflow
+        public static int add(String key, int from, int count) {
+          return Entity.find(Tally.class, key).orElseGet(() -> new Tally(key)).take(from, count);
+        }
+
+        @Workflow
+        public static String echo(int length) {
+          return "VERSION".repeat(length);
+        }
+
+        int take(int from, int count) {
+          for (int i = 0; i < count; i++) {
+            seen.add(from + i);
+          }
+          if (from % 7 == 3) {
+            throw new IllegalStateException("unlucky");
+          }
+          return seen.size();
+        }
+      }
+      """;
+
+  private record Add(String key, int from, int count, JsonNode reply) {
+    long position() {
+      return reply.path("position").asLong();
+    }
+  }
+
+  private final int port = FreePorts.run(1);
+  private final String url = "http://127.0.0.1:" + port;
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final List<Add> adds = new ArrayList<>();
+  private Process dev;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void anExportAndTheFeedAfterItGiveTheSerialState() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    addUntilBases(2);
+    add(List.of("long"), 5_000); // An inspection would cut this short.
+
+    long mark =
+        Long.parseLong(run("export", "--log", data, "-o", folder.resolve("export")).strip());
+    Map<String, List<Integer>> state = new HashMap<>();
+    apply(Files.readString(folder.resolve("export/Tally.jsonl")), state);
+    assertThat(state).isEqualTo(serialState(Long.MAX_VALUE));
+
+    addSome();
+    add(List.of("newest"), 1);
+    assertThat(listInPagesOf(7))
+        .containsExactlyInAnyOrderElementsOf(serialState(Long.MAX_VALUE).keySet());
+    assertThat(run("list", "Tally", "--url", url).lines())
+        .containsExactlyInAnyOrderElementsOf(serialState(Long.MAX_VALUE).keySet());
+
+    // The reader starts before a crash, and must go on after it.
+    long last = lastPosition();
+    var follower = CompletableFuture.supplyAsync(() -> feed("--after", mark, "--until", last + 1));
+    Patience.until(() -> get("/metrics").body().contains("baton_feed_readers 1.0"));
+    kill();
+    start(data, "one", 600);
+    add(List.of("after the crash"), 1);
+    apply(follower.get(), state);
+    assertThat(state).isEqualTo(serialState(Long.MAX_VALUE));
+
+    List<JsonNode> replies = new ArrayList<>();
+    for (String shard : List.of("0/3", "1/3", "2/3")) {
+      long through = -1;
+      for (JsonNode line :
+          parse(feed("--until", lastPosition(), "--only", "reply", "--shard", shard))) {
+        if (line.has("through")) {
+          assertThat(line.path("through").asLong()).isGreaterThan(through);
+          through = line.path("through").asLong();
+        } else {
+          assertThat(line.path("position").asLong()).isGreaterThan(through);
+          replies.add(((ObjectNode) line).without("kind"));
+        }
+      }
+    }
+    assertThat(replies).containsExactlyInAnyOrderElementsOf(adds.stream().map(Add::reply).toList());
+    assertThat(get("/v1/admin/feed?after=" + (lastPosition() + 1_000)).statusCode()).isEqualTo(409);
+    assertThat(get("/v1/admin/feed?shard=3/3").statusCode()).isEqualTo(400);
+
+    readsNothingAndHoldsNobodyUp();
+  }
+
+  @Test
+  void aBackupRestoresTheMiddleOfABatchAndUndoesADeploy() throws Exception {
+    Path data = folder.resolve("data");
+    Path backup = folder.resolve("backup");
+    start(data, "one", 600);
+    addSome();
+    run("backup", "--log", data, "-o", backup);
+    Map<Path, Object> firstFiles = modifiedTimes(backup);
+    addUntilBases(2);
+    addSome();
+    List<Long> batch =
+        adds.subList(adds.size() - 30, adds.size()).stream().map(Add::position).sorted().toList();
+    long middle = batch.get(15);
+    writeSource("two");
+    Patience.until(() -> echo(1).equals("two"));
+    addSome();
+    assertThat(Long.parseLong(run("backup", "--log", data, "-o", backup).strip()))
+        .isGreaterThanOrEqualTo(lastPosition());
+    assertThat(modifiedTimes(backup)).containsAllEntriesOf(firstFiles);
+    kill();
+
+    refusesEachDamagedFile(backup);
+    assertThat(Commands.run("restore", backup, "--log", data).errors()).contains("not empty");
+
+    Path restored = folder.resolve("restored");
+    run("restore", backup, "--log", restored, "--to-position", middle);
+    assertThat(Commands.run("backup", "--log", restored, "-o", backup).errors())
+        .contains("another cluster");
+    try (FileLogView log = new FileLogView(restored.resolve("log"))) {
+      History history = History.read(log);
+      assertThat(history.code().orElseThrow().ancestors()).isEmpty();
+      assertThat(history.manifests().getLast().digest()).isEqualTo(Manifest.UNKNOWN_DIGEST);
+    }
+
+    start(restored, "one", 0);
+    run("export", "--log", restored, "-o", folder.resolve("export"));
+    Map<String, List<Integer>> state = new HashMap<>();
+    apply(Files.readString(folder.resolve("export/Tally.jsonl")), state);
+    assertThat(state).isEqualTo(serialState(middle));
+    for (Add add : adds.subList(adds.size() - 60, adds.size())) {
+      JsonNode found = JSON.readTree(get("/v1/requests/" + add.reply.path("id").asText()).body());
+      assertThat(found.equals(add.reply)).as("%s", add).isEqualTo(add.position() <= middle);
+    }
+
+    // Without keepFeedSeconds, two more bases trim all of that away.
+    addUntilBases(2);
+    assertThat(get("/v1/admin/feed?after=0").statusCode()).isEqualTo(410);
+  }
+
+  @AfterEach
+  void kill() {
+    dev.destroyForcibly().onExit().join();
+  }
+
+  private void readsNothingAndHoldsNobodyUp() throws Exception {
+    try (Socket idle = new Socket()) {
+      idle.setReceiveBufferSize(4_096);
+      idle.connect(new InetSocketAddress("127.0.0.1", port));
+      idle.getOutputStream()
+          .write(
+              "GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      Patience.until(
+          () ->
+              echo(100_000).length() > 0
+                  && get("/metrics").body().contains("baton_feed_blocked_readers 1.0"));
+      long before = lastPosition();
+      add(List.of("beside"), 1);
+      assertThat(feed("--after", before, "--until", lastPosition(), "--only", "change"))
+          .contains("Tally/beside");
+    }
+    Patience.until(() -> get("/metrics").body().contains("baton_feed_readers 0.0"));
+  }
+
+  private void refusesEachDamagedFile(Path backup) throws IOException {
+    List<Path> files = new ArrayList<>(modifiedTimes(backup).keySet());
+    files.add(backup.resolve("backup.json"));
+    for (Path file : files) {
+      byte[] whole = Files.readAllBytes(file);
+      byte[] flipped = whole.clone();
+      flipped[whole.length / 2] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, whole.length - 1))) {
+        Files.write(file, damaged);
+        assertRefusedFor(file);
+      }
+      Files.delete(file);
+      assertRefusedFor(file);
+      Files.write(file, whole);
+    }
+  }
+
+  private void assertRefusedFor(Path file) {
+    Commands.Outcome outcome =
+        Commands.run("restore", file.getParent(), "--log", folder.resolve("never"));
+    assertThat(outcome.status()).isOne();
+    assertThat(outcome.errors()).contains(file.getFileName().toString());
+    assertThat(folder.resolve("never")).doesNotExist();
+  }
+
+  private static Map<Path, Object> modifiedTimes(Path backup) throws IOException {
+    Map<Path, Object> times = new HashMap<>();
+    try (Stream<Path> files = Files.list(backup)) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".baton")).toList()) {
+        times.put(file, Files.getLastModifiedTime(file));
+      }
+    }
+    return times;
+  }
+
+  private Map<String, List<Integer>> serialState(long through) {
+    Map<String, List<Integer>> state = new HashMap<>();
+    adds.stream()
+        .filter(add -> add.position() <= through && add.from % 7 != 3)
+        .sorted(Comparator.comparingLong(Add::position))
+        .forEach(
+            add ->
+                IntStream.range(add.from, add.from + add.count)
+                    .forEach(state.computeIfAbsent(add.key, _ -> new ArrayList<>())::add));
+    return state;
+  }
+
+  private static void apply(String lines, Map<String, List<Integer>> state) throws IOException {
+    for (JsonNode line : parse(lines)) {
+      if (line.path("kind").asText().equals("change")) {
+        state.put(
+            line.path("entity").asText().substring("Tally/".length()),
+            line.at("/fields/seen").valueStream().map(JsonNode::asInt).toList());
+      }
+    }
+  }
+
+  private static List<JsonNode> parse(String lines) throws IOException {
+    return JSON.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
+  }
+
+  private List<String> listInPagesOf(int limit) throws Exception {
+    List<String> keys = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page =
+          JSON.readTree(
+              get("/v1/admin/entities/Tally?limit=" + limit + "&cursor=" + cursor).body());
+      assertThat(page.path("keys").size()).isLessThanOrEqualTo(limit);
+      page.path("keys").forEach(key -> keys.add(key.asText()));
+      cursor = page.path("cursor").textValue();
+    }
+    return keys;
+  }
+
+  private long lastPosition() {
+    return adds.stream().mapToLong(Add::position).max().orElseThrow();
+  }
+
+  private void addUntilBases(int count) throws Exception {
+    long before = baseCount();
+    Patience.until(
+        () -> {
+          addSome();
+          return baseCount() >= before + count;
+        });
+  }
+
+  private long baseCount() throws Exception {
+    return JSON.readTree(get("/v1/admin/status").body()).at("/counters/base_counted").asLong();
+  }
+
+  /** They arrive together, and so share a batch. */
+  private void addSome() throws Exception {
+    add(
+        IntStream.range(adds.size(), adds.size() + 30)
+            .mapToObj(i -> "k" + (i % 3 == 0 ? 0 : i % 50))
+            .toList(),
+        1);
+  }
+
+  private void add(List<String> keys, int count) throws Exception {
+    int first = adds.size();
+    JsonNode replies =
+        call(
+            IntStream.range(0, keys.size())
+                .mapToObj(i -> request("add", keys.get(i), first + i, count))
+                .toList());
+    for (int i = 0; i < keys.size(); i++) {
+      adds.add(new Add(keys.get(i), first + i, count, replies.get(i)));
+    }
+  }
+
+  private String echo(int length) throws Exception {
+    return call(List.of(request("echo", length))).at("/0/result").asText();
+  }
+
+  private static Map<String, Object> request(String method, Object... arguments) {
+    return Map.of(
+        "id", UUID.randomUUID().toString(), "class", "Tally", "method", method, "args", arguments);
+  }
+
+  private JsonNode call(List<Map<String, Object>> calls) throws Exception {
+    var body = HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(calls));
+    HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/v1/batch")).POST(body).build();
+    while (true) {
+      JsonNode replies =
+          JSON.readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+      if (!replies.findValuesAsText("status").contains("retry")) {
+        return replies;
+      }
+      Patience.pause();
+    }
+  }
+
+  private HttpResponse<String> get(String path) throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(URI.create(url + path)).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private String feed(Object... flags) {
+    return run(Stream.concat(Stream.of("feed", "--url", url), Stream.of(flags)).toArray());
+  }
+
+  /** Returns what it printed. */
+  private static String run(Object... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int status =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(errors, true))
+            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+    assertThat(status).as("%s", errors).isZero();
+    return out.toString();
+  }
+
+  private Path writeSource(String version) throws IOException {
+    Path application = Files.createDirectories(folder.resolve("app"));
+    Files.writeString(application.resolve("Tally.java"), SOURCE.replace("VERSION", version));
+    return application;
+  }
+
+  private void start(Path data, String version, int keepSeconds) throws Exception {
+    Path output = Files.createTempFile(folder, "output", null);
+    List<Object> arguments =
+        new ArrayList<>(List.of("dev", writeSource(version), "--dir", data, "--port", port));
+    for (String setting :
+        List.of(
+            "keepFeedSeconds=" + keepSeconds,
+            "snapshotMillis=100",
+            "trimMillis=50",
+            "minBytesBetweenBases=1024")) {
+      arguments.addAll(List.of("--set", setting));
+    }
+    dev = Commands.start(output, arguments);
+    Patience.until(() -> Files.readString(output).contains("Serving"));
+  }
+}

@@ -1,0 +1,30 @@
+package baton.engine.cluster.control;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A past snapshot after which the log keeps every delta and all input, for the feed and for
+ * backups. Each snapshot carries a few, so that a new leader knows how far it may trim.
+ *
+ * @param wallMillis by the leader's clock, and no earlier than that snapshot
+ */
+public record Checkpoint(long number, long wallMillis, List<Long> marks) {
+  /** So the log keeps about a sixteenth more than was asked. */
+  private static final int IN_A_PERIOD = 16;
+
+  /** Those of the snapshot that follows the latest. The oldest comes first. */
+  public static List<Checkpoint> after(Snapshot latest, long nowMillis, long keepMillis) {
+    if (keepMillis == 0) {
+      return List.of();
+    }
+    List<Checkpoint> kept = new ArrayList<>(latest.checkpoints());
+    if (kept.isEmpty() || nowMillis - kept.getLast().wallMillis >= keepMillis / IN_A_PERIOD) {
+      kept.add(new Checkpoint(latest.number(), nowMillis, latest.marks()));
+    }
+    while (kept.size() > 1 && kept.get(1).wallMillis <= nowMillis - keepMillis) {
+      kept.removeFirst();
+    }
+    return List.copyOf(kept);
+  }
+}

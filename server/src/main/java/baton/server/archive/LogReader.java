@@ -1,0 +1,144 @@
+package baton.server.archive;
+
+import baton.engine.cluster.control.Code;
+import baton.engine.cluster.control.History;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Filing;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.steps.Program;
+import baton.steps.run.Programs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** Reads a log that others write and trim, and waits out its failovers. Threads may share one. */
+public final class LogReader {
+  private static final long POLL_MILLIS = 100;
+  private static final long SNAPSHOT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final Log log;
+  private final Duration patience;
+  private final Object programLock = new Object();
+  private History history;
+  private long readAtNanos;
+  private Receipt loadedCode;
+  private Program program;
+
+  /** Its methods throw {@link LogUnavailable} once the log has failed them for that long. */
+  public LogReader(Log log, Duration patience) {
+    this.log = log;
+    this.patience = patience;
+  }
+
+  /** It holds all that was acknowledged before this call. */
+  public Head head() {
+    long askedAtNanos = System.nanoTime();
+    return insist(() -> headSince(askedAtNanos));
+  }
+
+  /** Waits a moment and reads the head. However many threads poll, the log is asked as by one. */
+  public Head poll() {
+    long askedAtNanos = System.nanoTime();
+    pause();
+    return insist(() -> headSince(askedAtNanos));
+  }
+
+  /**
+   * Waits for a snapshot that holds all that was acknowledged before this call. Empty if none
+   * comes, as when no worker runs.
+   */
+  public Optional<Head> awaitSnapshot() {
+    long startNanos = System.nanoTime();
+    Head head = head();
+    for (long wanted = head.endPosition(); head.snapshot().position() < wanted; head = poll()) {
+      if (System.nanoTime() - startNanos > SNAPSHOT_PATIENCE_NANOS) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(head);
+  }
+
+  /** A deploy is refused unless its code reads all earlier state, so the latest code will do. */
+  public Program program(Code code) {
+    synchronized (programLock) {
+      if (!code.receipt().equals(loadedCode)) {
+        program = Programs.load(code(code.receipt()));
+        loadedCode = code.receipt();
+      }
+      return program;
+    }
+  }
+
+  public byte[] code(Receipt receipt) {
+    return insist(() -> Blobs.read(log, receipt));
+  }
+
+  /** Reads an index or a part of the base or delta of that number. Throws {@link Trimmed}. */
+  public byte[] state(long number, Receipt receipt) {
+    return unlessTrimmed(number, Snapshot::oldestKeptNumber, () -> Blobs.read(log, receipt));
+  }
+
+  /** A batch after the snapshot of that number, with its parts enclosed. Throws {@link Trimmed}. */
+  public Manifest input(long afterNumber, Manifest logged) {
+    List<byte[]> parts =
+        unlessTrimmed(
+            afterNumber, Snapshot::oldestInputNumber, () -> Blobs.readFiled(log, logged.parts()));
+    return logged.withParts(parts.stream().<Filing>map(Filing.Enclosure::new).toList());
+  }
+
+  /** A read of a trimmed record fails like any other, so only the latest snapshot can tell. */
+  private <T> T unlessTrimmed(long number, ToLongFunction<Snapshot> oldestKept, Supplier<T> read) {
+    return insist(
+        () -> {
+          try {
+            return read.get();
+          } catch (LogUnavailable failure) {
+            if (number < oldestKept.applyAsLong(headSince(System.nanoTime()).snapshot())) {
+              throw new Trimmed("the log was trimmed faster than it was read");
+            }
+            throw failure;
+          }
+        });
+  }
+
+  private synchronized Head headSince(long nanos) {
+    if (history == null || readAtNanos - nanos < 0) {
+      long startNanos = System.nanoTime();
+      history = history == null ? History.read(log) : history.readOn(log);
+      readAtNanos = startNanos;
+    }
+    if (history.snapshot().isEmpty()) {
+      throw new LogUnavailable("no cluster has run on this log");
+    }
+    return new Head(
+        history.snapshot().get(), history.code().orElseThrow(), List.copyOf(history.manifests()));
+  }
+
+  private <T> T insist(Supplier<T> work) {
+    for (long startNanos = System.nanoTime(); ; pause()) {
+      try {
+        return work.get();
+      } catch (LogUnavailable failure) {
+        if (System.nanoTime() - startNanos > patience.toNanos()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static void pause() {
+    try {
+      Thread.sleep(POLL_MILLIS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(interrupted);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Reads past snapshots and input from the log, for the feed, lists, exports and backups. It needs
+ * no worker and writes nothing, so it adds nothing to a request's path. Everything here blocks.
+ */
+package baton.server.archive;

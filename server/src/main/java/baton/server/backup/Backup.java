@@ -1,0 +1,240 @@
+package baton.server.backup;
+
+import baton.engine.cluster.control.Code;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Receipt;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Part;
+import baton.server.archive.Head;
+import baton.server.archive.LogReader;
+import baton.server.archive.Snapshots;
+import baton.server.archive.Trimmed;
+import baton.server.files.FolderLock;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Copies what a log holds and a backup's folder lacks. The latest state comes first, and older
+ * history after it, for as long as the log still has that.
+ */
+public final class Backup {
+  /** Bounds what a restore reads to find one position. */
+  private static final int DELTAS_IN_A_SEGMENT = 256;
+
+  private static final int TRIES = 3;
+
+  /**
+   * What a run has done.
+   *
+   * @param position the last that the backup holds
+   * @param hasGap whether the log had been trimmed past the end of the run before
+   * @param deployPositions for each deploy, the last position that the old code ran
+   */
+  public record Result(
+      long position, long addedBytes, boolean hasGap, List<Long> deployPositions) {}
+
+  private final LogReader log;
+  private final BackupFolder folder;
+  private final long bytesPerSecond;
+  private final Head head;
+  private final Snapshots snapshots;
+  private final Listing before;
+  private final List<Listing.Base> bases;
+  private final List<Listing.Segment> segments;
+  private long nextReadNanos = System.nanoTime();
+  private long addedBytes;
+
+  private Backup(
+      LogReader log, BackupFolder folder, Head head, Listing before, long bytesPerSecond) {
+    this.log = log;
+    this.folder = folder;
+    this.head = head;
+    this.before = before;
+    this.bytesPerSecond = bytesPerSecond;
+    snapshots = new Snapshots(log, head.snapshot());
+    bases = new ArrayList<>(before.bases());
+    segments = new ArrayList<>(before.segments());
+  }
+
+  /** If it fails, the folder still holds the backup that it held before. */
+  public static Result take(LogReader log, Path path, long bytesPerSecond) throws IOException {
+    try (Closeable _ = FolderLock.take(path)) {
+      BackupFolder folder = new BackupFolder(path);
+      Optional<Listing> found =
+          folder.hasListing() ? Optional.of(folder.verify()) : Optional.empty();
+      for (int tries = 1; ; tries++) {
+        Head head = log.head();
+        Listing before = found.orElse(Listing.empty(head.snapshot().clusterId()));
+        if (before.clusterId() != head.snapshot().clusterId()
+            || before.endPosition() > head.endPosition()) {
+          throw new BackupRefused(
+              path
+                  + " holds a backup of another cluster, or of this one before a restore; use a new folder.");
+        }
+        try {
+          return new Backup(log, folder, head, before, bytesPerSecond).copy();
+        } catch (Trimmed trimmed) {
+          if (tries == TRIES) {
+            throw trimmed;
+          }
+        }
+      }
+    }
+  }
+
+  private Result copy() throws IOException {
+    copyTail();
+    List<Listing.Release> releases = copyCode();
+    boolean isJoined = copyState();
+    segments.sort(Comparator.comparingLong(Listing.Segment::firstNumber));
+    folder.publish(
+        new Listing(
+            before.format(), before.clusterId(), head.code().hash(), releases, bases, segments));
+    return new Result(
+        head.endPosition() - 1,
+        addedBytes,
+        !isJoined && !before.segments().isEmpty(),
+        head.code().ancestors().stream().map(old -> old.endPosition() - 1).toList());
+  }
+
+  /**
+   * The log trims input within seconds of the next snapshot, so this comes first, and is not paced.
+   */
+  private void copyTail() throws IOException {
+    Snapshot latest = head.snapshot();
+    if (segments.stream()
+        .anyMatch(
+            old ->
+                old.firstNumber() == latest.number() && old.endPosition() == head.endPosition())) {
+      return;
+    }
+    try (BackupFolder.Draft file =
+        folder.create("input-" + latest.number() + "-" + head.endPosition())) {
+      addedBytes += file.add(new Item.Cut(latest));
+      for (Manifest manifest : head.manifests()) {
+        addedBytes += file.add(new Item.Input(log.input(latest.number(), manifest)));
+      }
+      segments.add(
+          new Listing.Segment(
+              file.finish(),
+              latest.number(),
+              latest.number(),
+              latest.position(),
+              head.endPosition()));
+    }
+  }
+
+  /** A cluster's releases only grow in number, so the folder has the first few. */
+  private List<Listing.Release> copyCode() throws IOException {
+    List<Code.Ancestor> all = new ArrayList<>(head.code().ancestors());
+    all.add(new Code.Ancestor(head.code().receipt(), Long.MAX_VALUE));
+    List<Listing.Release> releases = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      if (i < before.releases().size()) {
+        releases.add(
+            new Listing.Release(before.releases().get(i).file(), all.get(i).endPosition()));
+        continue;
+      }
+      try (BackupFolder.Draft file = folder.create("code-" + i)) {
+        add(file, new Item.Jar(log.code(all.get(i).receipt())));
+        releases.add(new Listing.Release(file.finish(), all.get(i).endPosition()));
+      }
+    }
+    return releases;
+  }
+
+  /** Goes back a base at a time. Returns whether it got to where the folder's snapshots end. */
+  private boolean copyState() throws IOException {
+    long held = before.segments().stream().mapToLong(Listing.Segment::lastNumber).max().orElse(0);
+    long oldestKept = head.snapshot().oldestKeptNumber();
+    Snapshot.Base base = head.snapshot().base();
+    copyBase(base);
+    copyDeltas(Math.max(held, base.number()), head.snapshot().number());
+    try {
+      while (base.number() > held) {
+        Snapshot.Base earlier = snapshots.get(base.number()).base();
+        long from = Math.max(held, earlier.number());
+        if (from < oldestKept) {
+          return false;
+        }
+        copyDeltas(from, base.number());
+        if (earlier.number() > held) {
+          copyBase(earlier);
+        }
+        base = earlier;
+      }
+      return true;
+    } catch (Trimmed meanwhile) {
+      return false;
+    }
+  }
+
+  private void copyBase(Snapshot.Base base) throws IOException {
+    if (base.number() == 0 || bases.stream().anyMatch(old -> old.number() == base.number())) {
+      return;
+    }
+    try (BackupFolder.Draft file = folder.create("base-" + base.number())) {
+      addChanges(file, Index.CODEC.decode(log.state(base.number(), base.index())));
+      bases.add(new Listing.Base(file.finish(), base.number()));
+    }
+  }
+
+  private void copyDeltas(long afterNumber, long lastNumber) throws IOException {
+    for (long first = afterNumber; first < lastNumber; first += DELTAS_IN_A_SEGMENT) {
+      long last = Math.min(lastNumber, first + DELTAS_IN_A_SEGMENT);
+      try (BackupFolder.Draft file = folder.create("deltas-" + first + "-" + last)) {
+        Snapshot start = snapshots.get(first);
+        add(file, new Item.Cut(start));
+        for (long number = first + 1; number <= last; number++) {
+          Index delta = snapshots.delta(number);
+          addInput(file, delta);
+          addChanges(file, delta);
+          add(file, new Item.Cut(snapshots.get(number)));
+        }
+        segments.add(
+            new Listing.Segment(
+                file.finish(), first, last, start.position(), snapshots.get(last).position()));
+      }
+    }
+  }
+
+  private void addInput(BackupFolder.Draft file, Index delta) throws IOException {
+    long after = delta.previous().number();
+    if (delta.manifests().equals(Receipt.NONE) || after < head.snapshot().oldestInputNumber()) {
+      return;
+    }
+    try {
+      for (Manifest manifest :
+          Index.Manifests.CODEC.decode(log.state(delta.number(), delta.manifests())).all()) {
+        add(file, new Item.Input(log.input(after, manifest)));
+      }
+    } catch (Trimmed meanwhile) {
+      // The delta still restores the end of this interval.
+    }
+  }
+
+  private void addChanges(BackupFolder.Draft file, Index index) throws IOException {
+    for (Part part : index.parts()) {
+      byte[] bytes = log.state(index.number(), part.receipt());
+      add(file, new Item.Changes(new Chunk(part.partitions(), bytes, part.plainBytes())));
+    }
+  }
+
+  /** A slow read earns no burst afterwards, since the log is then most likely busy. */
+  private void add(BackupFolder.Draft file, Item item) throws IOException {
+    int bytes = file.add(item);
+    addedBytes += bytes;
+    long now = System.nanoTime();
+    nextReadNanos = Math.max(now, nextReadNanos + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond);
+    LockSupport.parkNanos(nextReadNanos - now);
+  }
+}

@@ -1,0 +1,130 @@
+package baton.server.backup;
+
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.schedule.RequestRecord;
+import baton.engine.state.Change;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a backup gives the state below some position: a base, the deltas up to a snapshot, and then
+ * the input that the source has after that snapshot, up to the end position.
+ *
+ * @param base empty if the deltas begin with the cluster
+ * @param endPosition the snapshot's own if there is no input to replay
+ */
+record RestorePoint(
+    Optional<Listing.Base> base,
+    List<Listing.Segment> deltas,
+    Snapshot snapshot,
+    Listing.Segment source,
+    long endPosition) {
+
+  static RestorePoint find(BackupFolder folder, Listing listing, long wantedEnd)
+      throws IOException {
+    if (wantedEnd > listing.endPosition()) {
+      throw new BackupRefused("The backup ends at position " + (listing.endPosition() - 1) + ".");
+    }
+    String reason = "the log had been trimmed past it when the backup was taken";
+    for (Listing.Segment segment : listing.segments().reversed()) {
+      if (segment.firstPosition() > wantedEnd || segment.endPosition() < wantedEnd) {
+        continue;
+      }
+      Search search = new Search(wantedEnd);
+      folder.read(segment.file(), search);
+      boolean hasInput = search.inputEnd >= wantedEnd;
+      Snapshot start = hasInput ? search.before : search.equivalent();
+      if (start == null) {
+        reason =
+            "it has no input between positions %d and %d, which it can restore. A cluster keeps its input for keepFeedSeconds"
+                .formatted(search.before.position() - 1, search.after.position() - 1);
+        continue;
+      }
+      // Any older base will do, if the deltas since are here. A newer one is not exact yet.
+      Optional<Listing.Base> base =
+          listing.bases().stream()
+              .filter(each -> each.number() <= start.base().number())
+              .max(Comparator.comparingLong(Listing.Base::number));
+      Optional<List<Listing.Segment>> deltas =
+          chain(listing, base.map(Listing.Base::number).orElse(0L), start.number());
+      if (deltas.isPresent()) {
+        return new RestorePoint(
+            base, deltas.get(), start, segment, hasInput ? wantedEnd : start.position());
+      }
+    }
+    throw new BackupRefused(
+        "The backup cannot restore position " + (wantedEnd - 1) + ": " + reason + ".");
+  }
+
+  long baseNumber() {
+    return base.map(Listing.Base::number).orElse(0L);
+  }
+
+  private static Optional<List<Listing.Segment>> chain(
+      Listing listing, long afterNumber, long lastNumber) {
+    List<Listing.Segment> chain = new ArrayList<>();
+    long reached = afterNumber;
+    for (Listing.Segment segment : listing.segments()) {
+      if (reached < lastNumber
+          && segment.firstNumber() <= reached
+          && segment.lastNumber() > reached) {
+        chain.add(segment);
+        reached = segment.lastNumber();
+      }
+    }
+    return reached >= lastNumber ? Optional.of(chain) : Optional.empty();
+  }
+
+  /**
+   * Finds the snapshots on either side of a position in one segment, and what lies between them.
+   */
+  private static final class Search implements BackupFolder.Visitor {
+    private final long wantedEnd;
+    private Snapshot before;
+    private Snapshot after;
+    private long inputEnd;
+    private boolean hasEarlierTransaction;
+    private boolean hasLaterTransaction;
+
+    Search(long wantedEnd) {
+      this.wantedEnd = wantedEnd;
+    }
+
+    @Override
+    public void accept(Item item) {
+      if (after != null) {
+        return;
+      }
+      switch (item) {
+        case Item.Cut(Snapshot snapshot) when snapshot.position() <= wantedEnd -> {
+          before = snapshot;
+          inputEnd = snapshot.position();
+          hasEarlierTransaction = false;
+        }
+        case Item.Cut(Snapshot snapshot) -> after = snapshot;
+        case Item.Input(Manifest manifest) -> inputEnd = manifest.endPosition();
+        case Item.Changes(Chunk chunk) when inputEnd < wantedEnd ->
+            Chunk.decode(chunk.bytes()).forEach(this::note);
+        case Item.Changes _, Item.Jar _ -> {}
+      }
+    }
+
+    /** Positions have gaps, so a snapshot may hold just the wanted transactions. Else null. */
+    Snapshot equivalent() {
+      return !hasEarlierTransaction ? before : !hasLaterTransaction ? after : null;
+    }
+
+    private void note(Change change) {
+      if (change.isRequest()) {
+        boolean isEarlier = RequestRecord.decode(change.value()).reply().position() < wantedEnd;
+        hasEarlierTransaction |= isEarlier;
+        hasLaterTransaction |= !isEarlier;
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package baton.server.feed;
+
+import baton.engine.batch.Reply;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.storage.Index;
+import baton.engine.cluster.storage.Part;
+import baton.engine.schedule.RequestRecord;
+import baton.engine.state.Change;
+import baton.engine.state.Partitions;
+import baton.engine.state.StateKey;
+import baton.server.archive.Head;
+import baton.server.archive.LogReader;
+import baton.server.archive.Snapshots;
+import baton.server.archive.Trimmed;
+import baton.steps.calls.JsonWriter;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * One reader's place in the feed. It decodes one part of a delta at a time, so its memory depends
+ * neither on the size of the state nor on how far behind its reader is.
+ */
+public final class Feed {
+  private static final int WRITE_BYTES = 64 << 10;
+
+  /** What a reader may ask for. Marks are always sent. */
+  public enum Kind {
+    REPLY,
+    WAKE,
+    ANSWER,
+    CHANGE
+  }
+
+  /** Where the lines go. A write blocks while the reader is behind. */
+  public interface Output {
+    void write(byte[] bytes, int length) throws IOException;
+
+    boolean isOpen();
+  }
+
+  private final LogReader log;
+  private final Set<Kind> kinds;
+  private final BitSet partitions;
+  private final long after;
+  private final boolean beginsWithMark;
+  private JsonWriter out = new JsonWriter();
+  private volatile Snapshot reached;
+
+  private Feed(
+      LogReader log,
+      Set<Kind> kinds,
+      BitSet partitions,
+      Snapshot start,
+      long after,
+      boolean beginsWithMark) {
+    this.log = log;
+    this.kinds = kinds;
+    this.partitions = partitions;
+    this.after = after;
+    this.beginsWithMark = beginsWithMark;
+    reached = start;
+  }
+
+  /**
+   * Starts after that position, or else at the oldest mark that the log keeps. Throws {@link
+   * Trimmed}.
+   *
+   * @param after at most the head's last position
+   */
+  public static Feed open(
+      LogReader log, Head head, OptionalLong after, Set<Kind> kinds, BitSet partitions) {
+    Snapshots snapshots = new Snapshots(log, head.snapshot());
+    long oldest = head.snapshot().oldestKeptNumber();
+    if (after.isEmpty()) {
+      return new Feed(log, kinds, partitions, snapshots.get(oldest), -1, oldest > 0);
+    }
+    Snapshot start =
+        snapshots
+            .lastBefore(after.getAsLong() + 1)
+            .orElseThrow(
+                () ->
+                    new Trimmed(
+                        "the feed now begins after position "
+                            + (snapshots.get(oldest).position() - 1)));
+    return new Feed(log, kinds, partitions, start, after.getAsLong(), false);
+  }
+
+  /** The partitions of one of several readers, which between them get each line once. */
+  public static BitSet shard(int index, int count) {
+    BitSet partitions = new BitSet();
+    partitions.set(index * Partitions.COUNT / count, (index + 1) * Partitions.COUNT / count);
+    return partitions;
+  }
+
+  /** The last mark that it has written. Any thread may ask. */
+  public long through() {
+    return reached.position() - 1;
+  }
+
+  /**
+   * Returns once the output has closed. Throws {@link Trimmed} if its reader falls too far behind.
+   */
+  public void writeTo(Output output) throws IOException {
+    if (beginsWithMark) {
+      Lines.mark(through(), out);
+      flush(output);
+    }
+    for (Head head = log.head(); output.isOpen(); head = log.poll()) {
+      Snapshots snapshots = new Snapshots(log, head.snapshot());
+      while (reached.number() < head.snapshot().number()) {
+        writeDelta(snapshots, new Lines(log.program(head.code())), output);
+      }
+    }
+  }
+
+  private void writeDelta(Snapshots snapshots, Lines lines, Output output) throws IOException {
+    Index delta = snapshots.delta(reached.number() + 1);
+    for (Part part : delta.parts()) {
+      if (!part.partitions().intersects(partitions)) {
+        continue;
+      }
+      for (Change change : snapshots.changes(delta, part)) {
+        if (partitions.get(change.partition())) {
+          writeLine(change, lines);
+        }
+        if (out.size() >= WRITE_BYTES) {
+          flush(output);
+        }
+      }
+    }
+    Snapshot next = snapshots.get(delta.number());
+    if (next.position() > reached.position()) {
+      Lines.mark(next.position() - 1, out);
+    }
+    flush(output);
+    reached = next;
+  }
+
+  private void writeLine(Change change, Lines lines) {
+    StateKey name = StateKey.decode(change.key());
+    if (!name.isRequest()) {
+      if (kinds.contains(Kind.CHANGE)) {
+        lines.change(name, change.value(), out);
+      }
+    } else if (kinds.contains(Kind.REPLY)) {
+      Reply reply = RequestRecord.decode(change.value()).reply();
+      if (reply.position() > after) {
+        lines.reply(name.key(), reply, out);
+      }
+    }
+  }
+
+  private void flush(Output output) throws IOException {
+    if (out.size() > 0) {
+      output.write(out.array(), out.size());
+      out = new JsonWriter();
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package baton.server.feed;
+
+import baton.engine.batch.Reply;
+import baton.engine.state.StateKey;
+import baton.steps.EntityType;
+import baton.steps.Program;
+import baton.steps.calls.JsonWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Writes the lines of the feed and of an export, each one JSON object. */
+final class Lines {
+  private final Program program;
+  private final Map<String, EntityType> types = new HashMap<>();
+
+  Lines(Program program) {
+    this.program = program;
+    program.entityTypes().forEach(type -> types.put(type.name(), type));
+  }
+
+  static void mark(long through, JsonWriter out) {
+    out.ascii("{\"kind\":\"mark\",\"through\":").number(through).ascii("}\n");
+  }
+
+  void reply(String id, Reply reply, JsonWriter out) {
+    boolean isCommitted = reply.status() == Reply.Status.COMMITTED;
+    out.ascii("{\"kind\":\"reply\",\"id\":").string(id);
+    out.ascii(isCommitted ? ",\"status\":\"committed\"" : ",\"status\":\"aborted\"");
+    out.ascii(",\"position\":").number(reply.position());
+    out.ascii(",\"time\":").number(reply.timeMillis());
+    out.ascii(isCommitted ? ",\"result\":" : ",\"error\":").raw(reply.body()).ascii("}\n");
+  }
+
+  /** The stored form is null after a deletion. */
+  void change(StateKey entity, byte[] stored, JsonWriter out) {
+    out.ascii("{\"kind\":\"change\",\"entity\":").string(entity.toString()).ascii(",\"fields\":");
+    String fields =
+        stored == null
+            ? "null"
+            : program.wholeStateJson(types.get(entity.typeName()), entity.key(), stored);
+    out.raw(fields.getBytes(StandardCharsets.UTF_8)).ascii("}\n");
+  }
+}

@@ -1,0 +1,263 @@
+package baton.server.http.admin;
+
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.state.Partitions;
+import baton.server.archive.Head;
+import baton.server.archive.LogReader;
+import baton.server.archive.Snapshots;
+import baton.server.archive.Trimmed;
+import baton.server.feed.Feed;
+import baton.server.feed.KeyPages;
+import baton.server.http.backend.Backend;
+import baton.server.http.calls.CallRoutes;
+import baton.server.http.exchange.BodyStream;
+import baton.server.http.exchange.Exchange;
+import baton.server.http.exchange.Refusal;
+import baton.server.http.exchange.Response;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The feed, and pages of keys. Both read the log, on a thread for each request. Their number is
+ * bounded by the heap, and they share nothing with calls.
+ */
+public final class FeedRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedRoutes.class);
+  private static final int HEAP_BYTES_FOR_A_READER = 32 << 20;
+  private static final int MOST_LISTINGS = 2;
+  private static final int USUAL_PAGE_KEYS = 1_000;
+  private static final int MOST_PAGE_KEYS = 100_000;
+  private static final long BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  record KeyPage(List<String> keys, String cursor) {}
+
+  private final Backend backend;
+  private final CallRoutes calls;
+  private final Semaphore feedThreads =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_READER, 4, 64));
+  private final Semaphore listThreads = new Semaphore(MOST_LISTINGS);
+  private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder droppedReaders = new LongAdder();
+
+  public FeedRoutes(Backend backend, CallRoutes calls, MeterRegistry registry) {
+    this.backend = backend;
+    this.calls = calls;
+    Gauge.builder("baton.feed.readers", readers, Set::size).register(registry);
+    Gauge.builder(
+            "baton.feed.blocked_readers",
+            readers,
+            all -> all.stream().filter(Reader::isBlocked).count())
+        .description("Readers of the feed that have taken nothing for a second")
+        .register(registry);
+    Gauge.builder(
+            "baton.feed.slowest_position",
+            readers,
+            all -> all.stream().mapToDouble(each -> each.feed.through()).min().orElse(Double.NaN))
+        .description("The last mark sent to the reader that is furthest behind")
+        .register(registry);
+    FunctionCounter.builder("baton.feed.sent", sentBytes, LongAdder::sum)
+        .baseUnit("bytes")
+        .register(registry);
+    FunctionCounter.builder("baton.feed.dropped_readers", droppedReaders, LongAdder::sum)
+        .description("Readers that stopped reading, or fell behind the log's trimming")
+        .register(registry);
+  }
+
+  public void feed(Exchange exchange) {
+    Query query = new Query(exchange.head.uri(), "after", "only", "shard");
+    OptionalLong after = query.number("after", -1, Long.MAX_VALUE);
+    Set<Feed.Kind> kinds =
+        query.text("only").map(FeedRoutes::kinds).orElse(EnumSet.allOf(Feed.Kind.class));
+    BitSet partitions = shard(query.text("shard").orElse("0/1"));
+    if (exchange.head.method().equals(HttpMethod.HEAD)) {
+      throw Refusal.malformed("the feed has no end, so use GET");
+    }
+    start(
+        exchange,
+        feedThreads,
+        log -> {
+          Head head = log.head();
+          if (after.orElse(-1) >= head.endPosition()) {
+            throw new Refusal(
+                Refusal.Kind.CONFLICT,
+                "the log ends at position %d; if it was restored from a backup, export it again"
+                    .formatted(head.endPosition() - 1));
+          }
+          stream(exchange, Feed.open(log, head, after, kinds, partitions));
+        });
+  }
+
+  public void list(Exchange exchange, String className) {
+    AdminRoutes.typeNamed(calls.program(), className);
+    Query query = new Query(exchange.head.uri(), "cursor", "limit");
+    int limit = (int) query.number("limit", 1, MOST_PAGE_KEYS).orElse(USUAL_PAGE_KEYS);
+    Optional<KeyPages.Cursor> cursor =
+        query
+            .text("cursor")
+            .map(
+                text ->
+                    KeyPages.Cursor.parse(text)
+                        .orElseThrow(() -> Refusal.malformed("no page gave this cursor")));
+    start(
+        exchange,
+        listThreads,
+        log -> {
+          // Later pages read later snapshots, so only the first must wait for what is acknowledged.
+          Head head =
+              cursor.isPresent()
+                  ? log.head()
+                  : log.awaitSnapshot()
+                      .orElseThrow(() -> unavailable("the cluster takes no snapshots"));
+          KeyPages.Page page =
+              KeyPages.read(
+                  new Snapshots(log, head.snapshot()),
+                  className,
+                  cursor.orElse(KeyPages.Cursor.FIRST),
+                  limit);
+          Response response =
+              AdminRoutes.json(
+                  new KeyPage(page.keys(), page.next().map(KeyPages.Cursor::text).orElse(null)));
+          exchange.respondLater(() -> response);
+        });
+  }
+
+  private void start(Exchange exchange, Semaphore threads, Consumer<LogReader> work) {
+    if (!threads.tryAcquire()) {
+      throw unavailable("this worker has as many readers as it takes");
+    }
+    Thread.ofPlatform()
+        .name("log-reader")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                work.accept(backend.admin().logReader());
+              } catch (RuntimeException failure) {
+                exchange.continueLater(
+                    () -> exchange.refuse(explain(failure, threads == feedThreads)));
+              } finally {
+                threads.release();
+              }
+            });
+  }
+
+  private static RuntimeException explain(RuntimeException failure, boolean isFeed) {
+    return switch (failure) {
+      case Trimmed trimmed when isFeed ->
+          new Refusal(Refusal.Kind.TRIMMED, trimmed.getMessage() + "; start again from an export");
+      case Trimmed _, LogUnavailable _ -> unavailable(failure.getMessage());
+      default -> failure;
+    };
+  }
+
+  private void stream(Exchange exchange, Feed feed) {
+    CompletableFuture<BodyStream> begun = new CompletableFuture<>();
+    exchange.respondLater(
+        () ->
+            Response.streaming(
+                "application/x-ndjson",
+                stream -> {
+                  if (!begun.complete(stream)) {
+                    stream.abort();
+                  }
+                }));
+    // The headers never leave if the connection has closed, or is still sending an earlier
+    // response.
+    BodyStream body = begun.completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+    if (body == null) {
+      return;
+    }
+    Reader reader = new Reader(feed, body);
+    readers.add(reader);
+    try {
+      feed.writeTo(reader);
+    } catch (SocketTimeoutException | Trimmed tooSlow) {
+      droppedReaders.increment();
+    } catch (IOException | LogUnavailable ended) {
+      LOG.debug("A feed has ended: {}", ended.getMessage());
+    } catch (RuntimeException bug) {
+      LOG.error("A feed failed after position {}.", feed.through(), bug);
+    } finally {
+      readers.remove(reader);
+      body.abort();
+    }
+  }
+
+  private static Set<Feed.Kind> kinds(String names) {
+    Set<Feed.Kind> kinds = EnumSet.noneOf(Feed.Kind.class);
+    for (String name : names.split(",", -1)) {
+      switch (name) {
+        case "reply", "wake", "answer", "change" ->
+            kinds.add(Feed.Kind.valueOf(name.toUpperCase(Locale.ROOT)));
+        case "mark" -> {}
+        default -> throw Refusal.malformed("only takes reply, wake, answer, change and mark");
+      }
+    }
+    return kinds;
+  }
+
+  private static BitSet shard(String text) {
+    String[] indexAndCount = text.split("/", -1);
+    if (indexAndCount.length != 2) {
+      throw Refusal.malformed("a shard is I/N, such as 0/4");
+    }
+    long count = Query.number("a shard's N", indexAndCount[1], 1, Partitions.COUNT);
+    return Feed.shard(
+        (int) Query.number("a shard's I", indexAndCount[0], 0, count - 1), (int) count);
+  }
+
+  private static Refusal unavailable(String reason) {
+    return new Refusal(Refusal.Kind.UNAVAILABLE, reason + "; ask again, at any worker");
+  }
+
+  /** Notes how one client keeps up. */
+  private final class Reader implements Feed.Output {
+    private final Feed feed;
+    private final BodyStream body;
+    private volatile long writingSinceNanos;
+    private volatile boolean isWriting;
+
+    Reader(Feed feed, BodyStream body) {
+      this.feed = feed;
+      this.body = body;
+    }
+
+    @Override
+    public void write(byte[] bytes, int length) throws IOException {
+      writingSinceNanos = System.nanoTime();
+      isWriting = true;
+      body.write(bytes, length);
+      isWriting = false;
+      sentBytes.add(length);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return body.isOpen();
+    }
+
+    boolean isBlocked() {
+      return isWriting && System.nanoTime() - writingSinceNanos > BLOCKED_NANOS;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package baton.server.http.admin;
+
+import baton.server.http.exchange.Refusal;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** The parameters after a path. An unknown one is refused, since it is most likely misspelt. */
+final class Query {
+  private final Map<String, List<String>> values;
+
+  Query(String uri, String... known) {
+    try {
+      values = new QueryStringDecoder(uri).parameters();
+    } catch (IllegalArgumentException e) {
+      throw Refusal.malformed("the query is not percent-encoded");
+    }
+    if (!Set.of(known).containsAll(values.keySet())
+        || values.values().stream().anyMatch(given -> given.size() > 1)) {
+      throw Refusal.malformed("this route takes only " + String.join(", ", known) + ", once each");
+    }
+  }
+
+  /** An empty value counts as none. */
+  Optional<String> text(String name) {
+    return values.getOrDefault(name, List.of()).stream().filter(text -> !text.isEmpty()).findAny();
+  }
+
+  OptionalLong number(String name, long least, long most) {
+    return text(name).stream().mapToLong(text -> number(name, text, least, most)).findAny();
+  }
+
+  static long number(String name, String text, long least, long most) {
+    if (!text.matches("-?\\d{1,18}")
+        || Long.parseLong(text) < least
+        || Long.parseLong(text) > most) {
+      throw Refusal.malformed(
+          name
+              + " must be a whole number from "
+              + least
+              + (most == Long.MAX_VALUE ? " on" : " to " + most));
+    }
+    return Long.parseLong(text);
+  }
+}
