@@ -39,11 +39,13 @@ final class UpCommand implements Callable<Integer> {
       description = "After --, flags for every `baton worker`.")
   List<String> workerFlags = new ArrayList<>();
 
-  @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "Workers on this host. Give 0 for a log to restore into.")
+  @Option(names = "--workers", paramLabel = "N", description = "Workers on this host.")
   int workerCount = 3;
+
+  @Option(
+      names = "--log-only",
+      description = "Start no workers yet, so that `baton restore` can fill the log.")
+  boolean isLogOnly;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "All nodes' data.")
   Path path;
@@ -110,13 +112,14 @@ final class UpCommand implements Callable<Integer> {
     List<Node> nodes;
     boolean isResumed;
     try (Closeable _ = folder.lock()) {
-      List<Node> wanted = Stream.concat(workers(folder), logNodes(folder)).toList();
+      List<Node> wanted =
+          Stream.concat(isLogOnly ? Stream.empty() : workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
       isResumed = !folder.nodes().isEmpty();
       CompiledApplication compiled = CompiledApplication.in(folder.path(), application);
       nodes = bringAbout(wanted, compiled, processes);
     }
-    if (workerCount == 0) {
+    if (isLogOnly) {
       System.out.println("The log nodes are starting at " + Flags.joined(logAddresses()));
       return 0;
     }
@@ -135,9 +138,8 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void checkFlags() {
-    if (workerCount < (remoteLog == null ? 0 : 1) || workerCount > MOST_WORKERS) {
-      throw new Mistake(
-          "--workers must be from 1 to " + MOST_WORKERS + ", or 0 for log nodes alone.");
+    if (workerCount < 1 || workerCount > MOST_WORKERS) {
+      throw new Mistake("--workers must be from 1 to " + MOST_WORKERS + ".");
     }
     if (new Ports(port).last(workerCount) > Address.LAST_PORT) {
       throw new Mistake("--port " + port + " leaves too few ports below 65536.");
@@ -215,9 +217,6 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private Stream<Node> workers(ClusterFolder folder) {
-    if (workerCount == 0) {
-      return Stream.empty();
-    }
     Machine machine = Machine.thisOne();
     int megabytes = megabytesEach == null ? machine.megabytesForEachOf(workerCount) : megabytesEach;
     List<String> usual = machine.workerOptions(workerCount, megabytes);

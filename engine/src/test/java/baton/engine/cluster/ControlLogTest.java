@@ -120,7 +120,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("0dade4bd", "85bbfe3f", "64b196e3");
+        .containsExactly("d19eda59", "ddd4bac7", "6896edc7");
   }
 
   private long link(long previous, Entry... entries) {

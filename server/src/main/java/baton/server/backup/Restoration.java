@@ -197,7 +197,8 @@ public final class Restoration {
   private void commit(List<Entry> entries) throws BackupRefused {
     List<byte[]> records =
         List.of(
-            new ControlRecord.Claim(History.NO_GENERATION, new Member("restore", "restore:1", "", 0))
+            new ControlRecord.Claim(
+                    History.NO_GENERATION, new Member("restore", "restore:1", "", 0))
                 .toBytes(),
             new ControlRecord.Link(0, 0, entries).toBytes());
     insist(() -> log.append(Streams.CONTROL, records));
