@@ -66,7 +66,7 @@ class FeedAndBackupTest {
           for (int i = 0; i < count; i++) {
             seen.add(from + i);
           }
-          if (from % 7 == 3) {
+          if (key().startsWith("k") && from % 7 == 3) {
             throw new IllegalStateException("unlucky");
           }
           return seen.size();
@@ -252,7 +252,7 @@ class FeedAndBackupTest {
   private Map<String, List<Integer>> serialState(long through) {
     Map<String, List<Integer>> state = new HashMap<>();
     adds.stream()
-        .filter(add -> add.position() <= through && add.from % 7 != 3)
+        .filter(add -> add.position() <= through && !(add.key.startsWith("k") && add.from % 7 == 3))
         .sorted(Comparator.comparingLong(Add::position))
         .forEach(
             add ->
