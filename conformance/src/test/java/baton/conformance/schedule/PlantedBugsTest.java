@@ -28,7 +28,7 @@ class PlantedBugsTest {
         "Huddle.undoRunning",
         "WriteBacks.verify",
         "WriteBacks.verifyAgainstThoseThatStand",
-        "Ledger.forgetOutcomes",
+        "WriteBacks.forgetFrom",
         "Ledger.report",
         "Lender.logForReplay",
         "Lender.report"

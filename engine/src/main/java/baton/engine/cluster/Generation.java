@@ -19,6 +19,7 @@ import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.rehearsal.Rehearser;
 import java.util.List;
 import java.util.function.Consumer;
@@ -214,6 +215,16 @@ final class Generation implements Channel, Scheduler.Effects {
   @Override
   public long monotonicNanos() {
     return environment.effects.monotonicNanos();
+  }
+
+  @Override
+  public int spareThreadCount() {
+    return environment.effects.spareThreadCount();
+  }
+
+  @Override
+  public void runAll(int taskCount, ParallelEncoder.Task task) {
+    environment.effects.runAll(taskCount, task);
   }
 
   @Override

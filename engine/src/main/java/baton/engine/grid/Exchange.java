@@ -46,7 +46,7 @@ public final class Exchange {
   }
 
   /** A few milliseconds of work, and about half a megabyte. */
-  private static final int MESSAGES_PER_RELAYED_SENDING = 4096;
+  private static final int MESSAGES_PER_SENDING = 4096;
 
   /** One huge round must not pin its buffers for good. */
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
@@ -103,9 +103,9 @@ public final class Exchange {
     return report;
   }
 
-  /** How often {@link #sendEarly} pays. It wakes every neighbour, and saves most with relays. */
+  /** How often {@link #sendEarly} pays. It wakes every neighbour. */
   public int messagesPerSending() {
-    return grid.legCount() == 1 ? 4 * MESSAGES_PER_RELAYED_SENDING : MESSAGES_PER_RELAYED_SENDING;
+    return MESSAGES_PER_SENDING;
   }
 
   /** Sends what has been written so far, so that the network works while this worker does. */

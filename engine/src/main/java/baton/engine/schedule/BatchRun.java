@@ -18,7 +18,9 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -181,7 +183,7 @@ final class BatchRun {
     reconnaissance.commit(order, plan);
     huddle.commit();
     writeBacks.commit();
-    ledger.commit();
+    ledger.commit(plan);
     space.owned().commit(counters);
     long nanos = surroundings.nanos();
     List<Settlement.Answer> answers = new ArrayList<>(piece.size());
@@ -232,6 +234,7 @@ final class BatchRun {
     order = new Order(headers.stream().map(PieceHeader::counts).toArray(int[][]::new), firstWorker);
     surroundings.ordered(headers);
     Predicate<Slot> isReserved = surroundings::isReserved;
+    outcomes = new Outcomes(mail, order, batch);
     ledger = new Ledger(mail, order, batch, space.overlay(), budget, counters);
     lender =
         new Lender(
@@ -254,7 +257,8 @@ final class BatchRun {
             isReserved,
             budget,
             counters,
-            log);
+            log,
+            outcomes);
   }
 
   private void receive(ByteReader in) {
@@ -266,7 +270,7 @@ final class BatchRun {
       case RELEASE -> lender.receiveRelease(in);
       case CALL -> huddle.receiveCall(in);
       case LOAN -> huddle.receiveLoan(in);
-      case REVOCATION -> space.kept().receiveRevocation(in);
+      case REVOCATION -> space.kept().receiveRevocation(in, space.executor());
       case WRITE_BACK -> writeBacks.receiveWriteBack(in);
       case ASSUMPTION -> writeBacks.receiveAssumption(in);
       case RESULT -> piece.receiveResult(in, order, batch);
@@ -301,7 +305,8 @@ final class BatchRun {
   private void endHop(Counter timer) {
     budget.stopClock();
     hoppingNanos += lap(timer);
-    exchange.finishRound(reconnaissance.takeTally(hoppingNanos > 2 * hopNanos() ? OUT_OF_TIME : 0));
+    budget.noteUse(hoppingNanos, 2 * hopNanos());
+    mail.finishRound(reconnaissance.takeTally(hoppingNanos > 2 * hopNanos() ? OUT_OF_TIME : 0));
   }
 
   private long hopNanos() {
@@ -315,7 +320,7 @@ final class BatchRun {
     lender.report(report);
     piece.reportWeights(report, order, mail.self());
     lap(Counter.REPORT_NANOS);
-    exchange.finishRound(reconnaissance.takeTally(0));
+    mail.finishRound(reconnaissance.takeTally(0));
     return Phase.PLAN;
   }
 
@@ -332,30 +337,33 @@ final class BatchRun {
     budget.renewMemory();
     lender.lend(plan, log);
     piece.sendToHosts(mail, order, plan);
+    reconnaissance.sendOutcomes(outcomes, order, plan);
     lap(Counter.LEND_NANOS);
     if (!plan.hasHuddles()) {
-      return writeBack(Phase.WRITE_BACK);
+      return writeBack();
     }
-    exchange.finishRound(Tally.ZERO);
+    mail.finishRound(Tally.ZERO);
     return Phase.HUDDLE;
   }
 
   private Phase runHuddle() {
     budget.renewMemory();
     huddle.run(batch, tuning);
-    return writeBack(Phase.WRITE_BACK);
+    return writeBack();
   }
 
-  private Phase writeBack(Phase next) {
-    outcomes = new Outcomes(mail, order, batch);
-    reconnaissance.sendOutcomes(outcomes, order, plan);
-    huddle.writeBack(outcomes);
+  private Phase writeBack() {
+    huddle.writeBack(space.encoder());
     space.kept().releaseIdle(mail);
+    return sendTotals(Phase.WRITE_BACK);
+  }
+
+  private Phase sendTotals(Phase next) {
     int flags =
         (huddle.hasAssumed() ? HAS_ASSUMED : 0)
             | (surroundings.needsSnapshot() ? NEEDS_SNAPSHOT : 0);
     lap(Counter.HUDDLE_NANOS);
-    exchange.finishRound(
+    mail.finishRound(
         new Tally(budget.totalBytes(), 0, flags, budget.peakPercent(), outcomes.digest()));
     return next;
   }
@@ -364,27 +372,37 @@ final class BatchRun {
     writeBacks.verify(
         plan, surroundings::isReserved, wrong -> exchange.toEveryone().writeUnsigned(wrong));
     lap(Counter.COMMIT_NANOS);
-    exchange.finishRound(Tally.ZERO);
+    mail.finishRound(Tally.ZERO);
     return Phase.VERDICT;
   }
 
   /** Striking only takes effects away, so what is left needs no second check. */
   private Phase strike(List<ByteReader> verdicts) {
-    IntSet wrong = new IntOpenHashSet();
+    IntSortedSet wrong = new IntRBTreeSet();
     for (ByteReader in : verdicts) {
       while (in.hasMore()) {
-        int transaction = (int) in.readUnsigned();
-        wrong.add(transaction);
-        if (plan.stands(transaction)) {
-          plan.overrule(transaction);
-        }
+        wrong.add((int) in.readUnsigned());
       }
     }
-    huddle.strikeFromFirstOf(wrong);
+    IntSet overruled = new IntOpenHashSet();
+    IntSet struckHosts = new IntOpenHashSet();
+    for (int transaction : wrong) {
+      if (plan.stands(transaction)) {
+        plan.overrule(transaction);
+        overruled.add(transaction);
+      } else if (plan.isHuddled(transaction)) {
+        struckHosts.add(plan.hostOf(transaction));
+        plan.strikeRestOfHuddle(transaction);
+      }
+    }
     reconnaissance.undoAllThatDoNotStand(plan);
-    ledger.forgetOutcomes();
-    writeBacks.forget();
-    return writeBack(Phase.REWRITE);
+    reconnaissance.takeBackOutcomes(outcomes, order, overruled);
+    writeBacks.forgetFrom(struckHosts);
+    if (struckHosts.contains(mail.self())) {
+      huddle.strikeFromFirstOf(wrong);
+      huddle.writeBack(space.encoder());
+    }
+    return sendTotals(Phase.REWRITE);
   }
 
   /** Charges the time since the last lap to that counter, and returns it. */

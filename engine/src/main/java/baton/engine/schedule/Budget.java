@@ -36,8 +36,12 @@ final class Budget {
   }
 
   void stopClock() {
-    peakPercent =
-        Math.max(peakPercent, FULL_PERCENT * (clock.getAsLong() - startNanos) / allowedNanos);
+    noteUse(clock.getAsLong() - startNanos, allowedNanos);
+  }
+
+  /** For an allowance that is kept elsewhere. */
+  void noteUse(long used, long allowed) {
+    peakPercent = Math.max(peakPercent, FULL_PERCENT * used / allowed);
   }
 
   boolean isSpent() {

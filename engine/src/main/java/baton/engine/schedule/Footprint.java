@@ -8,10 +8,22 @@ import java.util.Arrays;
 final class Footprint {
   static final byte[] EMPTY = {};
 
+  /** No key's entry begins with this. */
+  private static final int CHAIN = 0;
+
   private Footprint() {}
 
+  /** Says that more keys lie along a chain of references. It must come first. */
+  static void markAsChain(ByteWriter out) {
+    out.writeByte(CHAIN);
+  }
+
+  static boolean isChain(byte[] footprint) {
+    return footprint.length > 0 && footprint[0] == CHAIN;
+  }
+
   static void add(ByteWriter out, int typeNumber, String key, boolean writes) {
-    out.writeUnsigned((long) typeNumber << 1 | (writes ? 1 : 0)).writeString(key);
+    out.writeUnsigned((typeNumber + 1L) << 1 | (writes ? 1 : 0)).writeString(key);
   }
 
   static byte[] join(byte[] first, byte[] second) {
@@ -22,9 +34,11 @@ final class Footprint {
 
   /** Claims every key at its owner. */
   static void claim(byte[] footprint, int tag, Mail mail) {
-    for (ByteReader in = new ByteReader(footprint); in.hasMore(); ) {
+    ByteReader in = new ByteReader(footprint);
+    in.skipIf(CHAIN);
+    while (in.hasMore()) {
       long use = in.readUnsigned();
-      Lender.sendClaim(mail, tag, (int) (use >>> 1), in.readString(), (use & 1) != 0);
+      Lender.sendClaim(mail, tag, (int) (use >>> 1) - 1, in.readString(), (use & 1) != 0);
     }
   }
 }

@@ -6,6 +6,7 @@ import baton.engine.batch.Submission;
 import baton.engine.schedule.metrics.Counter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.SlotTable;
@@ -43,13 +44,7 @@ final class Huddle implements StepExecutor.Scope {
    * A transaction that has run, its stretch of the journal, and the sizes of the lists before it.
    */
   private record Finished(
-      int transaction,
-      int ledger,
-      Outcome outcome,
-      int journalMark,
-      int journalEnd,
-      int logMark,
-      int writeCount) {}
+      int transaction, long digest, int journalMark, int journalEnd, int logMark, int writeCount) {}
 
   /** A rehearsed value has been put in place of the whole object. */
   private record Replacement(int transaction, Slot slot, Slot.Value replaced) {}
@@ -66,6 +61,7 @@ final class Huddle implements StepExecutor.Scope {
   private final Budget budget;
   private final SchedulerCounters counters;
   private final BatchPart.Writer log;
+  private final Outcomes outcomes;
 
   private final List<Call> calls = new ArrayList<>();
   private final SlotTable borrowed = new SlotTable();
@@ -75,6 +71,7 @@ final class Huddle implements StepExecutor.Scope {
   private final List<Slot> writes = new ArrayList<>();
 
   private final List<Replacement> replacements = new ArrayList<>();
+  private final List<Slot> changedOwn = new ArrayList<>();
   private final List<Assumption> assumptions = new ArrayList<>();
 
   // The transaction in progress.
@@ -92,7 +89,9 @@ final class Huddle implements StepExecutor.Scope {
       Predicate<Slot> isReserved,
       Budget budget,
       SchedulerCounters counters,
-      BatchPart.Writer log) {
+      BatchPart.Writer log,
+      Outcomes outcomes) {
+    this.outcomes = outcomes;
     this.mail = mail;
     this.order = order;
     this.executor = executor;
@@ -142,7 +141,7 @@ final class Huddle implements StepExecutor.Scope {
   }
 
   void receiveLoan(ByteReader in) {
-    Slot copy = borrowed.add(Slot.of(executor.readType(in), in.readString(), Slot.readStored(in)));
+    Slot copy = Slot.borrowed(executor.readType(in), in.readString(), Slot.readStored(in));
     copy.setOwnerIndex((int) in.readUnsigned());
     int writableFrom = (int) in.readUnsigned();
     if (in.readBoolean()) {
@@ -152,6 +151,8 @@ final class Huddle implements StepExecutor.Scope {
     }
     if (in.readBoolean()) {
       kept.keep(copy);
+    } else {
+      borrowed.add(copy);
     }
   }
 
@@ -181,10 +182,17 @@ final class Huddle implements StepExecutor.Scope {
     return !assumptions.isEmpty();
   }
 
-  /** Sends the outcomes and the changed objects. After a verdict it sends what is left, again. */
-  void writeBack(Outcomes outcomes) {
-    finished.forEach(each -> outcomes.send(each.transaction, each.ledger, each.outcome));
-    writes.forEach(slot -> slot.setChanged(true));
+  /** Sends the changed objects. After a verdict against this host it sends what is left, again. */
+  void writeBack(ParallelEncoder encoder) {
+    changedOwn.clear();
+    List<Slot> changed = new ArrayList<>();
+    for (Slot slot : writes) {
+      if (!slot.isChanged()) {
+        slot.setChanged(true);
+        (slot.isBorrowed() ? changed : changedOwn).add(slot);
+      }
+    }
+    encoder.encodeAll(changed);
     for (Assumption assumption : assumptions) {
       Slot slot = assumption.slot;
       WriteBacks.sendAssumption(
@@ -194,12 +202,14 @@ final class Huddle implements StepExecutor.Scope {
           slot.isChanged() ? executor.encode(slot) : Slot.ABSENT);
       slot.setChanged(false);
     }
-    for (Slot slot : writes) {
-      if (slot.isChanged() && mail.ownerOf(slot.key) != mail.self()) {
+    for (Slot slot : changed) {
+      if (slot.isChanged()) {
         WriteBacks.sendWriteBack(mail, slot, executor.encode(slot));
+        slot.setChanged(false);
+        mail.sendEarlyIfDue();
       }
-      slot.setChanged(false);
     }
+    changedOwn.forEach(slot -> slot.setChanged(false));
   }
 
   /**
@@ -221,6 +231,7 @@ final class Huddle implements StepExecutor.Scope {
       undone.forEach(Slot::keepWrites);
       undone.clear();
       log.truncate(last.logMark);
+      outcomes.takeBack(last.transaction, last.digest);
       ByteWriter assumed = new ByteWriter(0);
       while (!assumptions.isEmpty() && assumptions.getLast().transaction == last.transaction) {
         Slot slot = assumptions.removeLast().slot;
@@ -235,9 +246,7 @@ final class Huddle implements StepExecutor.Scope {
 
   /** Marks those of this worker's own objects that it has changed. */
   void commit() {
-    for (Slot slot : writes) {
-      slot.setChanged(mail.ownerOf(slot.key) == mail.self());
-    }
+    changedOwn.forEach(slot -> slot.setChanged(true));
     kept.endBatch();
   }
 
@@ -264,10 +273,17 @@ final class Huddle implements StepExecutor.Scope {
 
   /** Returns null unless the running transaction may read that object here. */
   private Slot reach(EntityType type, String key, boolean mayAssume) {
-    Slot slot =
-        mail.ownerOf(key) == mail.self()
-            ? reachOwn(type, key)
-            : reachBorrowed(type, key, mayAssume);
+    int hash = SlotTable.hashOf(type, key);
+    Slot slot = borrowed.find(type, key, hash);
+    if (slot == null) {
+      slot = kept.find(type, key, hash);
+    }
+    if (slot == null && mail.ownerOf(key) == mail.self()) {
+      slot = reachOwn(type, key, hash);
+    } else if (mayAssume && (slot == null || !slot.hasAccessRule())) {
+      slot =
+          assumeAbsent(slot == null ? borrowed.add(Slot.borrowed(type, key, Slot.ABSENT)) : slot);
+    }
     if (slot == null || !slot.isReadableBy(transaction)) {
       return null;
     } else if (slot.lastUser() != transaction) {
@@ -283,26 +299,18 @@ final class Huddle implements StepExecutor.Scope {
   /**
    * An object that nobody has claimed, and that no other host keeps, is free for its owner to use.
    */
-  private Slot reachOwn(EntityType type, String key) {
-    Slot slot = owned.slot(type, key);
+  private Slot reachOwn(EntityType type, String key, int hash) {
+    Slot slot = owned.slot(type, key, hash);
     if (!slot.hasAccessRule() && slot.keeper() == Slot.NOBODY) {
       slot.allow(Slot.NEVER, isReserved.test(slot) ? Slot.NEVER : 0);
     }
     return slot.isReadableBy(transaction) ? owned.loaded(slot) : null;
   }
 
-  private Slot reachBorrowed(EntityType type, String key, boolean mayAssume) {
-    Slot slot = borrowed.find(type, key);
-    if (slot == null && kept.take(type, key) instanceof Slot copy) {
-      counters.increment(Counter.KEPT_COPIES_USED);
-      copy.allow(Slot.NEVER, 0);
-      return borrowed.add(copy);
-    } else if (mayAssume && (slot == null || !slot.hasAccessRule())) {
-      slot = slot == null ? borrowed.add(Slot.of(type, key, Slot.ABSENT)) : slot;
-      slot.allow(Slot.NEVER, 0);
-      assumptions.add(new Assumption(transaction, slot));
-      counters.increment(Counter.ASSUMED_ABSENCES);
-    }
+  private Slot assumeAbsent(Slot slot) {
+    slot.allow(Slot.NEVER, 0);
+    assumptions.add(new Assumption(transaction, slot));
+    counters.increment(Counter.ASSUMED_ABSENCES);
     return slot;
   }
 
@@ -365,15 +373,9 @@ final class Huddle implements StepExecutor.Scope {
     String requestId = call.call.requestId();
     log.addCall(transaction, requestId, call.call.call());
     budget.send(order.originOf(transaction), Outcomes.bodyOf(outcome).length);
-    finished.add(
-        new Finished(
-            transaction,
-            mail.ownerOf(requestId),
-            outcome,
-            journalMark,
-            journalEnd,
-            logMark,
-            writeCount));
+    long digest = outcomes.send(transaction, mail.ownerOf(requestId), outcome);
+    finished.add(new Finished(transaction, digest, journalMark, journalEnd, logMark, writeCount));
+    mail.sendEarlyIfDue();
   }
 
   /** Returns the loop turns that it spent. */
@@ -428,6 +430,9 @@ final class Huddle implements StepExecutor.Scope {
   private byte[] footprint(List<Slot> written) {
     Set<Slot> writtenSet = new HashSet<>(written);
     ByteWriter out = new ByteWriter();
+    if (runAhead.hasMetChain()) {
+      Footprint.markAsChain(out);
+    }
     touched.forEach(
         slot -> Footprint.add(out, slot.type.number(), slot.key, writtenSet.contains(slot)));
     counters.add(Counter.RUN_AHEADS, runAhead.isUsed() ? 1 : 0);

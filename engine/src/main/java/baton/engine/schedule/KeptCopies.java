@@ -1,14 +1,14 @@
 package baton.engine.schedule;
 
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.Slot;
-import baton.engine.state.StateKey;
+import baton.engine.schedule.objects.SlotTable;
+import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.EntityType;
 import baton.steps.bytes.ByteReader;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The borrowed objects that a host keeps for later batches. A busy object's neighbours are then at
@@ -21,85 +21,88 @@ final class KeptCopies {
   /** A copy that is held for long is moved to the old generation, where garbage is dear. */
   private static final int MOST_IDLE_BATCHES = 64;
 
-  private static final class Kept {
-    final Slot copy;
-    int memoryBytes;
-    long lastBatch;
-
-    Kept(Slot copy) {
-      this.copy = copy;
-    }
-  }
+  /** Each batch looks at this share of the copies, so that none has to look at them all. */
+  private static final int BATCHES_IN_A_SWEEP = 32;
 
   private final long mostBytes;
-  private final Map<StateKey, Kept> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final SchedulerCounters counters;
+  private final SlotTable copies = new SlotTable();
   private final List<Slot> usedInBatch = new ArrayList<>();
-  private long bytes;
-  private long batchNumber;
 
-  KeptCopies(long mostBytes) {
+  /** Of the copies that this batch has not used, whose sizes cannot change. */
+  private long idleBytes;
+
+  /** It may wrap around, since only differences count. */
+  private int batchNumber;
+
+  private int sweptCount;
+
+  KeptCopies(long mostBytes, SchedulerCounters counters) {
     this.mostBytes = mostBytes;
+    this.counters = counters;
   }
 
   void keep(Slot copy) {
-    Kept kept = new Kept(copy);
-    if (leastRecentFirst.put(copy.name(), kept) != null) {
-      throw new IllegalStateException(copy + " was lent to the worker that kept it");
-    }
-    use(kept);
+    copies.add(copy).setLastBatch(batchNumber);
+    usedInBatch.add(copy);
   }
 
-  /** Returns null if there is none. Call it at most once in a batch for a copy that it returns. */
-  Slot take(EntityType type, String key) {
-    Kept kept =
-        leastRecentFirst.isEmpty() ? null : leastRecentFirst.get(new StateKey(type.name(), key));
-    if (kept == null) {
-      return null;
+  /** Returns null if there is none. The hash is the name's {@link SlotTable#hashOf}. */
+  Slot find(EntityType type, String key, int hash) {
+    Slot copy = copies.find(type, key, hash);
+    if (copy != null && copy.lastBatch() != batchNumber) {
+      counters.increment(Counter.KEPT_COPIES_USED);
+      idleBytes -= copy.memoryBytes();
+      copy.setLastBatch(batchNumber);
+      copy.allow(Slot.NEVER, 0);
+      usedInBatch.add(copy);
     }
-    use(kept);
-    return kept.copy;
+    return copy;
   }
 
   /** Called by the owner, which then no longer counts anybody as the keeper. */
   static void sendRevocation(Mail mail, Slot slot) {
     mail.to(slot.keeper(), MessageKind.REVOCATION)
-        .writeString(slot.type.name())
+        .writeUnsigned(slot.type.number())
         .writeString(slot.key);
     slot.setKeeper(Slot.NOBODY);
   }
 
-  /** A release may have crossed it. */
-  void receiveRevocation(ByteReader in) {
-    if (leastRecentFirst.remove(new StateKey(in.readString(), in.readString()))
-        instanceof Kept kept) {
-      bytes -= kept.memoryBytes;
+  /** It comes before the huddle, and a release may have crossed it. */
+  void receiveRevocation(ByteReader in, StepExecutor executor) {
+    if (copies.remove(executor.readType(in), in.readString()) instanceof Slot copy) {
+      idleBytes -= copy.memoryBytes();
     }
   }
 
-  /** After the huddle, gives up what has been idle for long or does not fit. */
+  /**
+   * After the huddle, gives up what has been idle for long, and then any idle copy that does not
+   * fit.
+   */
   void releaseIdle(Mail mail) {
-    for (Iterator<Kept> all = leastRecentFirst.values().iterator(); all.hasNext(); ) {
-      Kept kept = all.next();
-      long idleBatches = batchNumber - kept.lastBatch;
-      if (idleBatches == 0 || (bytes <= mostBytes && idleBatches < MOST_IDLE_BATCHES)) {
-        return;
+    int leastLooks = Math.ceilDiv(copies.size(), BATCHES_IN_A_SWEEP);
+    for (int looks = 0;
+        copies.size() > 0 && (looks < leastLooks || idleBytes > mostBytes);
+        looks++) {
+      sweptCount = sweptCount < copies.size() ? sweptCount : 0;
+      Slot copy = copies.get(sweptCount);
+      int idleBatches = batchNumber - copy.lastBatch();
+      if (idleBatches >= MOST_IDLE_BATCHES || (idleBatches > 0 && idleBytes > mostBytes)) {
+        copies.remove(copy.type, copy.key);
+        idleBytes -= copy.memoryBytes();
+        Lender.sendRelease(mail, copy);
+      } else {
+        sweptCount++;
       }
-      all.remove();
-      bytes -= kept.memoryBytes;
-      Lender.sendRelease(mail, kept.copy);
     }
   }
 
   void endBatch() {
-    usedInBatch.forEach(Slot::endBatch);
+    for (Slot copy : usedInBatch) {
+      copy.endBatch();
+      idleBytes += copy.memoryBytes();
+    }
     usedInBatch.clear();
     batchNumber++;
-  }
-
-  private void use(Kept kept) {
-    bytes += kept.copy.memoryBytes() - kept.memoryBytes;
-    kept.memoryBytes = kept.copy.memoryBytes();
-    kept.lastBatch = batchNumber;
-    usedInBatch.add(kept.copy);
   }
 }

@@ -7,6 +7,7 @@ import baton.engine.schedule.metrics.Counter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Plan;
 import baton.engine.schedule.plan.Report;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.state.DatedIds;
@@ -61,7 +62,7 @@ final class Ledger {
   private final IntArrayList answered = new IntArrayList();
   private final IntArrayList duplicates = new IntArrayList();
   private final IntArrayList unreached = new IntArrayList();
-  private final List<StateKey> recordNames = new ArrayList<>();
+  private final List<Question> ended = new ArrayList<>();
   private final List<byte[]> records = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
   private long answerBytes;
@@ -172,23 +173,20 @@ final class Ledger {
       throw new IllegalStateException(
           "transaction " + transaction + " ran without the right to its ID");
     }
-    recordNames.add(question.name);
+    ended.add(question);
     records.add(
         new RequestRecord(question.fingerprint, Outcomes.readReply(in, batch, transaction))
             .encode(scratch));
   }
 
-  /** Those that survive the verdict will be sent again. */
-  void forgetOutcomes() {
-    recordNames.clear();
-    records.clear();
-  }
-
-  void commit() {
+  /** A transaction may have been struck by the verdict after its outcome came. */
+  void commit(Plan plan) {
     for (int i = 0; i < records.size(); i++) {
-      overlay.write(recordNames.get(i), records.get(i));
+      if (plan.strikeOf(ended.get(i).transaction) == null) {
+        overlay.write(ended.get(i).name, records.get(i));
+        counters.increment(Counter.TRANSACTIONS);
+      }
     }
-    counters.add(Counter.TRANSACTIONS, records.size());
   }
 
   /** {@code others} have the same ID, and may be null. */

@@ -1,6 +1,7 @@
 package baton.engine.schedule;
 
 import baton.engine.grid.Exchange;
+import baton.engine.grid.Tally;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteWriter;
 
@@ -9,6 +10,7 @@ final class Mail {
   private final int self;
   private final Placement placement;
   private final Exchange exchange;
+  private int unsentCount;
 
   Mail(int self, Placement placement, Exchange exchange) {
     this.self = self;
@@ -31,6 +33,22 @@ final class Mail {
 
   /** Begins a message, whose fields the caller must write before it begins another. */
   ByteWriter to(int worker, MessageKind kind) {
+    unsentCount++;
     return exchange.to(worker).writeByte(kind.ordinal());
+  }
+
+  /**
+   * Lets the network carry a long step's messages while the step goes on. Only between messages.
+   */
+  void sendEarlyIfDue() {
+    if (unsentCount >= exchange.messagesPerSending()) {
+      unsentCount = 0;
+      exchange.sendEarly();
+    }
+  }
+
+  void finishRound(Tally tally) {
+    unsentCount = 0;
+    exchange.finishRound(tally);
   }
 }

@@ -1,5 +1,8 @@
 package baton.engine.schedule;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 import baton.engine.batch.Batch;
 import baton.engine.batch.Reply;
 import baton.engine.schedule.plan.Order;
@@ -14,7 +17,7 @@ final class Outcomes {
   private final Mail mail;
   private final Order order;
   private final Batch batch;
-  private final List<RequestLog> logs = new ArrayList<>();
+  private final Map<Integer, RequestLog> logs = new TreeMap<>();
   private long digest;
 
   Outcomes(Mail mail, Order order, Batch batch) {
@@ -41,20 +44,29 @@ final class Outcomes {
         status, batch.firstPosition() + transaction, batch.timeMillis(), in.readBytes());
   }
 
-  void send(int transaction, int ledger, Outcome outcome) {
+  /** Returns what it adds to the digest. */
+  long send(int transaction, int ledger, Outcome outcome) {
     boolean hasCommitted = outcome instanceof Outcome.Committed;
     byte[] body = bodyOf(outcome);
     Piece.sendResult(mail, order, transaction, hasCommitted, body);
     Ledger.sendOutcome(mail, ledger, transaction, hasCommitted, body);
-    digest += digestOf(batch.firstPosition() + transaction, outcome);
     if (!outcome.log().lines().isEmpty()) {
-      logs.add(outcome.log());
+      logs.put(transaction, outcome.log());
     }
+    long own = digestOf(batch.firstPosition() + transaction, outcome);
+    digest += own;
+    return own;
   }
 
   /** These stay on the worker where their transactions ended. */
   List<RequestLog> logs() {
-    return logs;
+    return List.copyOf(logs.values());
+  }
+
+  /** For an outcome that was sent, and then struck. Its receivers learn that from the verdict. */
+  void takeBack(int transaction, long itsDigest) {
+    logs.remove(transaction);
+    digest -= itsDigest;
   }
 
   long digest() {

@@ -24,8 +24,8 @@ import baton.engine.schedule.metrics.Counter;
  * WRITE_BACK   outcomes, strikes, changed objects  commits, or                   (ended)
  *                                                  checks assumed absences       VERDICT
  * VERDICT      who assumed wrongly                 commits, if nobody did, or    (ended)
- *                                                  undoes, and writes back again REWRITE
- * REWRITE      as WRITE_BACK                       commits                       (ended)
+ *                                                  undoes what followed them     REWRITE
+ * REWRITE      what those huddles have left        commits                       (ended)
  * </pre>
  *
  * Only HOP repeats, and at most {@link Tuning#mostHops} times.

@@ -63,7 +63,7 @@ final class Piece {
         }
       } else if (attempt.request().submission() instanceof Submission.Call call) {
         Footprint.claim(attempt.footprint(), tag, mail);
-        reconnaissance.start(tag, ledger, call);
+        reconnaissance.start(tag, ledger, call, Footprint.isChain(attempt.footprint()));
       }
     }
   }
@@ -136,10 +136,10 @@ final class Piece {
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
       int transaction = order.numberOf(self, index);
-      if (plan.strikeOf(transaction) instanceof Strike strike) {
-        struck.accept(new Struck(attempt, strike, Footprint.EMPTY));
-      } else if (strikes[index] != null) {
+      if (strikes[index] != null) {
         struck.accept(strikes[index]);
+      } else if (plan.strikeOf(transaction) instanceof Strike strike) {
+        struck.accept(new Struck(attempt, strike, Footprint.EMPTY));
       } else if (replies[index] == null) {
         throw new IllegalStateException(
             "transaction " + transaction + " " + plan.describe(transaction) + ", but has no reply");

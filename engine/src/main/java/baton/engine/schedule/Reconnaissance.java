@@ -11,7 +11,6 @@ import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.Order;
 import baton.engine.schedule.plan.Plan;
-import baton.engine.schedule.plan.Rank;
 import baton.engine.schedule.plan.Report;
 import baton.engine.schedule.plan.Strike;
 import baton.steps.EntityType;
@@ -23,6 +22,7 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,13 +49,22 @@ final class Reconnaissance implements StepExecutor.Scope {
    * A continuation on this worker. Its target is null if it goes to a frame that is parked here.
    */
   private record Hop(
-      int transaction, int tag, int ledger, boolean cannotStand, Slot target, byte[] message) {}
+      int transaction,
+      int tag,
+      int ledger,
+      boolean cannotStand,
+      boolean isChain,
+      Slot target,
+      byte[] message) {}
 
   private record Ending(int tag, int ledger, Outcome outcome) {}
 
   private record Dropout(int tag, Strike strike) {}
 
   private record Write(int transaction, Slot slot, int fromMark, int toMark) {}
+
+  /** A chain that is cut short fails again, whereas any other transaction only needs a huddle. */
+  private static final int CHAIN_WEIGHT = 12;
 
   private static final Comparator<Hop> IN_ORDER = Comparator.comparingInt(Hop::transaction);
 
@@ -106,7 +115,7 @@ final class Reconnaissance implements StepExecutor.Scope {
   /**
    * Runs a workflow up to its first entity. A lone worker has nothing to find out, and does not.
    */
-  void start(int tag, int ledger, Submission.Call call) {
+  void start(int tag, int ledger, Submission.Call call, boolean isChain) {
     if (mail.workerCount() == 1) {
       return;
     } else if (tag >= mail.workerCount() && budget.isSpent()) {
@@ -115,7 +124,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     }
     cannotStand = false;
     Outcome outcome = executor.start(this, spareParking, factsOf(tag), call);
-    follow(tag, ledger, spareParking, outcome, false);
+    follow(tag, ledger, spareParking, outcome, isChain);
   }
 
   void receiveHop(ByteReader in, Order order) {
@@ -123,6 +132,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     int transaction = order.numberOf(tag);
     int ledger = (int) in.readUnsigned();
     boolean hasConflicted = in.readBoolean();
+    boolean isChain = in.readBoolean();
     Slot target = null;
     if (in.readBoolean()) {
       target = owned.slot(executor.readType(in), in.readString());
@@ -130,7 +140,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     } else {
       counters.increment(Counter.RETURNS_RECEIVED);
     }
-    arrivals.add(new Hop(transaction, tag, ledger, hasConflicted, target, in.readBytes()));
+    arrivals.add(new Hop(transaction, tag, ledger, hasConflicted, isChain, target, in.readBytes()));
   }
 
   /** Runs the continuations that have arrived, the earliest first. */
@@ -159,7 +169,7 @@ final class Reconnaissance implements StepExecutor.Scope {
 
   /**
    * How many continuations it has sent since the last call, and how many of those gain from further
-   * hops: they may yet stand, or have been deferred and so need better than a guess.
+   * hops: they may yet stand, or are known to follow a chain that running ahead cannot.
    */
   Tally takeTally(int flags) {
     Tally tally = new Tally(sentCount, hopefulCount, flags, 0, 0);
@@ -196,6 +206,16 @@ final class Reconnaissance implements StepExecutor.Scope {
       int transaction = order.numberOf(ending.tag);
       if (plan.stands(transaction)) {
         outcomes.send(transaction, ending.ledger, ending.outcome);
+      }
+    }
+  }
+
+  /** For those that were sent, and have since been overruled. */
+  void takeBackOutcomes(Outcomes outcomes, Order order, IntSet overruled) {
+    for (Ending ending : endings) {
+      int transaction = order.numberOf(ending.tag);
+      if (overruled.contains(transaction)) {
+        outcomes.takeBack(transaction, Outcomes.digestOf(batch.firstPosition() + transaction, ending.outcome));
       }
     }
   }
@@ -273,14 +293,14 @@ final class Reconnaissance implements StepExecutor.Scope {
       runAhead.finish(
           (type, key, isWrite) -> Lender.sendClaim(mail, next.tag, type.number(), key, isWrite));
     }
-    follow(
-        next.tag, next.ledger, parking, outcome, order.isAtLeast(next.transaction, Rank.DEFERRED));
+    follow(next.tag, next.ledger, parking, outcome, next.isChain);
   }
 
   /** Sends the transaction on its way, or notes how it ended. */
   private void follow(
-      int tag, int ledger, Runner.Parking parking, Outcome outcome, boolean isDeferred) {
+      int tag, int ledger, Runner.Parking parking, Outcome outcome, boolean isChain) {
     counters.increment(Counter.VISITS);
+    mail.sendEarlyIfDue();
     if (parking == spareParking && !parking.isEmpty()) {
       parkedByTag.put(tag, parking);
       spareParking = executor.newParking();
@@ -293,14 +313,12 @@ final class Reconnaissance implements StepExecutor.Scope {
     }
     switch (outcome) {
       case Outcome.Call(EntityType type, String key, byte[] message) -> {
-        ByteWriter out = beginHop(mail.ownerOf(key), tag, ledger, message, isDeferred);
+        ByteWriter out = beginHop(mail.ownerOf(key), tag, ledger, message, isChain);
         out.writeBoolean(true).writeUnsigned(type.number()).writeString(key).writeBytes(message);
       }
       case Outcome.Return(int worker, byte[] message) -> {
         if (mode != Mode.LAST_RUN_AHEAD) {
-          beginHop(worker, tag, ledger, message, isDeferred)
-              .writeBoolean(false)
-              .writeBytes(message);
+          beginHop(worker, tag, ledger, message, isChain).writeBoolean(false).writeBytes(message);
         }
       }
       case Outcome.Committed _, Outcome.Aborted _ -> {
@@ -314,16 +332,17 @@ final class Reconnaissance implements StepExecutor.Scope {
     }
   }
 
-  private ByteWriter beginHop(int worker, int tag, int ledger, byte[] message, boolean isDeferred) {
+  private ByteWriter beginHop(int worker, int tag, int ledger, byte[] message, boolean isChain) {
     sentCount++;
-    hopefulCount += isDeferred || !cannotStand ? 1 : 0;
+    hopefulCount += isChain ? CHAIN_WEIGHT : cannotStand ? 0 : 1;
     budget.hold(message.length);
     counters.increment(Counter.CONTINUATIONS_SENT);
     counters.add(Counter.CONTINUATION_BYTES_SENT, message.length);
     return mail.to(worker, MessageKind.HOP)
         .writeUnsigned(tag)
         .writeUnsigned(ledger)
-        .writeBoolean(cannotStand);
+        .writeBoolean(cannotStand)
+        .writeBoolean(isChain);
   }
 
   /** The position is not known at the start, and only has to differ from those of other runs. */

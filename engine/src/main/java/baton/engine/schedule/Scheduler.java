@@ -10,6 +10,7 @@ import baton.engine.grid.Grid;
 import baton.engine.schedule.metrics.Counter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.StepExecutor;
@@ -37,7 +38,7 @@ import java.util.function.Supplier;
  * or a lost worker: a new generation makes a new scheduler, and replays the batches that count.
  */
 public final class Scheduler {
-  public interface Effects extends Rehearser.Background {
+  public interface Effects extends Rehearser.Background, ParallelEncoder.Threads {
     /** Never to this worker. The packet must arrive exactly once, in any order. */
     void send(int worker, byte[] packet);
 
@@ -109,14 +110,16 @@ public final class Scheduler {
     Overlay overlay = new Overlay(store);
     StepExecutor executor = new StepExecutor(program, self);
     RunAhead runAhead = new RunAhead(program.entityTypes().size());
-    OwnedObjects owned = new OwnedObjects(overlay, executor, runAhead, tuning.cacheBytes);
-    KeptCopies kept = new KeptCopies(tuning.keptBytes);
+    ParallelEncoder encoder = new ParallelEncoder(program, executor, effects);
+    OwnedObjects owned = new OwnedObjects(overlay, executor, encoder, runAhead, tuning.cacheBytes);
+    KeptCopies kept = new KeptCopies(tuning.keptBytes, counters);
     space =
         new Workspace(
             mail,
             exchange,
             overlay,
             executor,
+            encoder,
             owned,
             kept,
             runAhead,

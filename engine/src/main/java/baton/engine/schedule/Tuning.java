@@ -22,7 +22,7 @@ public final class Tuning {
 
   @Agreed
   @Range(min = 1, max = 10_000)
-  public int mostHops = 32;
+  public int mostHops = 128;
 
   /** Hopping goes on while this share of the batch is under way and has met no conflict. */
   @Agreed

@@ -3,6 +3,7 @@ package baton.engine.schedule;
 import baton.engine.grid.Exchange;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.OwnedObjects;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.state.Overlay;
@@ -14,6 +15,7 @@ record Workspace(
     Exchange exchange,
     Overlay overlay,
     StepExecutor executor,
+    ParallelEncoder encoder,
     OwnedObjects owned,
     KeptCopies kept,
     RunAhead runAhead,

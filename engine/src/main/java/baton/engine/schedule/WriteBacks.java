@@ -6,6 +6,7 @@ import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.Plan;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
  * commits, and checks the keys that they took to be absent.
  */
 final class WriteBacks {
-  private record Change(Slot slot, byte[] stored) {}
+  private record Change(int host, Slot slot, byte[] stored) {}
 
   /** {@code transaction} is the first on its host to use that key. */
   private record Assumption(int transaction, Slot slot) {}
@@ -37,6 +38,7 @@ final class WriteBacks {
   static void sendWriteBack(Mail mail, Slot copy, byte[] stored) {
     ByteWriter out =
         mail.to(mail.ownerOf(copy.key), MessageKind.WRITE_BACK)
+            .writeUnsigned(mail.self())
             .writeUnsigned(copy.ownerIndex() + 1L);
     if (copy.ownerIndex() == Slot.NOBODY) {
       out.writeUnsigned(copy.type.number()).writeString(copy.key);
@@ -45,30 +47,34 @@ final class WriteBacks {
   }
 
   void receiveWriteBack(ByteReader in) {
+    int host = (int) in.readUnsigned();
     int index = (int) in.readUnsigned() - 1;
     Slot slot =
         index == Slot.NOBODY ? owned.slot(executor.readType(in), in.readString()) : owned.at(index);
-    if (index == Slot.NOBODY ? slot.keeper() == Slot.NOBODY : !slot.isInAHuddle()) {
+    if (index == Slot.NOBODY ? slot.keeper() != host : !slot.isInAHuddle()) {
       throw new IllegalStateException(
           slot + " was changed by a host that neither borrowed nor kept it");
     }
-    changes.add(new Change(slot, Slot.readStored(in)));
+    changes.add(new Change(host, slot, Slot.readStored(in)));
   }
 
   /** {@code stored} is what the huddle has left there, which may be nothing. */
   static void sendAssumption(Mail mail, int transaction, Slot copy, byte[] stored) {
     ByteWriter out =
-        mail.to(mail.ownerOf(copy.key), MessageKind.ASSUMPTION).writeUnsigned(transaction);
+        mail.to(mail.ownerOf(copy.key), MessageKind.ASSUMPTION)
+            .writeUnsigned(mail.self())
+            .writeUnsigned(transaction);
     Slot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
   }
 
   void receiveAssumption(ByteReader in) {
+    int host = (int) in.readUnsigned();
     int transaction = (int) in.readUnsigned();
     Slot slot = owned.slot(executor.readType(in), in.readString());
     assumptions.add(new Assumption(transaction, slot));
     byte[] stored = Slot.readStored(in);
     if (stored != Slot.ABSENT) {
-      changes.add(new Change(slot, stored));
+      changes.add(new Change(host, slot, stored));
     }
   }
 
@@ -95,10 +101,9 @@ final class WriteBacks {
     }
   }
 
-  /** What survives the verdict will be sent again. */
-  void forget() {
-    changes.clear();
-    assumptions.clear();
+  /** Those hosts have been struck in part, and will send what is left again. */
+  void forgetFrom(IntSet hosts) {
+    changes.removeIf(change -> hosts.contains(change.host));
   }
 
   /** This worker's own changes must have been marked. */

@@ -6,6 +6,7 @@ import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
 import baton.steps.RequestLog;
@@ -31,6 +32,8 @@ final class ProcessEffects implements Effects {
   private final RecentEvents events = new RecentEvents();
   private final ApplicationLog applicationLog = new ApplicationLog();
   private final Executor jobs;
+  private final SpareThreads spareThreads =
+      new SpareThreads(Runtime.getRuntime().availableProcessors());
   private final Map<Rehearser.Lane, Executor> lanes = new EnumMap<>(Rehearser.Lane.class);
   private final Releases releases;
 
@@ -83,6 +86,16 @@ final class ProcessEffects implements Effects {
           Runnable result = job.run();
           engine.post(_ -> result.run());
         });
+  }
+
+  @Override
+  public int spareThreadCount() {
+    return spareThreads.count();
+  }
+
+  @Override
+  public void runAll(int taskCount, ParallelEncoder.Task task) {
+    spareThreads.runAll(taskCount, task);
   }
 
   @Override

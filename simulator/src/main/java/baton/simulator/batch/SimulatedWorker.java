@@ -6,6 +6,7 @@ import baton.engine.batch.Submission;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import baton.engine.schedule.Tuning;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.engine.state.Change;
 import baton.engine.state.Placement;
@@ -97,6 +98,19 @@ final class SimulatedWorker implements Scheduler.Effects {
   @Override
   public void run(Rehearser.Lane lane, Supplier<Runnable> work) {
     later.accept(() -> later.accept(work.get()));
+  }
+
+  @Override
+  public int spareThreadCount() {
+    return number % 3;
+  }
+
+  /** Backwards, and on every thread's own runner in turn, since neither may matter. */
+  @Override
+  public void runAll(int taskCount, ParallelEncoder.Task task) {
+    for (int index = taskCount - 1; index >= 0; index--) {
+      task.run(index, (index + 1) % (spareThreadCount() + 1));
+    }
   }
 
   @Override

@@ -1,12 +1,13 @@
 package baton.engine.cluster.port;
 
 import baton.engine.cluster.control.Code;
+import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
 import baton.steps.RequestLog;
 
 /** What a worker asks of its process. Called on the worker's thread, and none of it may block. */
-public interface Effects {
+public interface Effects extends ParallelEncoder.Threads {
   /**
    * Sends a frame to another worker, connecting first if need be. Frames to one address should keep
    * their order. They may be lost, as when a connection breaks or its bounded queue is full: the

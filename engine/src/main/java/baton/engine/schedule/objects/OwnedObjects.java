@@ -38,6 +38,7 @@ public final class OwnedObjects {
 
   private final Overlay overlay;
   private final StepExecutor executor;
+  private final ParallelEncoder encoder;
   private final RunAhead runAhead;
   private final long mostCachedBytes;
   private final SlotTable inBatch = new SlotTable();
@@ -51,9 +52,14 @@ public final class OwnedObjects {
   private long loadedBytes;
 
   public OwnedObjects(
-      Overlay overlay, StepExecutor executor, RunAhead runAhead, long mostCachedBytes) {
+      Overlay overlay,
+      StepExecutor executor,
+      ParallelEncoder encoder,
+      RunAhead runAhead,
+      long mostCachedBytes) {
     this.overlay = overlay;
     this.executor = executor;
+    this.encoder = encoder;
     this.runAhead = runAhead;
     this.mostCachedBytes = mostCachedBytes;
   }
@@ -61,6 +67,11 @@ public final class OwnedObjects {
   /** Brings that name into the running batch. Its slot may have no value yet. */
   public Slot slot(EntityType type, String key) {
     return inBatch.findOrAdd(type, key, opener);
+  }
+
+  /** The same, given the name's {@link SlotTable#hashOf}. */
+  public Slot slot(EntityType type, String key, int hash) {
+    return inBatch.findOrAdd(type, key, hash, opener);
   }
 
   /** In the order of their {@link Slot#ownerIndex}. */
@@ -142,15 +153,17 @@ public final class OwnedObjects {
   /** Ends the batch, and makes the values of its changed slots the committed ones. */
   public void commit(SchedulerCounters counters) {
     List<Slot> hottest = new ArrayList<>();
+    List<Slot> uncached = new ArrayList<>();
     for (int i = 0; i < inBatch.size(); i++) {
       Slot slot = inBatch.get(i);
       rank(slot, hottest);
       if (cachedInBatch.get(i) != null || slot.isWorthKeeping() || slot.keeper() != Slot.NOBODY) {
         keep(slot, cachedInBatch.get(i));
       } else if (slot.isChanged()) {
-        write(slot);
+        uncached.add(slot);
       }
     }
+    writeAll(uncached);
     counters.noteHottestKeys(
         hottest.stream()
             .map(slot -> new SchedulerCounters.HotKey(slot.toString(), slot.visitorCount()))
@@ -170,12 +183,14 @@ public final class OwnedObjects {
 
   /** Between batches: gives the overlay every change, and forgets what was not used lately. */
   public void flushAndEvictIdle() {
+    writeAll(
+        cache.values().stream()
+            .filter(cached -> cached.isDirty)
+            .map(cached -> cached.slot)
+            .toList());
     for (Iterator<Cached> all = cache.values().iterator(); all.hasNext(); ) {
       Cached cached = all.next();
-      if (cached.isDirty) {
-        write(cached.slot);
-        cached.isDirty = false;
-      }
+      cached.isDirty = false;
       if (cached.isRecent) {
         cached.isRecent = false;
       } else if (cached.slot.keeper() == Slot.NOBODY) {
@@ -214,6 +229,11 @@ public final class OwnedObjects {
     if (slot.storedOrNull() != null) {
       runAhead.offerSample(slot.type, slot.storedOrNull());
     }
+  }
+
+  private void writeAll(List<Slot> slots) {
+    encoder.encodeAll(slots);
+    slots.forEach(this::write);
   }
 
   private void write(Slot slot) {

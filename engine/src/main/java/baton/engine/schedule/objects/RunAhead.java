@@ -34,6 +34,7 @@ public final class RunAhead {
   private final int[] sampleCounts;
   private final SlotTable standIns = new SlotTable();
   private int turn;
+  private boolean hasMetChain;
 
   public RunAhead(int typeCount) {
     samples = new byte[typeCount][SAMPLES_FOR_EACH_CLASS][];
@@ -59,6 +60,7 @@ public final class RunAhead {
     Slot slot = standIns.findOrAdd(type, key, Slot::new);
     if (!slot.hasValue()) {
       int count = Math.min(sampleCounts[type.number()], SAMPLES_FOR_EACH_CLASS);
+      hasMetChain |= key.startsWith(LAST_KEY);
       if (creates || count == 0 || key.startsWith(LAST_KEY)) {
         slot.standIn(null);
       } else {
@@ -75,6 +77,13 @@ public final class RunAhead {
     return standIns.size() > 0;
   }
 
+  /**
+   * Whether it has followed one reference after another, which only real objects can lead it along.
+   */
+  public boolean hasMetChain() {
+    return hasMetChain;
+  }
+
   /** Ends a run, and names the objects that it lacked, in the order that it came to them. */
   public void finish(Finding finding) {
     for (int i = 0; i < standIns.size(); i++) {
@@ -85,5 +94,6 @@ public final class RunAhead {
       }
     }
     standIns.clear();
+    hasMetChain = false;
   }
 }

@@ -46,11 +46,15 @@ public final class Slot extends Cell {
   private int keeper = NOBODY;
 
   // What the huddle on this worker may do, and has done.
+  private boolean isBorrowed;
   private boolean hasAccessRule;
   private int readableBelow;
   private int writableFrom;
   private int lastUser = NOBODY;
   private boolean isChanged;
+
+  /** For a kept copy, the last batch that used it. */
+  private int lastBatch;
 
   /** Its place in its owner's list for this batch, which is shorter to send than its key. */
   private int ownerIndex = NOBODY;
@@ -62,6 +66,13 @@ public final class Slot extends Cell {
   public static Slot of(EntityType type, String key, byte[] stored) {
     Slot slot = new Slot(type, key);
     slot.load(stored);
+    return slot;
+  }
+
+  /** A copy of an object that another worker owns. */
+  public static Slot borrowed(EntityType type, String key, byte[] stored) {
+    Slot slot = of(type, key, stored);
+    slot.isBorrowed = true;
     return slot;
   }
 
@@ -303,6 +314,18 @@ public final class Slot extends Cell {
 
   public void setChanged(boolean changed) {
     isChanged = changed;
+  }
+
+  public boolean isBorrowed() {
+    return isBorrowed;
+  }
+
+  public int lastBatch() {
+    return lastBatch;
+  }
+
+  public void setLastBatch(int number) {
+    lastBatch = number;
   }
 
   public int ownerIndex() {

@@ -2,10 +2,9 @@ package baton.engine.schedule.objects;
 
 import baton.steps.EntityType;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 
 /** Slots by class and key, in the order that they were added. Finding one allocates nothing. */
@@ -17,23 +16,32 @@ public final class SlotTable {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int LEAST_CAPACITY = 32;
 
-  private final List<Slot> slots = new ArrayList<>();
+  private Slot[] slots = new Slot[LEAST_CAPACITY / 2];
+  private int size;
 
-  /** A key's hash above one more than its place in the list, or zero. */
+  /** A key's hash above one more than its place among the slots, or zero. */
   private long[] entries = new long[LEAST_CAPACITY];
 
   /** Returns null if there is none. */
   public Slot find(EntityType type, String key) {
-    long entry = entries[indexOf(type, key, hashOf(type, key))];
-    return entry == 0 ? null : slots.get((int) entry - 1);
+    return find(type, key, hashOf(type, key));
+  }
+
+  /** The same, given the name's {@link #hashOf}. */
+  public Slot find(EntityType type, String key, int hash) {
+    long entry = entries[indexOf(type, key, hash)];
+    return entry == 0 ? null : slots[(int) entry - 1];
   }
 
   /** Returns the slot with that name, after adding the one that the function makes if need be. */
   public Slot findOrAdd(EntityType type, String key, BiFunction<EntityType, String, Slot> make) {
-    int hash = hashOf(type, key);
+    return findOrAdd(type, key, hashOf(type, key), make);
+  }
+
+  Slot findOrAdd(EntityType type, String key, int hash, BiFunction<EntityType, String, Slot> make) {
     int index = indexOf(type, key, hash);
     return entries[index] != 0
-        ? slots.get((int) entries[index] - 1)
+        ? slots[(int) entries[index] - 1]
         : put(index, hash, make.apply(type, key));
   }
 
@@ -46,71 +54,52 @@ public final class SlotTable {
     return put(index, hash, slot);
   }
 
+  /** The last slot takes its place in the order. Returns null if there was none. */
+  public Slot remove(EntityType type, String key) {
+    int index = indexOf(type, key, hashOf(type, key));
+    if (entries[index] == 0) {
+      return null;
+    }
+    int place = (int) entries[index] - 1;
+    Slot removed = slots[place];
+    closeGap(index);
+    Slot last = slots[--size];
+    if (last != removed) {
+      entries[indexOf(last.type, last.key, hashOf(last.type, last.key))] -= size - place;
+      slots[place] = last;
+    }
+    slots[size] = null;
+    return removed;
+  }
+
   public int size() {
-    return slots.size();
+    return size;
   }
 
   public Slot get(int index) {
-    return slots.get(index);
+    return slots[Objects.checkIndex(index, size)];
   }
 
+  /** A view, which is good until the table changes. */
   public List<Slot> inOrder() {
-    return Collections.unmodifiableList(slots);
+    return Arrays.asList(slots).subList(0, size);
   }
 
   /** Keeps room for as many as it had, since the next use is likely to be similar. */
   public void clear() {
-    if (slots.isEmpty()) {
+    if (size == 0) {
       return;
-    } else if (entries.length > Math.max(LEAST_CAPACITY, 16 * slots.size())) {
-      entries = new long[Math.max(LEAST_CAPACITY, 4 * Integer.highestOneBit(slots.size()))];
+    } else if (entries.length > Math.max(LEAST_CAPACITY, 16 * size)) {
+      entries = new long[Math.max(LEAST_CAPACITY, 4 * Integer.highestOneBit(size))];
+      slots = new Slot[entries.length / 2];
     } else {
       Arrays.fill(entries, 0);
+      Arrays.fill(slots, 0, size, null);
     }
-    slots.clear();
+    size = 0;
   }
 
-  private Slot put(int index, int hash, Slot slot) {
-    slots.add(slot);
-    entries[index] = (long) hash << Integer.SIZE | slots.size();
-    if (2 * slots.size() > entries.length) {
-      grow();
-    }
-    return slot;
-  }
-
-  /** The entry that has the name, or else the empty one where it belongs. */
-  private int indexOf(EntityType type, String key, int hash) {
-    int mask = entries.length - 1;
-    for (int index = hash & mask; ; index = (index + 1) & mask) {
-      long entry = entries[index];
-      if (entry == 0) {
-        return index;
-      } else if ((int) (entry >>> Integer.SIZE) == hash) {
-        Slot slot = slots.get((int) entry - 1);
-        if (slot.type.number() == type.number() && slot.key.equals(key)) {
-          return index;
-        }
-      }
-    }
-  }
-
-  private void grow() {
-    long[] old = entries;
-    entries = new long[2 * old.length];
-    int mask = entries.length - 1;
-    for (long entry : old) {
-      if (entry != 0) {
-        int index = (int) (entry >>> Integer.SIZE) & mask;
-        while (entries[index] != 0) {
-          index = (index + 1) & mask;
-        }
-        entries[index] = entry;
-      }
-    }
-  }
-
-  private static int hashOf(EntityType type, String key) {
+  public static int hashOf(EntityType type, String key) {
     int length = key.length();
     long hash = SEED + ((long) type.number() << Integer.SIZE) + length;
     int at = 0;
@@ -127,6 +116,64 @@ public final class SlotTable {
       rest = rest << Character.SIZE | key.charAt(at);
     }
     return (int) mix(mix(hash ^ rest));
+  }
+
+  private Slot put(int index, int hash, Slot slot) {
+    slots[size++] = slot;
+    entries[index] = (long) hash << Integer.SIZE | size;
+    if (size == slots.length) {
+      grow();
+    }
+    return slot;
+  }
+
+  /** The entry that has the name, or else the empty one where it belongs. */
+  private int indexOf(EntityType type, String key, int hash) {
+    int mask = entries.length - 1;
+    for (int index = hash & mask; ; index = (index + 1) & mask) {
+      long entry = entries[index];
+      if (entry == 0) {
+        return index;
+      } else if (hashIn(entry) == hash) {
+        Slot slot = slots[(int) entry - 1];
+        if (slot.type.number() == type.number() && slot.key.equals(key)) {
+          return index;
+        }
+      }
+    }
+  }
+
+  /** Moves later entries back, so that none is cut off from the place where its search begins. */
+  private void closeGap(int emptied) {
+    int mask = entries.length - 1;
+    int gap = emptied;
+    for (int index = (gap + 1) & mask; entries[index] != 0; index = (index + 1) & mask) {
+      if (((index - hashIn(entries[index])) & mask) >= ((index - gap) & mask)) {
+        entries[gap] = entries[index];
+        gap = index;
+      }
+    }
+    entries[gap] = 0;
+  }
+
+  private void grow() {
+    long[] old = entries;
+    entries = new long[2 * old.length];
+    slots = Arrays.copyOf(slots, entries.length / 2);
+    int mask = entries.length - 1;
+    for (long entry : old) {
+      if (entry != 0) {
+        int index = hashIn(entry) & mask;
+        while (entries[index] != 0) {
+          index = (index + 1) & mask;
+        }
+        entries[index] = entry;
+      }
+    }
+  }
+
+  private static int hashIn(long entry) {
+    return (int) (entry >>> Integer.SIZE);
   }
 
   /** Both halves of the product are used, so no difference in a key has a known effect. */

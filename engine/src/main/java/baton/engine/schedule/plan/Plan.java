@@ -76,6 +76,15 @@ public final class Plan {
     fates[transaction] = fateOf(Strike.WRONG_ASSUMPTION);
   }
 
+  /** Strikes that one and all that follow it in its huddle. */
+  public void strikeRestOfHuddle(int first) {
+    int host = fates[first];
+    for (int transaction = first; transaction < fates.length; transaction++) {
+      fates[transaction] =
+          fates[transaction] == host ? fateOf(Strike.COLLATERAL) : fates[transaction];
+    }
+  }
+
   /** In words, for a trace. */
   public String describe(int transaction) {
     if (isHuddled(transaction)) {

@@ -1,0 +1,72 @@
+package baton.engine.schedule.objects;
+
+import baton.steps.Program;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes many objects on several threads. Everybody waits while the host of the largest huddle
+ * encodes what it has changed, and no two entities share anything mutable, so that divides well.
+ */
+public final class ParallelEncoder {
+  /** Thread zero is the caller's. A thread runs one task at a time. */
+  public interface Task {
+    void run(int index, int thread);
+  }
+
+  /** The threads that a worker can spare. */
+  public interface Threads {
+    default int spareThreadCount() {
+      return 0;
+    }
+
+    /** Runs each task once, on any of the threads, and returns when all have ended. */
+    default void runAll(int taskCount, Task task) {
+      for (int index = 0; index < taskCount; index++) {
+        task.run(index, 0);
+      }
+    }
+  }
+
+  /** By {@link Slot#memoryBytes}. Much less is done sooner than another thread wakes. */
+  private static final int TASK_BYTES = 32 << 10;
+
+  private static final int FEWEST_TASKS = 4;
+
+  private final Threads threads;
+  private final List<StepExecutor> executors = new ArrayList<>();
+
+  public ParallelEncoder(Program program, StepExecutor own, Threads threads) {
+    this.threads = threads;
+    executors.add(own);
+    for (int i = 0; i < threads.spareThreadCount(); i++) {
+      executors.add(new StepExecutor(program, 0));
+    }
+  }
+
+  /**
+   * Leaves each with its stored form, unless they are too few to be worth it. None may come twice.
+   */
+  public void encodeAll(List<Slot> slots) {
+    if (executors.size() == 1) {
+      return;
+    }
+    IntArrayList starts = IntArrayList.of(0);
+    for (int i = 0, bytes = 0; i < slots.size(); i++) {
+      bytes += slots.get(i).storedOrNull() == null ? slots.get(i).memoryBytes() : 0;
+      if (bytes >= TASK_BYTES || i + 1 == slots.size()) {
+        starts.add(i + 1);
+        bytes = 0;
+      }
+    }
+    if (starts.size() > FEWEST_TASKS) {
+      threads.runAll(
+          starts.size() - 1,
+          (task, thread) ->
+              slots
+                  .subList(starts.getInt(task), starts.getInt(task + 1))
+                  .forEach(executors.get(thread)::encode));
+    }
+  }
+}
