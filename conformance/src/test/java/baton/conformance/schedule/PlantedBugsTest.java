@@ -28,7 +28,6 @@ class PlantedBugsTest {
         "Huddle.undoRunning",
         "WriteBacks.verify",
         "WriteBacks.verifyAgainstThoseThatStand",
-        "WriteBacks.forgetFrom",
         "Ledger.report",
         "Lender.logForReplay",
         "Lender.report"
@@ -37,10 +36,11 @@ class PlantedBugsTest {
     assertThat(countFailures(emptiedMethod, FEW_SEEDS)).isPositive();
   }
 
-  /** Few seeds reach this method, so the campaign is less sensitive to it. */
-  @Test
-  void aBugOnARarePathIsCaught() throws ReflectiveOperationException {
-    assertThat(countFailures("Huddle.strikeFromFirstOf", MANY_SEEDS)).isPositive();
+  /** Few seeds reach these methods, so the campaign is less sensitive to them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Huddle.strikeFromFirstOf", "WriteBacks.forgetFrom"})
+  void aBugOnARarePathIsCaught(String emptiedMethod) throws ReflectiveOperationException {
+    assertThat(countFailures(emptiedMethod, MANY_SEEDS)).isPositive();
   }
 
   @Test

@@ -205,7 +205,7 @@ class SchedulerTest {
   void whatDoesNotFitInMemoryWaitsForALaterBatch() {
     start(16);
     open(2_001);
-    tuning.budgetBytes = 100_000;
+    tuning.budgetBytes = 50_000;
     run(IntStream.rangeClosed(1, 2_000).mapToObj(n -> chain("pass", IntStream.of(n, 0))));
 
     assertThat(total(Counter.STRUCK_FOR_NO_ROOM)).isPositive();

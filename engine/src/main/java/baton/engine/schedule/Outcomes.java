@@ -1,16 +1,14 @@
 package baton.engine.schedule;
 
-import java.util.Map;
-import java.util.TreeMap;
-
 import baton.engine.batch.Batch;
 import baton.engine.batch.Reply;
 import baton.engine.schedule.plan.Order;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.bytes.ByteReader;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Sends each outcome to its origin and its ledger, and adds up their digest. */
 final class Outcomes {

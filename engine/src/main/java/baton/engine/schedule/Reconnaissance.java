@@ -215,7 +215,8 @@ final class Reconnaissance implements StepExecutor.Scope {
     for (Ending ending : endings) {
       int transaction = order.numberOf(ending.tag);
       if (overruled.contains(transaction)) {
-        outcomes.takeBack(transaction, Outcomes.digestOf(batch.firstPosition() + transaction, ending.outcome));
+        outcomes.takeBack(
+            transaction, Outcomes.digestOf(batch.firstPosition() + transaction, ending.outcome));
       }
     }
   }
