@@ -4,6 +4,7 @@ import baton.engine.batch.Request;
 import baton.engine.batch.Submission;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
+import baton.steps.bytes.ByteWriter;
 
 /**
  * One try of a request, with all that earlier tries have taught.
@@ -52,6 +53,16 @@ record Attempt(Request request, byte[] footprint, RehearsalResult rehearsed, His
       case DUPLICATE, NO_ROOM, BLOCKED, TIE, COLLATERAL ->
           new Attempt(request, footprint, rehearsed, next);
     };
+  }
+
+  Attempt withKeysOf(RehearsalResult result) {
+    ByteWriter keys = new ByteWriter();
+    result
+        .accesses()
+        .forEach(
+            access ->
+                Footprint.add(keys, access.type().number(), access.key(), access.after() != null));
+    return new Attempt(request, keys.toByteArray(), null, with(result).history);
   }
 
   Attempt with(RehearsalResult result) {

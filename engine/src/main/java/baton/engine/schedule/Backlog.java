@@ -184,9 +184,8 @@ final class Backlog {
     if (next.history().strikes() >= tuning.strikesBeforeOverdue && strike != Strike.DUPLICATE
         || (isTooLong && wasRehearsed)) {
       overdue.add(next.with(null));
-    } else if (isTooLong
-        || (strike == Strike.MISS && next.history().misses() == tuning.missesBeforeRehearsal)) {
-      rehearse(next, batch);
+    } else if (isTooLong || (strike == Strike.MISS && hasMissedEnough(next))) {
+      rehearse(next, batch, isTooLong);
     } else if (strike == Strike.BLOCKED) {
       rehearsedBytes += bytesOf(next);
       blocked.add(next);
@@ -195,7 +194,17 @@ final class Backlog {
     }
   }
 
-  private void rehearse(Attempt attempt, Batch batch) {
+  /** A chain gains only a link or two with each try. Other keys may just have changed meanwhile. */
+  private boolean hasMissedEnough(Attempt attempt) {
+    return attempt.history().misses()
+        == tuning.missesBeforeRehearsal + (Footprint.isChain(attempt.footprint()) ? 0 : 1);
+  }
+
+  /**
+   * A short request only needs its keys, since running it again costs less than sending its
+   * objects.
+   */
+  private void rehearse(Attempt attempt, Batch batch, boolean needsResult) {
     counters.increment(Counter.REHEARSALS);
     plainLane.rehearse(
         List.of(attempt.call()),
@@ -205,7 +214,10 @@ final class Backlog {
             refuse(attempt);
           } else {
             counters.increment(Counter.REHEARSALS_ENDED);
-            Attempt ready = attempt.with(results.getFirst());
+            Attempt ready =
+                needsResult
+                    ? attempt.with(results.getFirst())
+                    : attempt.withKeysOf(results.getFirst());
             queueOf(ready).add(ready);
             plainLane.setPaused(rehearsedBytes > tuning.budgetBytes);
           }

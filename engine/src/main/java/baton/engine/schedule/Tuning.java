@@ -60,7 +60,10 @@ public final class Tuning {
   @Range(min = 0)
   public long rehearsedPieceBytes = 2 << 20;
 
-  /** After this many misses a request is rehearsed, to find the rest of its keys. */
+  /**
+   * After this many misses along a chain, or one more otherwise, a request is rehearsed to find its
+   * keys.
+   */
   @Range(min = 1, max = 1_000)
   public int missesBeforeRehearsal = 2;
 

@@ -3,6 +3,7 @@ package baton.engine.schedule.plan;
 import baton.steps.bytes.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -157,8 +158,7 @@ public final class Planner {
       for (int i = objectStarts[transaction]; i < objectStarts[transaction + 1]; i++) {
         int other = rootOf(objects[i]);
         if (other != own) {
-          // The busiest object is the root, so that its holder can host the group.
-          int root = visitorCounts[other] > visitorCounts[own] ? other : own;
+          int root = loads[other] > loads[own] ? other : own;
           loads[root] = loads[own] + loads[other];
           parents[own] = root;
           parents[other] = root;
@@ -222,9 +222,7 @@ public final class Planner {
     return separate;
   }
 
-  /**
-   * The heaviest group goes first, and to the worker that has its busiest object if that has room.
-   */
+  /** The heaviest group goes first, and to its favourite host if that has room. */
   private void place(Groups groups) {
     int[] roots =
         IntStream.range(0, groups.parents.length)
@@ -234,9 +232,9 @@ public final class Planner {
         roots, (first, second) -> Long.compare(groups.loads[second], groups.loads[first]));
     long room = Math.max(groups.largest, evenShare() + evenShare() / 4);
     long[] hostLoads = new long[order.workerCount()];
-    int[] hosts = new int[groups.parents.length];
+    int[] hosts = favouriteHosts(groups);
     for (int root : roots) {
-      hosts[root] = assign(groups.loads[root], preferredHosts.getInt(root), hostLoads, room);
+      hosts[root] = assign(groups.loads[root], hosts[root], hostLoads, room);
     }
     for (int transaction = 0; transaction < fates.length; transaction++) {
       if (fates[transaction] == UNDECIDED) {
@@ -246,6 +244,28 @@ public final class Planner {
                 : assign(weights[transaction], order.originOf(transaction), hostLoads, room);
       }
     }
+  }
+
+  /**
+   * By root, the worker that owns or keeps the objects with the most visitors in all. Going by the
+   * busiest object alone moves a large group now and then, and all its kept copies are then lost.
+   */
+  private int[] favouriteHosts(Groups groups) {
+    int[] hosts = new int[groups.parents.length];
+    int[] mostVotes = new int[hosts.length];
+    Long2IntOpenHashMap votes = new Long2IntOpenHashMap();
+    for (int object = 0; object < hosts.length; object++) {
+      int root = groups.rootOf(object);
+      int host = preferredHosts.getInt(object);
+      int count =
+          visitorCounts[object]
+              + votes.addTo((long) root << Integer.SIZE | host, visitorCounts[object]);
+      if (count > mostVotes[root]) {
+        mostVotes[root] = count;
+        hosts[root] = host;
+      }
+    }
+    return hosts;
   }
 
   private long evenShare() {
