@@ -16,7 +16,7 @@ None of the alternatives below was built. They were ruled out by counting bytes.
 - **Nothing is atomic.** The design asked for a disk to be stamped atomically with each delta. But keys
   are never deleted and a delta only sets them, so applying one twice, or half of a later one, is harmless.
   A stamp only has to be written after its data. For the same reason a base is read from a disk that goes
-  on changing, with no pause and no store snapshot.
+  on changing, with no pause and no store snapshot. ([Deletion](cheaper-storage.md#deletion) came later, and keeps all this.)
 - **The list of parts is not in the control record.** A restore would have to read every manifest since the
   base to find them. Each delta's index goes to a stream of its own and points to the 32 before it. That
   is one more append for each snapshot, and the control log can be trimmed to a few seconds.

@@ -1,5 +1,7 @@
 # The state store
 
+This is how things stood at 6c2e9c7. RocksDB, the phrasebook and that form of `StoreTrial` have [since gone](cheaper-storage.md).
+
 ## The problem
 
 A sale reads two entities, finds that its order and its request ID do not exist yet, and changes
