@@ -112,6 +112,8 @@ smaller limit took about five minutes.** A worker has nearly always been replace
 - **That a tag could stand for a key within a block.** Two keys of one block can have the same slot, and the second took the first one's. We found that by
   reasoning, and `HashDiskTest` now searches for such a pair.
 - An absent key that shares a tag with a block would have cost 11 µs, for half of all new IDs once a partition has 8 million keys. So two bytes of each key's hash stay outside the block.
+- **Erasing whatever is too old could go on for ever.** An empty disk that still held the very first delta applied it, erased the result, and began again.
+  Only the 3,000 seeds of `DeletionTest` under `-Dbaton.long=true` showed it.
 - **That a base in file order would be cheaper.** It must ask the index whether each entry is the latest, which is half of its time.
 
 Not measured: the fleet, scale 1, an hour of expiry, and a real cluster with more state than memory.

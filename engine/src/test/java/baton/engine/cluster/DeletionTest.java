@@ -64,6 +64,27 @@ class DeletionTest {
     assertThat(baseCount).isGreaterThan(5 * SEEDS);
   }
 
+  /** It once applied that delta, erased the result as too old, and began again for ever. */
+  @Test
+  void anEmptyDiskPassesOverAHeldDeltaThatIsOlderThanBothBases() {
+    for (int seed = 0; seed < 20; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Owner owner = new Owner(random);
+      Follower follower = new Follower(owner, random);
+      follower.shelf.want(new BitSet(), new BitSet());
+      follower.shelf.hold(owner.snapshot());
+      follower.shelf.follow(owner.snapshots.getLast());
+      for (int i = 0; i < 3; i++) {
+        owner.snapshot();
+      }
+      BitSet some = BitSet.valueOf(new long[] {1});
+      follower.shelf.follow(owner.snapshots.getLast());
+      follower.shelf.want(some, new BitSet());
+      follower.runFor(100);
+      assertThat(follower.shelf.lowestStamp(some)).isEqualTo(4);
+    }
+  }
+
   private static BitSet allPartitions() {
     BitSet all = new BitSet();
     all.set(0, Partitions.COUNT);

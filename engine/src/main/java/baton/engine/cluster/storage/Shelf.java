@@ -181,6 +181,9 @@ public final class Shelf {
   }
 
   private BitSet readyFor(HeldDelta delta) {
+    if (delta.number() < target.spare().number()) {
+      return new BitSet(); // The result would be too old, and be erased at once.
+    }
     BitSet ready = free(stamps.between(delta.number() - 1, delta.number()));
     ready.and(delta.partitions());
     return ready;
