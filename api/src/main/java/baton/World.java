@@ -4,9 +4,16 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,12 +21,34 @@ import java.util.random.RandomGenerator;
  * one. Nothing here is a transaction: the testkit adds rollback.
  */
 public final class World {
-  private record Name(Class<?> type, String key) {}
+  /** An effect that has been sent, and has no answer yet. */
+  public record Sent(Entity sender, String id, Effect<?> effect) {}
+
+  private record Name(Class<?> type, String key) {
+    static Name of(Entity entity) {
+      return new Name(entity.getClass(), entity.key());
+    }
+  }
+
+  /** The last millisecond of the year 9999. A later timer would never be due either. */
+  private static final Instant LATEST_DUE_TIME = Instant.parse("9999-12-31T23:59:59.999Z");
 
   private static final ThreadLocal<World> CURRENT = ThreadLocal.withInitial(World::new);
 
-  private final Map<Name, Entity> entities = new HashMap<>();
-  private final List<Entity> oldestFirst = new ArrayList<>();
+  private final Map<Name, Entity> entities = new LinkedHashMap<>();
+  private final Map<Entity, Long> dueMillis = new LinkedHashMap<>();
+
+  /** By the order of sending, so that an undone answer puts its effect back in its place. */
+  private final SortedMap<Long, Sent> effects = new TreeMap<>();
+
+  private final Map<Entity, Map<String, Long>> effectsBySender = new HashMap<>();
+  private long sendCount;
+
+  // The request in progress.
+  private final Set<Name> deleted = new HashSet<>();
+  private final Map<Entity, Integer> sendCounts = new HashMap<>();
+  private final List<Runnable> undo = new ArrayList<>();
+  private long position;
   private String requestId = "request";
   private Instant time = Instant.EPOCH;
   private RandomGenerator random = new Random(0);
@@ -46,6 +75,10 @@ public final class World {
   public void beginRequest(String requestId) {
     this.requestId = requestId;
     abort = null;
+    position++;
+    deleted.clear();
+    sendCounts.clear();
+    undo.clear();
   }
 
   /** Sets what {@link Request} answers from now on. */
@@ -53,6 +86,98 @@ public final class World {
     beginRequest(requestId);
     this.time = time;
     this.random = random;
+  }
+
+  /** Gives the request in progress its place in the serial order, which effects' IDs include. */
+  public void setPosition(long position) {
+    this.position = position;
+  }
+
+  /** What {@link Request#id} answers in a wake or an answer. No client's ID is like it. */
+  public static String internalRequestId(long position) {
+    return "§" + position;
+  }
+
+  /** What a timer keeps of a due time. */
+  public static long dueMillis(Instant due) {
+    if (due.isAfter(LATEST_DUE_TIME)) {
+      return LATEST_DUE_TIME.toEpochMilli();
+    }
+    return due.isBefore(Instant.EPOCH) ? 0 : due.plusNanos(999_999).toEpochMilli();
+  }
+
+  /** Wakes every entity that falls due by then, the earliest first, each at its own due time. */
+  public void advanceTo(Instant until) {
+    if (until.isBefore(time)) {
+      throw new IllegalArgumentException("time never goes back, and it is already " + time);
+    }
+    while (!dueMillis.isEmpty()) {
+      Map.Entry<Entity, Long> next =
+          Collections.min(dueMillis.entrySet(), Map.Entry.comparingByValue());
+      Instant due = Instant.ofEpochMilli(next.getValue());
+      if (due.isAfter(until)) {
+        break;
+      }
+      time = due.isAfter(time) ? due : time;
+      asInternalRequest(() -> wakeIfDue(next.getKey()));
+    }
+    time = until;
+  }
+
+  /** The effects that have no answer yet, oldest first. */
+  public List<Effect<?>> pendingEffects() {
+    return effects.values().stream().<Effect<?>>map(Sent::effect).toList();
+  }
+
+  /** Removes the oldest pending effect that equals this one, and calls its {@code onAnswer}. */
+  public <A> void answer(Effect<A> effect, A answer) {
+    Sent sent =
+        effects.values().stream()
+            .filter(each -> each.effect.equals(effect))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(effect + " is not pending"));
+    asInternalRequest(() -> answer(sent, answer));
+  }
+
+  /** As part of the request in progress. The answer must be of the effect's type. */
+  @SuppressWarnings("unchecked")
+  public void answer(Sent sent, Object answer) {
+    Long number = effectsBySender.get(sent.sender).get(sent.id);
+    removeEffect(sent);
+    undo.add(() -> putEffect(number, sent));
+    ((Effect<Object>) sent.effect).onAnswer(answer);
+  }
+
+  /** As part of the request in progress. Returns whether the entity's timer was due. */
+  public boolean wakeIfDue(Entity entity) {
+    if (dueTime(entity).filter(due -> !due.isAfter(time)).isEmpty()) {
+      return false;
+    }
+    cancelWake(entity);
+    ((Timed) entity).wake();
+    return true;
+  }
+
+  public Optional<Instant> dueTime(Entity entity) {
+    return Optional.ofNullable(dueMillis.get(entity)).map(Instant::ofEpochMilli);
+  }
+
+  /** That entity's pending effects, oldest first. */
+  public List<Sent> sentBy(Entity entity) {
+    return effectsBySender.getOrDefault(entity, Map.of()).values().stream()
+        .sorted()
+        .map(effects::get)
+        .toList();
+  }
+
+  /**
+   * Takes back the request's creations, deletions, timers and effects, but no change to a field.
+   */
+  public void undoRequest() {
+    while (!undo.isEmpty()) {
+      undo.remove(undo.size() - 1).run();
+    }
+    deleted.clear();
   }
 
   /** What has aborted this request, or null. Uncompiled code may have caught it and gone on. */
@@ -67,25 +192,111 @@ public final class World {
         : "an entity key of " + key.length() + " characters, over " + Entity.MAX_KEY_LENGTH;
   }
 
+  /** Why a request may not use this entity any more. */
+  public static String problemWithDeleted(String entity) {
+    return entity + " was deleted earlier in this request";
+  }
+
+  /** Why this entity cannot be deleted yet. */
+  public static String problemWithPending(String entity) {
+    return entity + " has effects that are not yet answered";
+  }
+
   /** Every entity, oldest first. */
   public List<Entity> entities() {
-    return Collections.unmodifiableList(oldestFirst);
+    return List.copyOf(entities.values());
   }
 
   /** Takes back the creation of all but the oldest {@code count} entities. */
   public void keepOldest(int count) {
-    while (oldestFirst.size() > count) {
-      Entity newest = oldestFirst.remove(oldestFirst.size() - 1);
-      entities.remove(new Name(newest.getClass(), newest.key()));
-    }
+    entities().stream().skip(count).map(Name::of).forEach(entities::remove);
   }
 
   void add(Entity entity) {
     checkKey(entity.key());
-    if (entities.putIfAbsent(new Name(entity.getClass(), entity.key()), entity) != null) {
+    Name name = Name.of(entity);
+    if (deleted.contains(name)) {
+      throw aborting(new Unsupported(problemWithDeleted(entity.toString())));
+    }
+    if (entities.putIfAbsent(name, entity) != null) {
       throw new AlreadyExists(entity.toString());
     }
-    oldestFirst.add(entity);
+    undo.add(() -> entities.remove(name));
+  }
+
+  void wakeAt(Entity entity, long millis) {
+    cancelWake(entity);
+    dueMillis.put(entity, millis);
+    undo.add(() -> dueMillis.remove(entity));
+  }
+
+  void cancelWake(Entity entity) {
+    requireAlive(entity);
+    Long earlier = dueMillis.remove(entity);
+    if (earlier != null) {
+      undo.add(() -> dueMillis.put(entity, earlier));
+    }
+  }
+
+  void send(Entity sender, Effect<?> effect) {
+    requireAlive(sender);
+    Objects.requireNonNull(effect, "effect");
+    int count = sendCounts.merge(sender, 1, Integer::sum) - 1;
+    Sent sent =
+        new Sent(
+            sender, EffectIds.of(time.toEpochMilli(), position, count, sender.toString()), effect);
+    putEffect(sendCount++, sent);
+    undo.add(() -> removeEffect(sent));
+  }
+
+  void delete(Entity entity) {
+    requireAlive(entity);
+    if (effectsBySender.containsKey(entity)) {
+      throw new IllegalStateException(problemWithPending(entity.toString()));
+    }
+    cancelWake(entity);
+    Name name = Name.of(entity);
+    entities.remove(name);
+    deleted.add(name);
+    undo.add(() -> entities.put(name, entity));
+  }
+
+  private void putEffect(long number, Sent sent) {
+    effects.put(number, sent);
+    effectsBySender.computeIfAbsent(sent.sender, sender -> new HashMap<>()).put(sent.id, number);
+  }
+
+  private void removeEffect(Sent sent) {
+    Map<String, Long> numbers = effectsBySender.get(sent.sender);
+    effects.remove(numbers.remove(sent.id));
+    if (numbers.isEmpty()) {
+      effectsBySender.remove(sent.sender);
+    }
+  }
+
+  /** Afterwards the test's own code goes on under its earlier ID, but as a later request. */
+  private void asInternalRequest(Runnable work) {
+    String outerId = requestId;
+    World outer = enter();
+    beginRequest(internalRequestId(position + 1));
+    try {
+      work.run();
+    } finally {
+      beginRequest(outerId);
+      outer.enter();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A later entity with the same key is equal to it.
+  private void requireAlive(Entity entity) {
+    if (entities.get(Name.of(entity)) != entity) {
+      throw aborting(new Unsupported(problemWithDeleted(entity.toString())));
+    }
+  }
+
+  private Abort aborting(Abort thrown) {
+    abort = abort == null ? thrown : abort;
+    return thrown;
   }
 
   <T extends Entity> T find(Class<T> type, String key) {
@@ -96,9 +307,7 @@ public final class World {
   private void checkKey(String key) {
     String problem = problemWithKey(key);
     if (problem != null) {
-      LimitExceeded thrown = new LimitExceeded(problem);
-      abort = abort == null ? thrown : abort;
-      throw thrown;
+      throw aborting(new LimitExceeded(problem));
     }
   }
 

@@ -40,4 +40,17 @@ class FaultCampaignTest {
       assertThat(report.totals()).containsKey("fault_" + fault.name().toLowerCase(Locale.ROOT));
     }
   }
+
+  @Test
+  void everyTimerWakesAndEveryEffectIsAnsweredUnderEveryFault() {
+    Findings<String> report = new FaultCampaign().withPending().run(Seeds.first(100));
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals())
+        .containsKeys(
+            "wakes_committed",
+            "wakes_failed",
+            "wakes_not_due",
+            "answers_committed",
+            "effects_failed");
+  }
 }

@@ -49,6 +49,14 @@ public class Context {
     return null;
   }
 
+  /**
+   * False if the running transaction cannot hold a reference to a {@code Deletable}, so that what
+   * it stores need not be searched for one.
+   */
+  public boolean hasMetDeletable() {
+    return false;
+  }
+
   public final EntityType entityType(int number) {
     return entityTypes[number];
   }

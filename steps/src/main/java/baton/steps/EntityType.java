@@ -5,9 +5,12 @@ package baton.steps;
  * and storage uses the simple class name.
  *
  * @param isConstant whether nothing can change such an entity once it is made
+ * @param isDeletable whether the class implements {@code Deletable}
+ * @param hasPending whether it implements {@code Timed} or {@code Sender}
  */
-public record EntityType(int number, String name, boolean isConstant) {
+public record EntityType(
+    int number, String name, boolean isConstant, boolean isDeletable, boolean hasPending) {
   public EntityType(int number, String name) {
-    this(number, name, false);
+    this(number, name, false, false, false);
   }
 }

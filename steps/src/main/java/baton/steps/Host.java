@@ -12,6 +12,14 @@ public interface Host {
   /** This worker's number, which is the return address of the frames that park here. */
   int worker();
 
+  /**
+   * The transaction's place in the serial order, for a step whose result depends on it. A host that
+   * does not know it yet may answer anything, but must then not let that run count.
+   */
+  default long position(Facts facts) {
+    return facts.position();
+  }
+
   /** Makes that cell current. If it is on another worker, returns null and changes nothing. */
   Cell enter(EntityType type, String key);
 

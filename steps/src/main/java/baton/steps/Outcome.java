@@ -20,7 +20,10 @@ public sealed interface Outcome {
     }
   }
 
-  /** The workflow threw. The JSON is an object with its "type" and "message". */
+  /**
+   * The workflow threw. The JSON is an object with its "type" and "message". It is empty for a wake
+   * or an answer that found nothing to do.
+   */
   record Aborted(byte[] errorJson, RequestLog log) implements Outcome {
     public Aborted(byte[] errorJson) {
       this(errorJson, RequestLog.NONE);

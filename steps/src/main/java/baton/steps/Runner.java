@@ -1,6 +1,7 @@
 package baton.steps;
 
 import baton.Entity;
+import java.util.List;
 
 /**
  * Runs a program's steps for one worker, on one thread at a time. Many runners may share a thread.
@@ -58,6 +59,13 @@ public interface Runner {
    */
   default Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
     return decode(type, key, state);
+  }
+
+  /**
+   * The effects that an entity has sent and that have no answer, oldest first. Not during a visit.
+   */
+  default List<PendingEffect> pendingEffects(EntityType type, String key, byte[] state) {
+    return List.of();
   }
 
   /** Calls of entity methods and constructors so far, repeats included, for measuring work. */

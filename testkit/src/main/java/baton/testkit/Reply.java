@@ -1,5 +1,6 @@
 package baton.testkit;
 
+import baton.steps.calls.InternalCall;
 import baton.testkit.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
@@ -16,8 +17,13 @@ public record Reply(boolean committed, String json) {
           "java.lang.IndexOutOfBoundsException",
           "java.lang.NullPointerException");
 
+  /** What a wake gets if nothing was due, and an answer if its effect was not pending. */
+  public static final Reply GAP = aborted("gap", "nothing was due or pending");
+
   public static Reply of(boolean committed, byte[] utf8Json) {
-    return new Reply(committed, new String(utf8Json, StandardCharsets.UTF_8));
+    return InternalCall.isGap(committed, utf8Json)
+        ? GAP
+        : new Reply(committed, new String(utf8Json, StandardCharsets.UTF_8));
   }
 
   public static Reply aborted(String type, String message) {

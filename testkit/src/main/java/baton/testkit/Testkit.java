@@ -1,11 +1,14 @@
 package baton.testkit;
 
+import baton.World;
 import baton.compiler.Compiler;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.PendingEffect;
 import baton.steps.Program;
+import baton.steps.calls.InternalCall;
 import baton.steps.run.Programs;
 import baton.testkit.compiled.CompiledTestkit;
 import baton.testkit.compiled.Mode;
@@ -66,16 +69,63 @@ public abstract class Testkit {
   /** Runs a transaction under exactly these facts. */
   public abstract Reply run(String requestId, Facts facts, Call call);
 
-  /** Every entity's fields as text, by its name. Equal states give equal text, compiled or not. */
+  /**
+   * Runs a wake or an answer as a cluster does. The application never sees that request ID, which
+   * only chooses its random numbers.
+   */
+  public abstract Reply run(String requestId, Facts facts, InternalCall call);
+
+  /** The effects that an entity, such as {@code Reservation/r1}, is waiting for, oldest first. */
+  public abstract List<PendingEffect> pendingEffects(String entity);
+
+  /** Wakes an entity if its timer is due, and otherwise gives {@link Reply#GAP}. */
+  public final Reply wake(String entity, Facts facts) {
+    String[] name = entity.split("/", 2);
+    return run(
+        World.internalRequestId(facts.position()), facts, new InternalCall.Wake(name[0], name[1]));
+  }
+
+  /** Answers an effect if it is pending, and otherwise gives {@link Reply#GAP}. */
+  public final Reply answer(String entity, String effectId, String json, Facts facts) {
+    String[] name = entity.split("/", 2);
+    return pendingEffects(entity).stream()
+        .filter(effect -> effect.id().equals(effectId))
+        .findFirst()
+        .map(
+            effect ->
+                new InternalCall.Answer(
+                    name[0], name[1], effect.name(), effectId, json.isBlank() ? "null" : json))
+        .map(call -> run(World.internalRequestId(facts.position()), facts, call))
+        .orElse(Reply.GAP);
+  }
+
+  /** Wakes an entity at the next position and that time. */
+  public final Reply wake(String entity, Instant time) {
+    return wake(entity, nextFacts(time));
+  }
+
+  /** Answers an effect at the next position, and the same time as the last. */
+  public final Reply answer(String entity, String effectId, String json) {
+    return answer(entity, effectId, json, nextFacts(time));
+  }
+
+  /**
+   * Every entity's fields, timer and effects as text, by its name. Equal states give equal text,
+   * compiled or not.
+   */
   public abstract SortedMap<String, String> state();
 
   /** Runs a transaction at the next position, under the default limits and a fixed seed. */
   public final Reply run(String requestId, Instant time, Call call) {
+    return run(requestId, nextFacts(time), call);
+  }
+
+  private Facts nextFacts(Instant time) {
     if (time.isBefore(this.time)) {
       throw new IllegalArgumentException("time never goes back, and it is already " + this.time);
     }
     this.time = time;
-    return run(requestId, new Facts(++position, time.toEpochMilli(), 1, 2, Limits.DEFAULT), call);
+    return new Facts(++position, time.toEpochMilli(), 1, 2, Limits.DEFAULT);
   }
 
   /** Lets a client make the calls, until the server is closed. */

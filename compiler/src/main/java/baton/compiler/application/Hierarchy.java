@@ -251,6 +251,8 @@ public final class Hierarchy {
     // A subclass may use an inherited method to implement an interface that only it declares.
     return subtypes(method.owner().name).stream()
         .flatMap(subtype -> supertypes(subtype.name).stream())
+        .filter(
+            name -> !OptIns.INTERFACES.contains(name)) // Only compiled code calls their methods.
         .map(name -> application.contains(name) ? null : find(name))
         .filter(Objects::nonNull)
         .map(library -> declared(library, method.node().name, method.node().desc))

@@ -27,6 +27,10 @@ public final class Checks {
 
   public static Reach run(
       Application application, Diagnostics diagnostics, Discoveries discoveries) {
+    OptInCheck.run(application, diagnostics);
+    if (diagnostics.errors().isEmpty()) {
+      AddHiddenMembers.run(application);
+    }
     Aborts aborts = new Aborts();
     Reach reach = Pruner.prune(application, discoveries);
     Findings findings = new Findings(application, reach, diagnostics, aborts);

@@ -71,7 +71,15 @@ public enum Rule {
   INITIALISER_ORDER(
       "B018",
       "What each of them sees depends on which class the first request happens to use.",
-      "Move the fields that one of them needs into a class of their own, or use a method.");
+      "Move the fields that one of them needs into a class of their own, or use a method."),
+  OPT_IN(
+      "B019",
+      "Baton keeps timers and effects in the state of an entity, and supplies the methods for them itself.",
+      "Put Timed, Sender and Deletable on entity classes and Effect on records, and leave their default methods alone."),
+  DELETABLE_REFERENCE(
+      "B020",
+      "The reference would be left dangling when that entity is deleted.",
+      "Store its key, and look it up with Entity.find.");
 
   private final String code;
   private final String why;

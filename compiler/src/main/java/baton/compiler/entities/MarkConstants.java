@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.OptIns;
 import baton.steps.Constant;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -36,7 +37,7 @@ public final class MarkConstants {
               .filter(type -> application.contains(type.name))
               .flatMap(type -> type.fields.stream())
               .allMatch(field -> (field.access & ACC_STATIC) != 0 || isFixed(field, hierarchy));
-      if (isConstant) {
+      if (isConstant && !hierarchy.isSubtype(entity.name, OptIns.DELETABLE)) {
         entity.visitAnnotation(Type.getDescriptor(Constant.class), true);
       }
     }

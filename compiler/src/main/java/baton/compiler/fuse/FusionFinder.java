@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.*;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
 import baton.compiler.code.Flow;
 import baton.compiler.code.Slot;
 import baton.compiler.code.Types;
@@ -149,7 +150,10 @@ final class FusionFinder {
       }
     }
     Method callee = hierarchy.resolve(call);
+    // After a deletion the look-up throws NotFound, but the call would abort the request.
     return callee != null
+        && hierarchy.subtypes(call.owner).stream()
+            .noneMatch(type -> hierarchy.isSubtype(type.name, OptIns.DELETABLE))
         && application.contains(callee.owner().name)
         && hierarchy.isEntity(callee.owner().name);
   }

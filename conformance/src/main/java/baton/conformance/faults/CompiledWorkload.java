@@ -9,13 +9,17 @@ import baton.engine.batch.Submission;
 import baton.engine.state.StateKey;
 import baton.simulator.cluster.Workload;
 import baton.steps.Facts;
+import baton.steps.PendingEffect;
 import baton.steps.Program;
+import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import baton.testkit.Testkit;
 import baton.testkit.state.StateText;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
@@ -25,15 +29,20 @@ import java.util.function.Predicate;
 final class CompiledWorkload implements Workload {
   private static final String MARK_KEYS = "ab";
 
+  private final boolean isAuction;
   private final List<BothForms> releases;
   private final List<Request> requests = new ArrayList<>();
   private final List<Submission.Call> calls;
 
-  CompiledWorkload(long seed) {
+  CompiledWorkload(long seed, boolean isAuction) {
+    this.isAuction = isAuction;
     SplittableRandom random = new SplittableRandom(~seed);
     boolean isOnSale = random.nextBoolean();
-    releases = isOnSale ? Releases.TICKETS : Releases.TANGLE;
-    Scenario scenario = isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
+    releases = isAuction ? Releases.AUCTION : isOnSale ? Releases.TICKETS : Releases.TANGLE;
+    Scenario scenario =
+        isAuction
+            ? Scenarios.auction(random)
+            : isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
     for (Request request : scenario.requests()) {
       requests.add(request);
       if (random.nextInt(6) == 0) {
@@ -59,12 +68,51 @@ final class CompiledWorkload implements Workload {
   }
 
   @Override
+  public String answerTo(PendingEffect effect, int number) {
+    return Scenarios.answerTo(effect, number);
+  }
+
+  @Override
   public Reference newReference() {
     return new PlainRun();
   }
 
   private final class PlainRun implements Reference {
     private final Testkit oracle = releases.getFirst().plain().newTestkit();
+    private final Set<List<Object>> everSent = new HashSet<>();
+    private boolean awaitsNothing = true;
+
+    @Override
+    public boolean run(String requestId, InternalCall call, Facts facts) {
+      baton.testkit.Reply reply = oracle.run(requestId, facts, call);
+      notePending();
+      return !reply.equals(baton.testkit.Reply.GAP);
+    }
+
+    @Override
+    public boolean hasSent(StateKey sender, PendingEffect effect) {
+      return everSent.contains(List.of(sender.toString(), effect));
+    }
+
+    @Override
+    public boolean awaitsNothing() {
+      return awaitsNothing;
+    }
+
+    private void notePending() {
+      if (!isAuction) {
+        return;
+      }
+      awaitsNothing = true;
+      oracle
+          .state()
+          .forEach(
+              (entity, text) -> {
+                List<PendingEffect> effects = oracle.pendingEffects(entity);
+                effects.forEach(effect -> everSent.add(List.of(entity, effect)));
+                awaitsNothing &= effects.isEmpty() && !text.contains(" wakes at ");
+              });
+    }
 
     @Override
     public Predicate<Reply> run(int callIndex, int release, Facts facts) {
@@ -75,6 +123,7 @@ final class CompiledWorkload implements Workload {
               ? Call.of("Edition", "markAs", request.id().substring(0, 1), release)
               : request.call();
       baton.testkit.Reply expected = oracle.run(request.id(), facts, call);
+      notePending();
       Reply.Status status = expected.committed() ? Reply.Status.COMMITTED : Reply.Status.ABORTED;
       return reply ->
           reply.status() == status

@@ -25,15 +25,29 @@ public final class FaultCampaign implements Callable<Integer> {
   @Option(names = "--trace", description = "Prints every fault, and what each worker makes of it.")
   private boolean trace;
 
+  @Option(
+      names = "--pending",
+      description = "Runs an application with timers, effects and deletions.")
+  private boolean pending;
+
+  public FaultCampaign withPending() {
+    pending = true;
+    return this;
+  }
+
   public Findings<String> run(Seeds chosen) {
     Consumer<String> tracer = trace ? System.out::println : null;
     return chosen.run(
-        seed -> new FaultSimulation(seed, new CompiledWorkload(seed), workerCount, tracer).run());
+        seed ->
+            new FaultSimulation(seed, new CompiledWorkload(seed, pending), workerCount, tracer)
+                .run());
   }
 
   @Override
   public Integer call() {
     return run(seeds)
-        .print("bin/baton simulate faults --trace --seed", seeds + ", no violation and no hang");
+        .print(
+            "bin/baton simulate faults" + (pending ? " --pending" : "") + " --trace --seed",
+            seeds + ", no violation and no hang");
   }
 }

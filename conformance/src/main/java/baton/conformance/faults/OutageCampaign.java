@@ -46,7 +46,8 @@ public final class OutageCampaign implements Callable<Integer> {
           seeds.run(
               seed -> {
                 costs.add(
-                    new OutageSimulation(seed, new CompiledWorkload(seed), workerCount, tracer)
+                    new OutageSimulation(
+                            seed, new CompiledWorkload(seed, false), workerCount, tracer)
                         .run(outage));
                 return Map.of();
               });

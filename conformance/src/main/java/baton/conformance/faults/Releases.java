@@ -19,6 +19,8 @@ final class Releases {
   static final List<BothForms> TICKETS = of(example("kestrel"));
   static final List<BothForms> TANGLE = of(List.of(Resources.text("schedule/Tangle.java")));
 
+  static final List<BothForms> AUCTION = of(List.of(Resources.text("schedule/Auction.java")));
+
   private Releases() {}
 
   private static List<BothForms> of(List<String> sources) {

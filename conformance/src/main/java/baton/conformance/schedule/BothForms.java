@@ -4,10 +4,15 @@ import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
 import baton.conformance.corpus.Resources;
 import baton.engine.batch.Submission;
+import baton.engine.pending.PendingIndex;
+import baton.engine.pending.TimeIndex;
+import baton.engine.state.Overlay;
+import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import baton.steps.Cell;
 import baton.steps.EntityType;
 import baton.steps.Host;
+import baton.steps.PendingSummary;
 import baton.steps.Program;
 import baton.steps.Runner;
 import baton.testkit.Call;
@@ -15,7 +20,11 @@ import baton.testkit.Testkit;
 import baton.testkit.plain.PlainApplication;
 import baton.testkit.state.StateText;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,11 +81,61 @@ public record BothForms(PlainApplication plain, Program program) {
     SortedMap<String, String> state = new TreeMap<>();
     stored.forEach(
         (name, bytes) -> {
-          if (!name.isRequest()) {
+          if (name.isEntity()) {
             EntityType type = types.get(name.typeName());
             state.put(name.toString(), StateText.of(runner.decode(type, name.key(), bytes)));
           }
         });
+    requireExactIndex(stored);
     return state;
+  }
+
+  /** Whether that entity's class has timers or effects. */
+  public boolean hasPending(String entity) {
+    return program.entityTypes().stream()
+        .anyMatch(type -> type.hasPending() && entity.startsWith(type.name() + "/"));
+  }
+
+  /**
+   * The index must list exactly the entities' timers and effects, and leave nothing else behind.
+   */
+  private static void requireExactIndex(Map<StateKey, byte[]> stored) {
+    PendingIndex index = new PendingIndex(new Overlay(key -> stored.get(StateKey.decode(key))));
+    List<String> expected = new ArrayList<>();
+    Set<Integer> partitions = new HashSet<>();
+    stored.forEach(
+        (name, bytes) -> {
+          PendingSummary summary =
+              name.isEntity() ? PendingSummary.in(bytes) : PendingSummary.NOTHING;
+          if (summary.dueMillis() != PendingSummary.NONE) {
+            expected.add(name + " wakes at " + summary.dueMillis());
+          }
+          if (summary.oldestSendMillis() != PendingSummary.NONE) {
+            expected.add(name + " sent at " + summary.oldestSendMillis());
+          }
+          if (name.isIndex()) {
+            partitions.add(Partitions.of(name.key()));
+          }
+        });
+    List<String> listed = new ArrayList<>();
+    for (int partition : partitions) {
+      int before = listed.size();
+      list(index.timers(), partition, " wakes at ", listed);
+      list(index.senders(), partition, " sent at ", listed);
+      if (listed.size() == before) {
+        throw new AssertionError("an empty index is stored in partition " + partition);
+      }
+    }
+    if (!listed.stream().sorted().toList().equals(expected.stream().sorted().toList())) {
+      throw new AssertionError("the index has " + listed + " instead of " + expected);
+    }
+  }
+
+  private static void list(TimeIndex index, int partition, String what, List<String> into) {
+    for (long rank = 0; rank != TimeIndex.END; ) {
+      rank =
+          index.scan(
+              partition, rank, TimeIndex.END, (name, millis) -> into.add(name + what + millis));
+    }
   }
 }

@@ -4,6 +4,7 @@ import baton.conformance.corpus.Corpus;
 import baton.conformance.corpus.Subject;
 import baton.conformance.random.RandomPrograms;
 import baton.conformance.schedule.Scenario.Request;
+import baton.steps.PendingEffect;
 import baton.testkit.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,11 @@ public final class Scenarios {
   /** Loaded when first needed. */
   private static final class Markets {
     static final BothForms FORMS = BothForms.resource("schedule/Market.java");
+  }
+
+  /** Loaded when first needed. */
+  private static final class Auctions {
+    static final BothForms FORMS = BothForms.resource("schedule/Auction.java");
   }
 
   private Scenarios() {}
@@ -124,6 +130,36 @@ public final class Scenarios {
           });
     }
     return numbered("tangle", TANGLE, calls);
+  }
+
+  /** Timers, effects and deletions. Whoever runs it must add the wakes and the answers. */
+  public static Scenario auction(SplittableRandom random) {
+    int lots = 1 + random.nextInt(random.nextBoolean() ? 5 : 60);
+    List<Call> calls = new ArrayList<>(List.of(Call.of("Auction", "open")));
+    for (int left = 10 + random.nextInt(150); left > 0; left--) {
+      String lot = "l" + random.nextInt(lots);
+      calls.add(
+          switch (random.nextInt(16)) {
+            case 0, 1, 2, 3, 4 -> Call.of("Auction", "offer", lot, random.nextInt(2_000));
+            case 5, 6 -> Call.on("Lot", lot, "withdraw");
+            case 7 -> Call.on("Lot", lot, "postpone");
+            case 8, 9 -> Call.of("Auction", "toggle", random.nextInt(3));
+            case 10 -> Call.of("Auction", "claim", random.nextInt(3));
+            case 11 ->
+                random.nextBoolean()
+                    ? Call.of("Auction", "relist", lot)
+                    : Call.of("Auction", "appraise", lot, 1 << random.nextInt(20));
+            default -> Call.on("Lot", lot, "bid", random.nextInt(2_000));
+          });
+    }
+    return numbered("auction", Auctions.FORMS, calls);
+  }
+
+  /** An answer that fits one of the auction's effects. */
+  public static String answerTo(PendingEffect effect, int token) {
+    return effect.name().equals("Bill")
+        ? "{\"paid\":%b,\"token\":\"%d\"}".formatted(token % 3 != 0, token)
+        : "null";
   }
 
   public static Scenario gallery(SplittableRandom random) {

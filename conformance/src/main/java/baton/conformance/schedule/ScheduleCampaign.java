@@ -22,6 +22,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
       description = "Run long, steady traffic, in which hosts keep copies from batch to batch.")
   private boolean isSteady;
 
+  @Option(
+      names = "--pending",
+      description = "Run an application with timers, effects and deletions.")
+  private boolean hasPending;
+
   @Option(names = "--trace", description = "Print every step of every worker. Use it with --seed.")
   private boolean isTracing;
 
@@ -29,6 +34,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
   public static Findings<Counter> runSteadily(Seeds seeds, Consumer<String> trace) {
     return seeds.run(
         seed -> SeededRun.runSteadily(Scenarios.market(new SplittableRandom(~seed)), seed, trace));
+  }
+
+  public static Findings<Counter> runWithPending(Seeds seeds, Consumer<String> trace) {
+    return seeds.run(
+        seed -> SeededRun.runSteadily(Scenarios.auction(new SplittableRandom(~seed)), seed, trace));
   }
 
   public static Findings<Counter> run(Seeds seeds, Consumer<String> trace) {
@@ -39,6 +49,10 @@ public final class ScheduleCampaign implements Callable<Integer> {
   public Integer call() {
     String replay = "bin/baton simulate schedule" + (isSteady ? " --steady" : "") + " --seed";
     Consumer<String> trace = isTracing ? System.out::println : null;
+    if (hasPending) {
+      return runWithPending(seeds, trace)
+          .print("bin/baton simulate schedule --pending --seed", seeds + ", no mismatch");
+    }
     return (isSteady ? runSteadily(seeds, trace) : run(seeds, trace))
         .print(replay, seeds + ", no mismatch");
   }

@@ -5,14 +5,19 @@ import baton.engine.batch.BatchPart;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.simulator.batch.BatchSimulator;
+import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.PendingEffect;
+import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import baton.testkit.Testkit;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 
@@ -53,6 +58,11 @@ public final class SerialRun {
     return submission;
   }
 
+  /** The effects that an entity is waiting for, after all that has been checked. */
+  public List<PendingEffect> pendingEffects(String entity) {
+    return oracle.pendingEffects(entity);
+  }
+
   public SortedMap<String, String> state() {
     return oracle.state();
   }
@@ -66,13 +76,20 @@ public final class SerialRun {
     for (BatchPart.LoggedCall logged : result.logged().callsInOrder()) {
       String id = logged.call().requestId();
       Call call = sent.get(new Sent(logged.call()));
-      require(call != null, id + " was logged, but never sent");
-      require(!expected.containsKey(id), id + " has taken effect twice");
+      boolean isInternal = InternalCall.isInternal(logged.call().call());
+      require(isInternal || call != null, id + " was logged, but never sent");
+      require(
+          !expected.containsKey(id) || expected.get(id).outcome.equals(baton.testkit.Reply.GAP),
+          id + " has taken effect twice");
       require(
           logged.position() >= position && logged.position() < result.logged().endPosition(),
           id + " has a wrong position");
       position = logged.position() + 1;
-      baton.testkit.Reply outcome = oracle.run(id, batch.factsAt(logged.position()), call);
+      Facts facts = batch.factsAt(logged.position());
+      baton.testkit.Reply outcome =
+          isInternal
+              ? oracle.run(id, facts, InternalCall.decode(logged.call().call()))
+              : oracle.run(id, facts, call);
       expected.put(id, new Expected(call, logged.position(), timeMillis, outcome));
     }
     position = result.logged().endPosition();
@@ -89,9 +106,11 @@ public final class SerialRun {
     Set<Long> taken = new HashSet<>();
     Set<Long> answered = new HashSet<>();
     result.logged().callsInOrder().forEach(logged -> taken.add(logged.position()));
-    result.answers().forEach(answer -> answered.add(answer.reply().position()));
+    List<BatchSimulator.Answer> replied =
+        result.answers().stream().filter(answer -> answer.reply() != null).toList();
+    replied.forEach(answer -> answered.add(answer.reply().position()));
     require(answered.containsAll(taken), "a call was logged, but not answered");
-    for (BatchSimulator.Answer answer : result.answers()) {
+    for (BatchSimulator.Answer answer : replied) {
       Reply reply = answer.reply();
       if (reply.status() == Reply.Status.UNKNOWN || reply.status() == Reply.Status.CONFLICT) {
         require(
@@ -106,12 +125,19 @@ public final class SerialRun {
 
   private void check(BatchSimulator.Answer answer) {
     Reply reply = answer.reply();
+    if (reply == null
+        && answer.submission() instanceof Submission.Call call
+        && InternalCall.isInternal(call.call())) {
+      require(
+          !expected.containsKey(call.requestId()), call.requestId() + " ran, but was handed back");
+      return; // A worker would submit it again.
+    }
     require(reply != null, answer.submission().name() + " was refused");
     switch (answer.submission()) {
       case Submission.Call call -> {
         Expected first = expected.get(call.requestId());
         require(first != null, call.requestId() + " was answered, but is not in the log");
-        if (first.call.equals(sent.get(new Sent(call)))) {
+        if (Objects.equals(first.call, sent.get(new Sent(call)))) {
           requireSame(call.requestId(), first, reply);
         } else {
           require(

@@ -39,4 +39,18 @@ class ScheduleCampaignTest {
     assertThat(report.failures()).isEmpty();
     assertThat(RARE_PATHS).allMatch(counter -> report.totals().get(counter) > 0);
   }
+
+  @Test
+  void wakesAnswersAndDeletionsEqualTheSerialRun() {
+    Findings<Counter> report = ScheduleCampaign.runWithPending(Seeds.first(150), null);
+    assertThat(report.failures()).isEmpty();
+    assertThat(
+            List.of(Counter.UNCONTENDED_TRANSACTIONS, Counter.REHEARSALS, Counter.ASSUMED_ABSENCES))
+        .allMatch(counter -> report.totals().get(counter) > 0);
+  }
+
+  @Test
+  void nobodyAssumesTheAbsenceOfADeletedEntityThatAnotherHostKeeps() {
+    assertThat(ScheduleCampaign.runWithPending(Seeds.only(592), null).failures()).isEmpty();
+  }
 }

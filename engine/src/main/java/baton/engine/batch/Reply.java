@@ -1,5 +1,7 @@
 package baton.engine.batch;
 
+import baton.steps.calls.InternalCall;
+
 /**
  * The answer to a submission. A retry gets the position and time of the first run.
  *
@@ -18,5 +20,10 @@ public record Reply(Status status, long position, long timeMillis, byte[] body) 
     EXPIRED,
     /** The request ID is new and has no date, which this cluster does not allow. */
     UNDATED
+  }
+
+  /** Whether a wake or an answer found nothing to do. It has no record. */
+  public boolean isGap() {
+    return status == Status.ABORTED && InternalCall.isGap(false, body);
   }
 }

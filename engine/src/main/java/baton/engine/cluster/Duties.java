@@ -6,6 +6,8 @@ import baton.engine.cluster.batching.Scribe;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.pending.Dispatcher;
+import baton.engine.cluster.pending.Overdue;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.snapshot.BaseWriter;
 import baton.engine.cluster.snapshot.DeltaWriter;
@@ -38,6 +40,7 @@ final class Duties {
   private final BaseWriter baseWriter;
   private Library.Loaded code;
   private Scheduler scheduler;
+  private Optional<Dispatcher> dispatcher = Optional.empty();
   private Snapshot latestSnapshot;
   private boolean going;
   private boolean serving;
@@ -75,6 +78,10 @@ final class Duties {
     return going ? Optional.of(code) : Optional.empty();
   }
 
+  List<Overdue> overdue(int limit) {
+    return dispatcher.map(running -> running.oldest(limit)).orElse(List.of());
+  }
+
   Snapshot latestSnapshot() {
     return latestSnapshot;
   }
@@ -97,6 +104,7 @@ final class Duties {
             || environment.now() - servingSince >= BACKLOG_PATIENCE_MILLIS)) {
       household.shelf().resumeOthersSoon();
     }
+    dispatcher.ifPresent(Dispatcher::tick);
     scribe.tick();
     deltaWriter.tick();
     if (!household.shelf().areOthersSuspended()) {
@@ -107,10 +115,12 @@ final class Duties {
 
   void close() {
     scheduler().ifPresent(Scheduler::discard);
+    dispatcher.ifPresent(Dispatcher::close);
     baseWriter.close();
   }
 
   void flush() {
+    dispatcher.ifPresent(Dispatcher::flush);
     agenda.wantIfNeeded();
   }
 
@@ -178,6 +188,15 @@ final class Duties {
 
   private void serve(Batch first) {
     scheduler.serve(first, household.admission().mostPieceSize());
+    dispatcher =
+        Dispatcher.start(
+            environment,
+            household.admission(),
+            agenda,
+            scheduler,
+            code.program(),
+            channel.roster().shares().get(channel.self()).owned(),
+            first.firstPosition());
     serving = true;
     household.standing().served();
     servingSince = environment.now();

@@ -10,6 +10,7 @@ import baton.engine.cluster.code.Library;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Standing;
+import baton.engine.cluster.pending.Overdue;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Ports;
@@ -132,6 +133,14 @@ public final class Worker {
       return Status.Phase.SERVING;
     }
     return career.isInside() ? Status.Phase.RECOVERING : Status.Phase.JOINING;
+  }
+
+  /** The oldest late timers and unanswered effects of its own entities. Empty unless it serves. */
+  public Optional<List<Overdue>> overdue(int limit) {
+    return career
+        .generation()
+        .filter(Generation::isServing)
+        .map(generation -> generation.duties().overdue(limit));
   }
 
   public Status status() {

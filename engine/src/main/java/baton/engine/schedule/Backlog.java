@@ -9,6 +9,7 @@ import baton.engine.schedule.plan.Rank;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
+import baton.steps.calls.InternalCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,7 +182,14 @@ final class Backlog {
 
   private void retry(Attempt next, Strike strike, boolean wasRehearsed, Batch batch) {
     boolean isTooLong = strike == Strike.OVER_BUDGET;
-    if (next.history().strikes() >= tuning.strikesBeforeOverdue && strike != Strike.DUPLICATE
+    if (strike == Strike.MISS
+        && wasRehearsed
+        && next.history().strikes() > tuning.strikesBeforeOverdue
+        && InternalCall.isInternal(next.call().call())) {
+      // Its keys may depend on its position, which only a fresh attempt can know. It is submitted
+      // again.
+      oversized.add(next.request());
+    } else if (next.history().strikes() >= tuning.strikesBeforeOverdue && strike != Strike.DUPLICATE
         || (isTooLong && wasRehearsed)) {
       overdue.add(next.with(null));
     } else if (isTooLong || (strike == Strike.MISS && hasMissedEnough(next))) {

@@ -12,6 +12,7 @@ import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.SlotTable;
 import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.Order;
+import baton.engine.schedule.plan.Rank;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
 import baton.steps.EntityType;
@@ -397,6 +398,13 @@ final class Huddle implements StepExecutor.Scope {
       int journalMark = executor.undo().mark();
       finish(call, result.outcome(), journalMark, journalMark, logMark, writeCount);
       return 0;
+    } else if (result.timeMillis() == RehearsalResult.NO_TIME
+        && transaction == 0
+        && order.isAtLeast(transaction, Rank.OVERDUE)) {
+      // No rehearsal can ever give its result, so it runs here however long it is.
+      touched.forEach(slot -> slot.use(Slot.NEVER));
+      execute(call, batch, batch.limits());
+      return executor.usage().turns();
     } else if (result.turns() > mostTurns) {
       strike(transaction, Strike.OVER_BUDGET, Footprint.EMPTY);
       return 0;

@@ -15,6 +15,7 @@ import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.InternalCall;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -35,10 +36,13 @@ final class Ledger {
   private enum Kind {
     CALL,
     LOOKUP,
-    INSPECTION
+    INSPECTION,
+    /** Only in a message: a call whose record is to keep its bytes. */
+    INTERNAL_CALL
   }
 
-  private record Question(int transaction, Kind kind, StateKey name, long fingerprint) {}
+  private record Question(
+      int transaction, Kind kind, StateKey name, long fingerprint, byte[] internalCall) {}
 
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final byte[] NO_BODY = {};
@@ -85,6 +89,15 @@ final class Ledger {
   /** Returns the worker that it went to. */
   static int sendQuestion(Mail mail, int tag, Submission submission, long fingerprintKey) {
     return switch (submission) {
+      case Submission.Call(String id, byte[] call) when InternalCall.isInternal(call) ->
+          send(
+              mail,
+              tag,
+              Kind.INTERNAL_CALL,
+              id,
+              out ->
+                  out.writeLong(RequestRecord.fingerprintOf(call, fingerprintKey))
+                      .writeBytes(call));
       case Submission.Call(String id, byte[] call) ->
           send(
               mail,
@@ -114,7 +127,13 @@ final class Ledger {
     String key = in.readString();
     StateKey name =
         kind == Kind.INSPECTION ? new StateKey(in.readString(), key) : StateKey.ofRequest(key);
-    questions.add(new Question(transaction, kind, name, kind == Kind.CALL ? in.readLong() : 0));
+    if (kind == Kind.INTERNAL_CALL) {
+
+      questions.add(new Question(transaction, Kind.CALL, name, in.readLong(), in.readBytes()));
+    } else {
+      questions.add(
+          new Question(transaction, kind, name, kind == Kind.CALL ? in.readLong() : 0, null));
+    }
   }
 
   /**
@@ -173,10 +192,12 @@ final class Ledger {
       throw new IllegalStateException(
           "transaction " + transaction + " ran without the right to its ID");
     }
-    ended.add(question);
-    records.add(
-        new RequestRecord(question.fingerprint, Outcomes.readReply(in, batch, transaction))
-            .encode(scratch));
+    Reply reply = Outcomes.readReply(in, batch, transaction);
+    if (!reply.isGap()) {
+      ended.add(question);
+      records.add(
+          new RequestRecord(question.fingerprint, reply, question.internalCall).encode(scratch));
+    }
   }
 
   /** A transaction may have been struck by the verdict after its outcome came. */

@@ -270,6 +270,12 @@ final class Reconnaissance implements StepExecutor.Scope {
     }
   }
 
+  @Override
+  public long position(Facts facts) {
+    cannotStand |= hop == null; // Transactions have no order yet.
+    return batch.firstPosition() + (hop == null ? 0 : hop.transaction);
+  }
+
   private void claim(Slot slot, boolean isWrite) {
     slot.claim(hop.transaction, isWrite);
     cannotStand |= slot.isContended();

@@ -17,6 +17,7 @@ import baton.steps.Outcome;
 import baton.steps.Undo;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.InternalCall;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -222,11 +223,16 @@ final class Replay implements StepExecutor.Scope {
     Reply.Status status = hasCommitted ? Reply.Status.COMMITTED : Reply.Status.ABORTED;
     Reply reply =
         new Reply(status, logged.position(), batch.timeMillis(), Outcomes.bodyOf(outcome));
-    byte[] record =
-        new RequestRecord(
-                RequestRecord.fingerprintOf(logged.call().call(), space.fingerprintKey()), reply)
-            .encode(scratch);
-    to(space.mail().ownerOf(requestId), Kind.RECORD).writeString(requestId).writeBytes(record);
+    if (!reply.isGap()) {
+      byte[] call = logged.call().call();
+      byte[] record =
+          new RequestRecord(
+                  RequestRecord.fingerprintOf(call, space.fingerprintKey()),
+                  reply,
+                  InternalCall.isInternal(call) ? call : null)
+              .encode(scratch);
+      to(space.mail().ownerOf(requestId), Kind.RECORD).writeString(requestId).writeBytes(record);
+    }
     return Outcomes.digestOf(logged.position(), outcome);
   }
 

@@ -5,9 +5,14 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.SipHash;
 import baton.steps.calls.CallBytes;
+import baton.steps.calls.InternalCall;
 
-/** What is kept for good about a request ID: which call first used it, and what that got. */
-public record RequestRecord(long fingerprint, Reply reply) {
+/**
+ * What is kept about a request ID: which call first used it, and what that got.
+ *
+ * @param internalCall for a wake or an answer, the bytes of its {@link InternalCall}, and else null
+ */
+public record RequestRecord(long fingerprint, Reply reply, byte[] internalCall) {
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
   /**
@@ -20,12 +25,15 @@ public record RequestRecord(long fingerprint, Reply reply) {
 
   byte[] encode(ByteWriter scratch) {
     writeReply(scratch.clear().writeLong(fingerprint), reply);
+    if (internalCall != null) {
+      scratch.writeBytes(internalCall);
+    }
     return scratch.toByteArray();
   }
 
   public static RequestRecord decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new RequestRecord(in.readLong(), readReply(in));
+    return new RequestRecord(in.readLong(), readReply(in), in.hasMore() ? in.readBytes() : null);
   }
 
   static void writeReply(ByteWriter out, Reply reply) {

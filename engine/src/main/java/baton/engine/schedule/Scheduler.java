@@ -7,6 +7,7 @@ import baton.engine.batch.Request;
 import baton.engine.grid.Delivery;
 import baton.engine.grid.Exchange;
 import baton.engine.grid.Grid;
+import baton.engine.pending.PendingIndex;
 import baton.engine.schedule.metrics.Counter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.OwnedObjects;
@@ -230,6 +231,16 @@ public final class Scheduler {
     rehearsers.values().forEach(Rehearser::discard);
     run = null;
     replay = null;
+  }
+
+  /** The timers and effects of this worker's entities, as the last batch left them. */
+  public PendingIndex pending() {
+    return space.owned().pending();
+  }
+
+  /** That of the running batch, or else the last. Only once it serves. */
+  public long timeMillis() {
+    return batch.timeMillis();
   }
 
   public SchedulerCounters counters() {

@@ -89,7 +89,9 @@ final class WriteBacks {
       owned.loadAll(some.stream().map(Assumption::slot).toList());
       for (Assumption assumption : some) {
         Slot slot = assumption.slot;
+        // A host that keeps a copy of a deleted entity may create it again, unknown to its owner.
         if (slot.isInAHuddle()
+            || slot.keeper() != Slot.NOBODY
             || isReserved.test(slot)
             || !slot.isKnownAbsent()
             || !taken.add(slot)) {

@@ -6,12 +6,15 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 
 /**
- * Names an entity, or the record of a request. Clients choose keys, so it is comparable: a hash
- * table then stays quick even if they collide on purpose.
+ * Names an entity, the record of a request, or a page of an index. Clients choose keys, so it is
+ * comparable: a hash table then stays quick even if they collide on purpose.
  */
 public record StateKey(String typeName, String key) implements Comparable<StateKey> {
   /** No class has an empty name. */
   private static final String REQUEST_RECORDS = "";
+
+  /** No class has this in its name. */
+  private static final String INDEX_PREFIX = "/";
 
   private static final int PARTITION_BYTES = 2;
 
@@ -21,6 +24,19 @@ public record StateKey(String typeName, String key) implements Comparable<StateK
 
   public boolean isRequest() {
     return typeName.equals(REQUEST_RECORDS);
+  }
+
+  /** A key of one of Baton's own indexes, which are derived from the entities. */
+  public static StateKey ofIndex(String name, String key) {
+    return new StateKey(INDEX_PREFIX + name, key);
+  }
+
+  public boolean isIndex() {
+    return typeName.startsWith(INDEX_PREFIX);
+  }
+
+  public boolean isEntity() {
+    return !isRequest() && !isIndex();
   }
 
   /** The key of a {@link Change}: the partition, and then both strings as a ByteWriter has them. */

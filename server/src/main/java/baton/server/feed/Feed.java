@@ -141,7 +141,7 @@ public final class Feed {
   private void writeLine(Change change, Lines lines) {
     StateKey name = StateKey.decode(change.key());
     if (!name.isRequest()) {
-      if (kinds.contains(Kind.CHANGE)) {
+      if (name.isEntity() && kinds.contains(Kind.CHANGE)) {
         lines.change(name, change.value(), out);
       }
     } else if (kinds.contains(Kind.REPLY)) {

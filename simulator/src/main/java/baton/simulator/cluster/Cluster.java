@@ -35,6 +35,8 @@ final class Cluster {
   /** When the last write that met a slow disk will be done. */
   long disksLagUntil;
 
+  SimulatedReceiver receiver;
+
   private final long mostJobMicros;
 
   Cluster(Timeline timeline, Settings settings, Releases releases) {

@@ -23,6 +23,9 @@ public final class FaultSimulation {
 
   private static final long TIME_TO_FALL_QUIET = 3 * SECOND;
 
+  /** Wakes and answers abort at random, and each abort doubles the wait, up to five minutes. */
+  private static final long TIME_TO_FINISH_PENDING = 900 * SECOND;
+
   private final Timeline timeline;
   private final Cluster cluster;
   private final Ailments ailments;
@@ -50,6 +53,7 @@ public final class FaultSimulation {
     cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
     ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);
+    cluster.receiver = truth.receiver();
     clients = new Clients(cluster, truth, workload.calls());
     for (int i = 0; i < workers; i++) {
       timeline.after(timeline.span(1, SECOND / 2), cluster.addMachine()::start);
@@ -95,8 +99,25 @@ public final class FaultSimulation {
     await("answered everything", () -> clients.openCount() == 0 && cluster.isWhole());
     clients.repeatAll();
     await("answered everything again", () -> clients.openCount() == 0);
+    finishPending();
     await("fallen quiet", this::staysQuiet);
     Audit.checkDisks(cluster, truth);
+  }
+
+  /** Every timer must get its wake, and every effect its answer. */
+  private void finishPending() {
+    if (truth.reference().awaitsNothing()) {
+      return;
+    }
+    truth.receiver().heal();
+    // After a clock has jumped ahead and back, the log's time would stand still until it caught up.
+    cluster.machines.forEach(
+        machine ->
+            machine.wallSkewMillis += Math.max(0, truth.timeMillis() - machine.wallMillis()));
+    await(
+        "woken every timer and answered every effect",
+        truth.reference()::awaitsNothing,
+        TIME_TO_FINISH_PENDING);
   }
 
   /** An idle cluster appends nothing. It is not idle while a slow disk is still writing. */
@@ -110,6 +131,10 @@ public final class FaultSimulation {
   }
 
   private void await(String what, BooleanSupplier condition) {
+    await(what, condition, TIME_TO_RECOVER);
+  }
+
+  private void await(String what, BooleanSupplier condition, long micros) {
     BooleanSupplier withAWorker =
         () -> {
           if (cluster.processes().isEmpty()) {
@@ -117,7 +142,7 @@ public final class FaultSimulation {
           }
           return condition.getAsBoolean();
         };
-    if (!timeline.runUntil(withAWorker, TIME_TO_RECOVER)) {
+    if (!timeline.runUntil(withAWorker, micros)) {
       cluster
           .processes()
           .forEach(

@@ -91,4 +91,8 @@ final class Machine {
                       MILLI, () -> sender.post(worker -> worker.refused(address()))));
     }
   }
+
+  long wallMillis() {
+    return 1_700_000_000_000L + cluster.timeline.now() / Timeline.MILLI + wallSkewMillis;
+  }
 }

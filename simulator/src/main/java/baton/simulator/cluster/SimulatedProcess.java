@@ -13,10 +13,13 @@ import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.port.Ports;
+import baton.engine.cluster.port.Receivers;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Pulse;
 import baton.engine.schedule.rehearsal.Rehearser;
+import baton.engine.state.StateKey;
+import baton.steps.PendingEffect;
 import baton.steps.Program;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -141,12 +144,28 @@ final class SimulatedProcess implements Effects {
 
   @Override
   public long wallMillis() {
-    return 1_700_000_000_000L + timeline.now() / MILLI + machine.wallSkewMillis;
+    return machine.wallMillis();
   }
 
   @Override
   public long secretRandom() {
     return timeline.random.nextLong();
+  }
+
+  @Override
+  public Receivers receivers() {
+    return new Receivers() {
+      @Override
+      public boolean has(String effectName) {
+        return true;
+      }
+
+      @Override
+      public void post(StateKey sender, PendingEffect effect, Consumer<Response> callback) {
+        cluster.receiver.receive(
+            sender, effect, response -> SimulatedProcess.this.post(_ -> callback.accept(response)));
+      }
+    };
   }
 
   @Override

@@ -16,6 +16,7 @@ import baton.engine.cluster.format.Receipt;
 import baton.engine.cluster.port.Log;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.InternalCall;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ final class Truth {
   private final Map<String, Verdict> verdicts = new HashMap<>();
   private final Set<Integer> releasesRun = new HashSet<>();
   private final Workload.Reference reference;
+  private final SimulatedReceiver receiver;
   private long generation = -1;
   private long lastCounted = -1;
   private long position;
@@ -56,6 +58,7 @@ final class Truth {
     this.workload = workload;
     workload.calls().forEach(call -> callIndexes.put(call.requestId(), callIndexes.size()));
     reference = workload.newReference();
+    receiver = new SimulatedReceiver(timeline, workload, reference);
     log.observeControl(
         (bytes, offset) -> landed(ControlRecord.from(new Log.Entry(offset, bytes)), offset));
   }
@@ -70,6 +73,14 @@ final class Truth {
 
   Workload.Reference reference() {
     return reference;
+  }
+
+  SimulatedReceiver receiver() {
+    return receiver;
+  }
+
+  long timeMillis() {
+    return timeMillis;
   }
 
   Optional<Roster> roster() {
@@ -153,11 +164,25 @@ final class Truth {
 
   private void run(Submission.Call call, Facts facts) {
     require(!verdicts.containsKey(call.requestId()), "a request ID has taken effect twice");
+    if (InternalCall.isInternal(call.call())) {
+      runInternal(call.requestId(), InternalCall.decode(call.call()), facts);
+      return;
+    }
     int index = callIndexes.get(call.requestId());
     require(
         Arrays.equals(call.call(), workload.calls().get(index).call()),
         "a request is not what its client sent");
     verdicts.put(call.requestId(), new Verdict(facts, reference.run(index, release, facts)));
+  }
+
+  /** No client hears of these, so they are judged by the state and the records that they leave. */
+  private void runInternal(String requestId, InternalCall call, Facts facts) {
+    require(
+        !(call instanceof InternalCall.Answer answer) || receiver.hasGiven(answer),
+        "no receiver gave " + call);
+    if (reference.run(requestId, call, facts)) {
+      verdicts.put(requestId, new Verdict(facts, _ -> false));
+    }
   }
 
   private byte[] bytesOf(Filing filing) {

@@ -4,7 +4,9 @@ import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.state.StateKey;
 import baton.steps.Facts;
+import baton.steps.PendingEffect;
 import baton.steps.Program;
+import baton.steps.calls.InternalCall;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -17,6 +19,11 @@ public interface Workload {
   /** In roughly the order to send them, each with an ID of its own. */
   List<Submission.Call> calls();
 
+  /** A body that fits the effect. Different numbers should give different ones. */
+  default String answerTo(PendingEffect effect, int number) {
+    return "";
+  }
+
   /** Starts from no entities. */
   Reference newReference();
 
@@ -24,6 +31,21 @@ public interface Workload {
   interface Reference {
     /** Runs the call at that index, and returns the test for its status and body. */
     Predicate<Reply> run(int callIndex, int release, Facts facts);
+
+    /** Runs a wake or an answer, and returns whether it did anything, if only abort. */
+    default boolean run(String requestId, InternalCall call, Facts facts) {
+      throw new AssertionError("this application has no timers and no effects");
+    }
+
+    /** Whether a transaction that has committed sent that effect, with that body. */
+    default boolean hasSent(StateKey sender, PendingEffect effect) {
+      return false;
+    }
+
+    /** Whether it has no timer and no pending effect. */
+    default boolean awaitsNothing() {
+      return true;
+    }
 
     /** Throws unless these are exactly its entities. */
     void checkState(Map<StateKey, byte[]> stored);

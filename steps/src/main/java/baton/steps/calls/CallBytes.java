@@ -23,6 +23,9 @@ public final class CallBytes {
   static final int HAS_TARGET = 1;
   static final int HAS_SET_OR_MAP = 2;
 
+  /** The whole first byte of an {@link InternalCall}, which has a form of its own. */
+  static final int INTERNAL = 64;
+
   static final int END = 0;
   static final int NULL = 1;
   static final int FALSE = 2;

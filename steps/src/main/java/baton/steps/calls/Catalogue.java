@@ -2,7 +2,9 @@ package baton.steps.calls;
 
 import baton.Workflow;
 import baton.steps.EntityType;
+import baton.steps.PendingEffect;
 import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -42,18 +44,22 @@ public final class Catalogue {
   private final List<Endpoint> workflows = new ArrayList<>();
   private final Map<String, Endpoint> bySignature = new HashMap<>();
   private final Map<Name, List<Endpoint>> byName = new HashMap<>();
+  private final Map<Name, Endpoint> internal = new HashMap<>();
 
   /** An encoded signature starts with its length, which tells most workflows apart. */
   private final Endpoint[][] byFirstByte = new Endpoint[256][];
 
-  private Catalogue() {
+  private final Shapes shapes;
+
+  private Catalogue(Shapes shapes) {
+    this.shapes = shapes;
     Arrays.fill(byFirstByte, NONE);
   }
 
   /** Finds the workflows among all of an application's classes, without initialising any. */
   public static Catalogue of(Collection<? extends Class<?>> classes, List<EntityType> types) {
-    Catalogue catalogue = new Catalogue();
     Shapes shapes = new Shapes(classes, types);
+    Catalogue catalogue = new Catalogue(shapes);
     classes.stream()
         .sorted(Comparator.comparing(Class::getName))
         .filter(type -> !type.isAnonymousClass() && !type.isSynthetic())
@@ -90,13 +96,87 @@ public final class Catalogue {
       byFirstByte[first] = Arrays.copyOf(byFirstByte[first], byFirstByte[first].length + 1);
       byFirstByte[first][byFirstByte[first].length - 1] = endpoint;
       Name name = new Name(owner.getSimpleName(), method.getName(), endpoint.isStatic());
-      byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(endpoint);
+      if (endpoint.isInternal()) {
+        internal.put(name, endpoint);
+      } else {
+        byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(endpoint);
+      }
     }
   }
 
-  /** Each at the index of its number. */
+  /** Those that clients may call. */
   public List<Endpoint> workflows() {
+    return workflows.stream().filter(endpoint -> !endpoint.isInternal()).toList();
+  }
+
+  /** The workflows and the targets of wakes and answers, each at the index of its number. */
+  public List<Endpoint> endpoints() {
     return List.copyOf(workflows);
+  }
+
+  /** Whether entities of that class take answers to effects of that class. */
+  public boolean canAnswer(String typeName, String effectName) {
+    return internal.containsKey(new Name(typeName, HiddenMembers.ANSWER + effectName, false));
+  }
+
+  /**
+   * The JSON form of a value of the application's. It may run the value's accessors.
+   *
+   * @throws ResultTooLarge if it is over {@code maxBytes}, or has a cycle
+   */
+  public byte[] jsonOf(Object value, int maxBytes) {
+    return ResultWriter.toJson(value, shapes.of(value.getClass()), maxBytes, new byte[160]);
+  }
+
+  /**
+   * The answer that a body gives to an effect. It runs none of the application's code.
+   *
+   * @throws BadCall if the body does not fit the effect's type of answer
+   */
+  public InternalCall.Answer answer(
+      String typeName, String key, PendingEffect effect, String body) {
+    String json = body.isBlank() ? "null" : body.strip();
+    InternalCall.Answer answer =
+        new InternalCall.Answer(typeName, key, effect.name(), effect.id(), json);
+    boolean expectsNothing = endpointOf(answer).parameters.length == 1;
+    if (expectsNothing != json.equals("null")) {
+      throw BadCall.malformed(
+          expectsNothing
+              ? "the answer to " + effect.name() + " must be empty"
+              : "the answer is empty");
+    }
+    var _ = translate(answer);
+    return answer;
+  }
+
+  private Endpoint endpointOf(InternalCall call) {
+    String method =
+        call instanceof InternalCall.Answer answer
+            ? HiddenMembers.ANSWER + answer.effectName()
+            : HiddenMembers.WAKE;
+    Endpoint endpoint = internal.get(new Name(call.typeName(), method, false));
+    if (endpoint == null) {
+      throw BadCall.unknown(BadCall.quote(call.typeName()) + " has no such timer or effect");
+    }
+    return endpoint;
+  }
+
+  /** Gives the call of the method that the compiler has added for it. */
+  private byte[] translate(InternalCall call) {
+    Endpoint endpoint = endpointOf(call);
+    if (!(call instanceof InternalCall.Answer answer)) {
+      return new ByteWriter()
+          .writeByte(CallBytes.HAS_TARGET)
+          .writeString(endpoint.signature)
+          .writeString(call.key())
+          .toByteArray();
+    }
+    JsonWriter arguments = new JsonWriter().mark('[').string(answer.effectId());
+    if (endpoint.parameters.length > 1) {
+      arguments.mark(',').raw(answer.json().getBytes(StandardCharsets.UTF_8));
+    }
+    byte[] json = arguments.mark(']').toByteArray();
+    return encode(List.of(endpoint), call.key(), json, 0, json.length);
   }
 
   /**
@@ -116,7 +196,11 @@ public final class Catalogue {
     if (length == 0) {
       return encode(className, key, methodName, "[]");
     }
-    List<Endpoint> overloads = overloads(className, key, methodName);
+    return encode(overloads(className, key, methodName), key, json, offset, length);
+  }
+
+  private static byte[] encode(
+      List<Endpoint> overloads, String key, byte[] json, int offset, int length) {
     try {
       Endpoint endpoint =
           overloads.size() == 1 ? overloads.getFirst() : byArity(overloads, json, offset, length);
@@ -164,10 +248,13 @@ public final class Catalogue {
       }
     }
     try {
+      if (InternalCall.isInternal(call)) {
+        return open(translate(InternalCall.decode(call)));
+      }
       ByteReader in = new ByteReader(call);
       in.skip(1);
       throw new StaleCall("there is no workflow " + in.readString());
-    } catch (MalformedBytes e) {
+    } catch (MalformedBytes | BadCall e) {
       throw new StaleCall(e.getMessage());
     }
   }

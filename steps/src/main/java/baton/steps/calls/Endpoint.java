@@ -22,6 +22,7 @@ public final class Endpoint {
   private final Method method;
   private final EntityType targetType;
   private final Shape result;
+  private final boolean isInternal;
   private volatile Boolean runsConstructors;
 
   final Member[] parameters;
@@ -36,6 +37,7 @@ public final class Endpoint {
     this.number = number;
     this.owner = owner;
     this.method = method;
+    isInternal = HiddenMembers.isWorkflow(method.getName());
     signature = signature(owner, method);
     encodedSignature = new ByteWriter().writeString(signature).toByteArray();
     targetType = isStatic() ? null : shapes.entityClass(owner.getSimpleName()).type();
@@ -53,7 +55,7 @@ public final class Endpoint {
     return owner.getSimpleName() + joint + method.getName() + "/" + method.getParameterCount();
   }
 
-  /** Its index in {@link Catalogue#workflows}, which means something only within one program. */
+  /** Its index in {@link Catalogue#endpoints}, which means something only within one program. */
   public int number() {
     return number;
   }
@@ -69,6 +71,11 @@ public final class Endpoint {
 
   public boolean isStatic() {
     return Modifier.isStatic(method.getModifiers());
+  }
+
+  /** Whether it serves an {@link InternalCall}, and so is hidden from clients. */
+  public boolean isInternal() {
+    return isInternal;
   }
 
   /** Null if the workflow is static. */

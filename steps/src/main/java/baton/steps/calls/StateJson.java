@@ -1,6 +1,8 @@
 package baton.steps.calls;
 
 import baton.Entity;
+import baton.steps.PendingEffect;
+import baton.steps.PendingSummary;
 import baton.steps.codec.StoredClasses;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,6 +11,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -121,10 +124,34 @@ public final class StateJson {
   private void writeFields(Object owner) throws IOException {
     json.writeStartObject();
     for (Map.Entry<String, Field> field : FIELDS.get(owner.getClass()).entrySet()) {
-      json.writeFieldName(field.getKey());
-      write(StoredClasses.read(field.getValue(), owner));
+      if (!HiddenMembers.isField(field.getKey())) {
+        json.writeFieldName(field.getKey());
+        write(StoredClasses.read(field.getValue(), owner));
+      }
+    }
+    if (owner instanceof Entity entity) {
+      writePending(entity);
     }
     json.writeEndObject();
+  }
+
+  private void writePending(Entity entity) throws IOException {
+    long dueMillis = HiddenState.summaryOf(entity).dueMillis();
+    if (dueMillis != PendingSummary.NONE) {
+      json.writeStringField("$wakeAt", Instant.ofEpochMilli(dueMillis).toString());
+    }
+    if (HiddenState.hasEffects(entity)) {
+      json.writeArrayFieldStart("$effects");
+      for (PendingEffect effect : HiddenState.effectsOf(entity)) {
+        json.writeStartObject();
+        json.writeStringField("id", effect.id());
+        json.writeStringField("type", effect.name());
+        json.writeFieldName("data");
+        json.writeRawValue(effect.json());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
   }
 
   private void writeElements(Iterator<?> elements) throws IOException {

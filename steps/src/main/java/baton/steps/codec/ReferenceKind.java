@@ -21,4 +21,8 @@ final class ReferenceKind extends Kind {
   Object readHead(ValueReader in) {
     return in.context.shell(type, in.readString());
   }
+
+  String typeName() {
+    return type.name();
+  }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 public final class StoredKinds {
   private final Map<Class<?>, BitSet> layouts = new HashMap<>();
   private final Set<Class<?>> mentioned = new HashSet<>();
+  private final Set<String> referenced = new HashSet<>();
   private final Set<Object> constants = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** The numbers are those of the {@link Dictionary}. Any that later versions added are ignored. */
@@ -30,6 +31,8 @@ public final class StoredKinds {
     if (kind instanceof Layout layout) {
       layouts.computeIfAbsent(layout.type, _ -> new BitSet()).set(number);
       mentioned.add(layout.type);
+    } else if (kind instanceof ReferenceKind reference) {
+      referenced.add(reference.typeName());
     } else if (sort == Sort.CLASS) {
       mentioned.add((Class<?>) kind.readHead(null));
     } else if (sort == Sort.CONSTANT) {
@@ -54,6 +57,10 @@ public final class StoredKinds {
   /** Whether stored state needs the class: for an instance, an enum constant or an array of it. */
   public boolean mentions(Class<?> type) {
     return mentioned.contains(type);
+  }
+
+  public boolean hasReferencesTo(Class<?> entityClass) {
+    return referenced.contains(entityClass.getSimpleName());
   }
 
   public boolean hasConstant(Object value) {

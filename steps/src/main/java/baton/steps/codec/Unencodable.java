@@ -4,7 +4,7 @@ package baton.steps.codec;
 public final class Unencodable extends RuntimeException {
   private final boolean tooLarge;
 
-  Unencodable(String what, boolean tooLarge) {
+  public Unencodable(String what, boolean tooLarge) {
     super(what, null, false, false);
     this.tooLarge = tooLarge;
   }

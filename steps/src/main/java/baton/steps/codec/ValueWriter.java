@@ -1,5 +1,6 @@
 package baton.steps.codec;
 
+import baton.Deletable;
 import baton.Entity;
 import baton.steps.CompiledEntity;
 import baton.steps.bytes.ByteWriter;
@@ -80,6 +81,9 @@ public final class ValueWriter {
   }
 
   void writeReference(Entity entity) {
+    if (walk != Walk.PLAIN && entity instanceof Deletable) {
+      walk.meetDeletable(entity);
+    }
     writeString(entity.key());
   }
 

@@ -1,5 +1,7 @@
 package baton.steps.codec;
 
+import baton.Entity;
+
 /** Sees each object with an identity that a {@link ValueWriter} meets, and may change its mark. */
 public interface Walk {
   /** Writes everything as it is. */
@@ -15,4 +17,7 @@ public interface Walk {
   default boolean tolerate(Object value) {
     return false;
   }
+
+  /** Meets a reference to an entity that can be deleted. */
+  default void meetDeletable(Entity reference) {}
 }

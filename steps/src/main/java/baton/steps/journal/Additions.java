@@ -1,5 +1,6 @@
 package baton.steps.journal;
 
+import baton.Deletable;
 import baton.Entity;
 import baton.steps.codec.Sizes;
 import java.util.ArrayList;
@@ -33,11 +34,18 @@ public final class Additions {
       bytes += 2L * text.length();
     } else if (value instanceof Entity entity) {
       bytes += 2L * entity.key().length();
-    } else if (value != null && !(value instanceof Integer) && !(value instanceof Long)) {
-      values.add(value);
-      if (values.size() >= MOST_VALUES) {
-        whenFull.run();
+      if (entity instanceof Deletable) {
+        addForLater(value);
       }
+    } else if (value != null && !(value instanceof Integer) && !(value instanceof Long)) {
+      addForLater(value);
+    }
+  }
+
+  private void addForLater(Object value) {
+    values.add(value);
+    if (values.size() >= MOST_VALUES) {
+      whenFull.run();
     }
   }
 

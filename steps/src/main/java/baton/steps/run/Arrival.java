@@ -25,13 +25,20 @@ final class Arrival extends Frame {
       }
       execution.callCount++;
     }
-    return execution.program.invoke(endpoint, arguments);
+    return invokeHere(execution, arguments);
+  }
+
+  /** A wake or an answer for an entity that is gone has nothing to do. */
+  private static Object invokeHere(Execution execution, Object[] arguments) {
+    int endpoint = execution.transaction.endpoint;
+    return execution.program.endpoint(endpoint).isInternal() && execution.cell.entity == null
+        ? Boolean.FALSE
+        : execution.program.invoke(endpoint, arguments);
   }
 
   @Override
   public Object resume() {
-    Execution execution = Execution.current();
-    return execution.program.invoke(execution.transaction.endpoint, arguments);
+    return invokeHere(Execution.current(), arguments);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package baton.steps.run;
 
+import baton.Deletable;
+import baton.Sender;
+import baton.Timed;
 import baton.steps.Constant;
 import baton.steps.Context;
 import baton.steps.EntityType;
@@ -9,6 +12,7 @@ import baton.steps.Program;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
 import baton.steps.codec.Dictionary;
@@ -64,7 +68,7 @@ final class CompiledProgram implements Program {
     } finally {
       Context.install(outer);
     }
-    endpoints = catalogue.workflows().toArray(Endpoint[]::new);
+    endpoints = catalogue.endpoints().toArray(Endpoint[]::new);
     workflowOfEndpoint = Arrays.stream(endpoints).mapToInt(this::workflowOf).toArray();
   }
 
@@ -81,7 +85,11 @@ final class CompiledProgram implements Program {
     typesByClass.put(
         type,
         new EntityType(
-            typesByClass.size(), type.getSimpleName(), type.isAnnotationPresent(Constant.class)));
+            typesByClass.size(),
+            type.getSimpleName(),
+            type.isAnnotationPresent(Constant.class),
+            Deletable.class.isAssignableFrom(type),
+            Timed.class.isAssignableFrom(type) || Sender.class.isAssignableFrom(type)));
     return typesByClass.get(type);
   }
 
@@ -137,6 +145,12 @@ final class CompiledProgram implements Program {
   @Override
   public String workflowOf(byte[] call) {
     try {
+      if (InternalCall.isInternal(call)) {
+        InternalCall internal = InternalCall.decode(call);
+        return internal instanceof InternalCall.Answer answer
+            ? answer.effectName() + ".onAnswer"
+            : internal.typeName() + ".wake";
+      }
       Endpoint endpoint = catalogue.open(call).endpoint();
       return endpoint.owner().getSimpleName() + "." + endpoint.method().getName();
     } catch (StaleCall removed) {

@@ -73,6 +73,7 @@ public final class Entities {
     } else if (cell.entity != null) {
       throw new AlreadyExists(cell.toString());
     }
+    execution.requireNotDeleted();
     execution.journal.create(cell, created);
   }
 

@@ -67,7 +67,9 @@ final class Entry extends Frame implements OpenCall.Resolver {
     if (failure == null && !named.isEmpty() && open.endpoint().runsConstructors()) {
       checkSendable(execution, open.endpoint().isStatic());
     }
-    if (failure == null && !open.endpoint().isStatic() && named.size() == 1) {
+    if (open.endpoint().isInternal() && (failure != null || named.size() > 1)) {
+      checked = 1; // A target that is gone is no error, but the entities in an answer must exist.
+    } else if (failure == null && !open.endpoint().isStatic() && named.size() == 1) {
       checked = 1; // Only the target is named, and going there checks it.
     } else if (failure == null && named.size() <= Unchecked.MOST) {
       execution.unchecked.addAll(named, execution);
@@ -90,7 +92,9 @@ final class Entry extends Frame implements OpenCall.Resolver {
   /** Notes an entity that the call names, to be checked later. */
   @Override
   public Entity resolve(EntityType type, String key) {
-    return note(Execution.current().shell(type, key));
+    Execution execution = Execution.current();
+    execution.meet(type);
+    return note(execution.shell(type, key));
   }
 
   private Entity note(Entity entity) {

@@ -3,6 +3,7 @@ package baton.steps.run;
 import baton.Abort;
 import baton.Entity;
 import baton.NotFound;
+import baton.World;
 import baton.steps.Cell;
 import baton.steps.CompiledEntity;
 import baton.steps.Context;
@@ -117,9 +118,28 @@ public final class Execution extends Context {
   public Entity owner() {
     Entity entity = cell.entity;
     if (entity == null) {
+      requireNotDeleted();
       throw new NotFound(cell.toString());
     }
     return entity;
+  }
+
+  void requireNotDeleted() {
+    if (cell.deletedAt(transaction.facts.position()) != null) {
+      throw meter.unsupported(World.problemWithDeleted(cell.toString()));
+    }
+  }
+
+  /** The transaction may hold a reference to an entity of that class from now on. */
+  void meet(EntityType type) {
+    if (type.isDeletable()) {
+      transaction.hasMetDeletable = true;
+    }
+  }
+
+  @Override
+  public boolean hasMetDeletable() {
+    return transaction.hasMetDeletable;
   }
 
   /** Whether a call on this reference is the running entity's call to itself. */
@@ -207,6 +227,7 @@ public final class Execution extends Context {
     if (entered != null) {
       cell = entered;
       unchecked.entered(entered);
+      meet(entered.type);
       values.showings.entered(entered);
     }
     return entered != null;
@@ -253,7 +274,10 @@ public final class Execution extends Context {
   }
 
   Entity sender() {
-    return cell == null ? null : cell.entity;
+    if (cell == null) {
+      return null;
+    }
+    return cell.entity != null ? cell.entity : cell.deletedAt(transaction.facts.position());
   }
 
   /** Suspends, with a frame that is to run where the target lives. */

@@ -4,6 +4,7 @@ import baton.steps.Outcome;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.Errors;
 import baton.steps.calls.ResultTooLarge;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Turns the workflow's result or exception into an {@link Outcome}. It is a step like any other,
@@ -23,6 +24,11 @@ final class Finish extends Frame {
       return aborted(execution, thrown);
     }
     Endpoint endpoint = execution.program.endpoint(execution.transaction.endpoint);
+    if (endpoint.isInternal()) {
+      return (boolean) execution.answer
+          ? new Outcome.Committed("null".getBytes(StandardCharsets.US_ASCII))
+          : new Outcome.Aborted(new byte[0]);
+    }
     try {
       int maxBytes = execution.meter.limits().valueBytes();
       // On a fiber, writing may pause half way while other transactions finish.

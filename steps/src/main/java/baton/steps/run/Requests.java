@@ -1,5 +1,6 @@
 package baton.steps.run;
 
+import baton.World;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -19,7 +20,11 @@ public final class Requests {
   private Requests() {}
 
   public static String id() {
-    return Objects.requireNonNull(transaction().requestId, "no request runs");
+    Transaction transaction = transaction();
+    String id = Objects.requireNonNull(transaction.requestId, "no request runs");
+    return Execution.current().program.endpoint(transaction.endpoint).isInternal()
+        ? World.internalRequestId(Pending.position())
+        : id;
   }
 
   public static Instant time() {

@@ -8,13 +8,16 @@ import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Host;
 import baton.steps.Outcome;
+import baton.steps.PendingEffect;
 import baton.steps.Runner;
 import baton.steps.Undo;
+import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
 import baton.steps.codec.Unencodable;
 import baton.steps.meter.Meter;
 import baton.steps.values.Originals;
 import baton.steps.values.Showings;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
@@ -219,12 +222,16 @@ final class StepRunner implements Runner {
 
   @Override
   public byte[] encode(Entity entity) {
+    byte[] stored;
     Context outer = Context.install(execution);
     try {
-      return execution.values.encode(entity);
+      stored = execution.values.encode(entity);
     } finally {
       Context.install(outer);
     }
+    return execution.typeOf(entity).hasPending()
+        ? HiddenState.summaryOf(entity).appendTo(stored)
+        : stored;
   }
 
   @Override
@@ -255,6 +262,11 @@ final class StepRunner implements Runner {
       execution.depth = depth;
       Context.install(outer);
     }
+  }
+
+  @Override
+  public List<PendingEffect> pendingEffects(EntityType type, String key, byte[] state) {
+    return HiddenState.effectsOf(decode(type, key, state));
   }
 
   String json(Entity entity, StateJson.Length length) {

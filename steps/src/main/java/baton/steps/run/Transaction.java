@@ -17,6 +17,8 @@ final class Transaction {
   /** Whether this visit has asked for the time. */
   boolean hasReadTime;
 
+  boolean hasMetDeletable;
+
   /** The message that this visit came in, which starts with the encoded request ID; or null. */
   private byte[] received;
 
@@ -33,6 +35,7 @@ final class Transaction {
     log.clear();
     lookups = 0;
     hasReadTime = false;
+    hasMetDeletable = false;
     draws = 0;
     random = null;
   }
@@ -68,7 +71,9 @@ final class Transaction {
     if (!log.isEmpty()) {
       log.write(out);
     }
-    out.writeUnsigned(calls).writeUnsigned(lookups).writeUnsigned(draws);
+    out.writeUnsigned(calls)
+        .writeUnsigned(lookups)
+        .writeUnsigned(draws << 1 | (hasMetDeletable ? 1 : 0));
   }
 
   void read(Facts facts, ByteReader in) {
@@ -82,6 +87,8 @@ final class Transaction {
     }
     calls = (int) in.readUnsigned();
     lookups = in.readUnsigned();
-    draws = in.readUnsigned();
+    long drawsAndFlag = in.readUnsigned();
+    draws = drawsAndFlag >> 1;
+    hasMetDeletable = (drawsAndFlag & 1) != 0;
   }
 }

@@ -7,6 +7,7 @@ import baton.steps.Limits;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.HiddenMembers;
 import baton.steps.codec.Dictionary;
 import baton.steps.codec.Initialised;
 import baton.steps.codec.KindTable;
@@ -134,7 +135,9 @@ public final class Changes {
         .forEach(
             (name, field) -> {
               Field newField = newFields.get(name);
-              if (newField == null) {
+              if (HiddenMembers.isField(name)) {
+                return; // Upgrade refuses the loss of its interface.
+              } else if (newField == null) {
                 removed(type, nameFor(type, name));
               } else if (sources.putIfAbsent(newField, name) instanceof String other) {
                 merged(type, other, name);
@@ -145,7 +148,7 @@ public final class Changes {
     StoredClasses.fieldsOf(successor)
         .forEach(
             (name, field) -> {
-              if (!sources.containsKey(field)) {
+              if (!sources.containsKey(field) && !HiddenMembers.isField(name)) {
                 added(type, successor, name, field);
               }
             });

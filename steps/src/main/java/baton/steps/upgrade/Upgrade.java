@@ -7,8 +7,12 @@ import static baton.steps.upgrade.GenericTypes.nameOf;
 import static baton.steps.upgrade.Succession.familyOf;
 import static baton.steps.upgrade.Succession.isNumbered;
 
+import baton.Deletable;
+import baton.Effect;
 import baton.Entity;
 import baton.Renamed;
+import baton.Sender;
+import baton.Timed;
 import baton.steps.Lambda;
 import baton.steps.codec.Coded;
 import baton.steps.codec.KindTable;
@@ -68,7 +72,39 @@ public final class Upgrade {
     old.classes().stream()
         .filter(Entity.class::isAssignableFrom)
         .forEach(type -> upgrade.checkClass(type, "the cluster"));
+    old.classes().forEach(upgrade::checkOptIns);
     return List.copyOf(upgrade.obstacles);
+  }
+
+  /**
+   * Timers and effects may be pending, and references may be stored, without anyone knowing where.
+   */
+  private void checkOptIns(Class<?> type) {
+    if (Modifier.isAbstract(type.getModifiers())) {
+      return;
+    }
+    Class<?> successor = succession.successor(type);
+    if (successor == null) {
+      if (Effect.class.isAssignableFrom(type)) {
+        obstacles.add(
+            "The effect %s is gone, but one may be pending. Keep it.".formatted(nameOf(type)));
+      }
+      return;
+    }
+    for (Class<?> optIn : List.of(Timed.class, Sender.class, Deletable.class, Effect.class)) {
+      if (optIn.isAssignableFrom(type) && !optIn.isAssignableFrom(successor)) {
+        obstacles.add(
+            "%s no longer implements %s. Keep that."
+                .formatted(nameOf(type), optIn.getSimpleName()));
+      }
+    }
+    if (Deletable.class.isAssignableFrom(successor)
+        && !Deletable.class.isAssignableFrom(type)
+        && stored.hasReferencesTo(type)) {
+      obstacles.add(
+          "%s cannot become Deletable, since references to it have been stored. Add a new class instead."
+              .formatted(nameOf(type)));
+    }
   }
 
   private void checkClass(Class<?> type, String holder) {

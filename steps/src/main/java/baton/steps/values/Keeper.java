@@ -1,5 +1,7 @@
 package baton.steps.values;
 
+import baton.Entity;
+import baton.steps.Cell;
 import baton.steps.CompiledEntity;
 import baton.steps.Context;
 import baton.steps.bytes.ByteWriter;
@@ -102,7 +104,7 @@ final class Keeper implements Walk {
   /** Returns a bound on the bytes that the value adds. */
   private long keep(Object value) {
     long sizeBound = Sizes.ofFree(value, 0);
-    if (sizeBound < Sizes.UNKNOWN) {
+    if (sizeBound < Sizes.UNKNOWN && !context.hasMetDeletable()) {
       return sizeBound;
     }
     try {
@@ -122,6 +124,11 @@ final class Keeper implements Walk {
       return false;
     }
     return markKept(value, holder);
+  }
+
+  @Override
+  public void meetDeletable(Entity reference) {
+    inDoubt |= !(context.cell() instanceof Cell cell && reference.equals(cell.entity));
   }
 
   @Override
@@ -154,7 +161,21 @@ final class Keeper implements Walk {
       measuredPositions.clear();
     }
     measuredPositions.add(position);
-    writer.begin(scratch.clear(), this::markKept, limitBytes()).writeState(entity);
+    Walk whole =
+        new Walk() {
+          @Override
+          public boolean meet(Object value, Object holder) {
+            return markKept(value, holder);
+          }
+
+          @Override
+          public void meetDeletable(Entity reference) {
+            if (!reference.equals(entity)) {
+              throw new Unencodable("reference to the Deletable " + reference, false);
+            }
+          }
+        };
+    writer.begin(scratch.clear(), whole, limitBytes()).writeState(entity);
     entity.lowerSizeBound(journal, writer.sizeBytes());
   }
 

@@ -65,7 +65,9 @@ final class Cluster {
     return visit.worker().visit(transaction, visit.message(), pretended);
   }
 
-  /** The stored form of what the running transaction has changed so far. */
+  /**
+   * The stored form of what the running transaction has changed so far, or null if it is absent.
+   */
   Map<Name, byte[]> changes() {
     Map<Name, byte[]> changes = new HashMap<>();
     visited.forEach(worker -> changes.putAll(worker.changes()));
@@ -78,7 +80,11 @@ final class Cluster {
 
   void finish(boolean commits) {
     if (commits) {
-      changes().forEach((name, state) -> storedBefore.put(name, stored.put(name, state)));
+      changes()
+          .forEach(
+              (name, state) ->
+                  storedBefore.put(
+                      name, state == null ? stored.remove(name) : stored.put(name, state)));
     } else {
       rewind();
     }

@@ -3,8 +3,11 @@ package baton.testkit.compiled;
 import baton.steps.Facts;
 import baton.steps.LogLine;
 import baton.steps.Outcome;
+import baton.steps.PendingEffect;
 import baton.steps.Program;
 import baton.steps.RunnerThread;
+import baton.steps.calls.HiddenState;
+import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import baton.testkit.Reply;
 import baton.testkit.Testkit;
@@ -40,6 +43,25 @@ public final class CompiledTestkit extends Testkit {
             .catalogue()
             .encode(call.className(), call.key(), call.method(), call.argumentsJson());
     return onDeepStack(() -> run(new Transaction(requestId, facts, callBytes)));
+  }
+
+  @Override
+  public Reply run(String requestId, Facts facts, InternalCall call) {
+    return onDeepStack(() -> run(new Transaction(requestId, facts, call.toBytes())));
+  }
+
+  @Override
+  public List<PendingEffect> pendingEffects(String entity) {
+    String[] parts = entity.split("/", 2);
+    return program.entityTypes().stream()
+        .filter(type -> type.name().equals(parts[0]))
+        .map(type -> new Name(type, parts[1]))
+        .filter(cluster.stored()::containsKey)
+        .flatMap(
+            name ->
+                HiddenState.effectsOf(cluster.worker(0).decode(name, cluster.stored().get(name)))
+                    .stream())
+        .toList();
   }
 
   private Reply run(Transaction transaction) {

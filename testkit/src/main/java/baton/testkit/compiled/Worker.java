@@ -113,7 +113,7 @@ final class Worker implements Host {
     Map<Name, byte[]> changes = new HashMap<>();
     entered.forEach(
         (name, place) -> {
-          if (!place.stretches.isEmpty() && place.entity != null) {
+          if (!place.stretches.isEmpty() && (place.entity != null || name.type().isDeletable())) {
             changes.put(name, encode(place));
           }
         });

@@ -1,5 +1,6 @@
 package baton.testkit.json;
 
+import baton.Effect;
 import baton.Entity;
 import baton.NotFound;
 import baton.World;
@@ -71,6 +72,11 @@ public final class Arguments {
       values[i] = value(node, types.of(parameters[i].getParameterizedType()));
     }
     return values;
+  }
+
+  /** Reads what an effect of that class is answered with. */
+  public Object readAnswer(Class<?> effect, String json) throws ReflectiveOperationException {
+    return value(Json.parse(json), types.argument(types.of(effect), Effect.class, 0));
   }
 
   public static Entity entity(Class<? extends Entity> type, String key)

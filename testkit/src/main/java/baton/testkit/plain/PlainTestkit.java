@@ -3,6 +3,9 @@ package baton.testkit.plain;
 import baton.Entity;
 import baton.World;
 import baton.steps.Facts;
+import baton.steps.PendingEffect;
+import baton.steps.PendingSummary;
+import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import baton.testkit.Reply;
 import baton.testkit.Testkit;
@@ -12,8 +15,12 @@ import baton.testkit.state.StateText;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Instant;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Runs the uncompiled classes. It has no limit but that on keys, and refuses no sharing. */
 final class PlainTestkit extends Testkit {
@@ -30,17 +37,60 @@ final class PlainTestkit extends Testkit {
   @Override
   public Reply run(String requestId, Facts facts, Call call) {
     Method workflow = application.workflow(call);
-    world.beginRequest(
-        requestId, Instant.ofEpochMilli(facts.timeMillis()), facts.random(requestId));
+    return transact(
+        requestId,
+        facts.random(requestId),
+        facts,
+        workflow.getDeclaringClass(),
+        () -> invoke(workflow, call));
+  }
+
+  @Override
+  public Reply run(String requestId, Facts facts, InternalCall call) {
+    Class<? extends Entity> type = application.entityClass(call.typeName());
+    return transact(
+        World.internalRequestId(facts.position()),
+        facts.random(requestId),
+        facts,
+        type,
+        () -> Entity.find(type, call.key()).map(entity -> invoke(entity, call)).orElse(Reply.GAP));
+  }
+
+  @Override
+  public List<PendingEffect> pendingEffects(String entity) {
+    String[] name = entity.split("/", 2);
     World outer = world.enter();
-    int entityCount = world.entities().size();
+    try {
+      return Entity.find(application.entityClass(name[0]), name[1]).stream()
+          .flatMap(sender -> world.sentBy(sender).stream())
+          .map(
+              sent ->
+                  new PendingEffect(
+                      sent.id(),
+                      sent.effect().getClass().getSimpleName(),
+                      results.write(sent.effect(), sent.effect().getClass())))
+          .toList();
+    } finally {
+      outer.enter();
+    }
+  }
+
+  private Reply transact(
+      String requestId,
+      RandomGenerator random,
+      Facts facts,
+      Class<?> target,
+      Supplier<Reply> work) {
+    world.beginRequest(requestId, Instant.ofEpochMilli(facts.timeMillis()), random);
+    world.setPosition(facts.position());
+    World outer = world.enter();
     Reply reply = null;
     // A library finds its services by way of the thread.
     ClassLoader outerLoader = Thread.currentThread().getContextClassLoader();
-    Thread.currentThread().setContextClassLoader(workflow.getDeclaringClass().getClassLoader());
+    Thread.currentThread().setContextClassLoader(target.getClassLoader());
     try (Rollback rollback = Rollback.begin()) {
       try {
-        reply = invoke(workflow, call);
+        reply = work.get();
         if (world.abort() != null) {
           reply = Reply.aborted(world.abort().getClass().getName(), world.abort().getMessage());
         }
@@ -48,12 +98,46 @@ final class PlainTestkit extends Testkit {
       } finally {
         if (reply == null || !reply.committed()) {
           rollback.restore();
-          world.keepOldest(entityCount);
+          world.undoRequest();
         }
       }
     } finally {
       outer.enter();
       Thread.currentThread().setContextClassLoader(outerLoader);
+    }
+  }
+
+  private Reply invoke(Entity entity, InternalCall call) {
+    if (!(call instanceof InternalCall.Answer answer)) {
+      return outcomeOf(() -> world.wakeIfDue(entity));
+    }
+    World.Sent sent =
+        world.sentBy(entity).stream()
+            .filter(each -> each.id().equals(answer.effectId()))
+            .findFirst()
+            .orElse(null);
+    if (sent == null) {
+      return Reply.GAP;
+    }
+    try {
+      Object value = arguments.readAnswer(sent.effect().getClass(), answer.json());
+      return outcomeOf(
+          () -> {
+            world.answer(sent, value);
+            return true;
+          });
+    } catch (InvocationTargetException thrown) {
+      return Reply.aborted(thrown.getCause().getClass().getName(), thrown.getCause().getMessage());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot read the answer " + answer.json(), e);
+    }
+  }
+
+  private static Reply outcomeOf(BooleanSupplier didAnything) {
+    try {
+      return didAnything.getAsBoolean() ? new Reply(true, "null") : Reply.GAP;
+    } catch (Throwable thrown) {
+      return Reply.aborted(thrown.getClass().getName(), thrown.getMessage());
     }
   }
 
@@ -75,7 +159,13 @@ final class PlainTestkit extends Testkit {
   @Override
   public SortedMap<String, String> state() {
     SortedMap<String, String> state = new TreeMap<>();
-    world.entities().forEach(entity -> state.put(entity.toString(), StateText.of(entity)));
+    for (Entity entity : world.entities()) {
+      long dueMillis = world.dueTime(entity).map(Instant::toEpochMilli).orElse(PendingSummary.NONE);
+      state.put(
+          entity.toString(),
+          StateText.of(
+              entity, dueMillis, world.sentBy(entity).stream().map(World.Sent::id).toList()));
+    }
     return state;
   }
 }

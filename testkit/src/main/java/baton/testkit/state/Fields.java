@@ -1,6 +1,7 @@
 package baton.testkit.state;
 
 import baton.Entity;
+import baton.steps.calls.HiddenMembers;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -21,7 +22,8 @@ public final class Fields {
           }
           List<Field> fields = new ArrayList<>(get(type.getSuperclass()));
           for (Field field : type.getDeclaredFields()) {
-            if (!Modifier.isStatic(field.getModifiers())) {
+            if (!Modifier.isStatic(field.getModifiers())
+                && !HiddenMembers.isField(field.getName())) {
               field.setAccessible(true);
               fields.add(field);
             }

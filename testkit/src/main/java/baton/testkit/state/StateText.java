@@ -1,6 +1,9 @@
 package baton.testkit.state;
 
 import baton.Entity;
+import baton.steps.PendingEffect;
+import baton.steps.PendingSummary;
+import baton.steps.calls.HiddenState;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,11 +38,26 @@ public final class StateText {
 
   private StateText() {}
 
+  /** For a compiled entity, which has its timer and its effects in hidden fields. */
   public static String of(Entity entity) {
+    return of(
+        entity,
+        HiddenState.summaryOf(entity).dueMillis(),
+        HiddenState.effectsOf(entity).stream().map(PendingEffect::id).toList());
+  }
+
+  /** The due time is {@link PendingSummary#NONE} for an entity with no timer. */
+  public static String of(Entity entity, long dueMillis, List<String> effectIds) {
     StateText state = new StateText();
     state.fields(entity);
     while (!state.pending.isEmpty()) {
       state.pending.pop().run();
+    }
+    if (dueMillis != PendingSummary.NONE) {
+      state.text.append(" wakes at ").append(dueMillis);
+    }
+    if (!effectIds.isEmpty()) {
+      state.text.append(" awaits ").append(effectIds);
     }
     return state.text.toString();
   }

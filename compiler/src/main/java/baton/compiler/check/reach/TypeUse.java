@@ -20,8 +20,11 @@ public record TypeUse(String name, List<TypeUse> arguments) {
   public static final String VARIABLE = "variable";
 
   public static TypeUse of(Field field) {
+    return of(field.node().signature != null ? field.node().signature : field.node().desc);
+  }
+
+  public static TypeUse of(String signature) {
     List<TypeUse> found = new ArrayList<>();
-    String signature = field.node().signature != null ? field.node().signature : field.node().desc;
     new SignatureReader(signature).acceptType(new Reader(found::add));
     return found.getFirst();
   }

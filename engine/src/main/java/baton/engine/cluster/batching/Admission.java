@@ -27,6 +27,9 @@ public final class Admission {
   /** A call of the usual size gets into one batch whole, since it is answered only as a whole. */
   private static final int TURN_COUNT = 128;
 
+  /** The client number under which a worker submits wakes and answers. */
+  public static final long INTERNAL_CLIENT = Long.MIN_VALUE;
+
   /** One client's queue counts for no more than this towards refusing the others. */
   private static final int MOST_COUNTED_FOR_A_CLIENT = 1_024;
 
@@ -53,6 +56,12 @@ public final class Admission {
 
   public void generationBegan(int workerCount) {
     quotas = Quotas.of(environment.settings, workerCount);
+  }
+
+  /** How many wakes may wait here at once, and still leave most of the room to clients. */
+  public int mostInternalCount() {
+    return Math.max(
+        1, Math.min(environment.settings.maxHeldSubmissions / 4, quotas.queueCount() / 3));
   }
 
   /** The most submissions that this worker may put into one batch. */
@@ -124,12 +133,16 @@ public final class Admission {
   List<Request> take(int mostCount) {
     List<List<Ticket.Line>> turns = new ArrayList<>();
     int count = 0;
+    int internalRoom = Math.ceilDiv(mostCount, 2);
     for (long bytes = 0; !queues.isEmpty() && count < mostCount && bytes <= quotas.pieceBytes(); ) {
       Map.Entry<Long, ArrayDeque<Ticket.Line>> next = queues.pollFirstEntry();
       ArrayDeque<Ticket.Line> queue = next.getValue();
+      // Wakes and answers get no more than half, unless no client is left waiting.
+      boolean isRationed = next.getKey() == INTERNAL_CLIENT && !queues.isEmpty();
+      int turnCount = isRationed ? Math.min(TURN_COUNT, internalRoom) : TURN_COUNT;
       List<Ticket.Line> turn = new ArrayList<>(Math.min(queue.size(), TURN_COUNT));
       while (!queue.isEmpty()
-          && turn.size() < TURN_COUNT
+          && turn.size() < turnCount
           && count < mostCount
           && bytes <= quotas.pieceBytes()) {
         Ticket.Line line = dequeue(queue);
@@ -144,6 +157,7 @@ public final class Admission {
       if (!queue.isEmpty()) {
         queues.put(next.getKey(), queue);
       }
+      internalRoom -= isRationed ? turn.size() : 0;
       turns.add(turn);
     }
     if (!queues.isEmpty()) {

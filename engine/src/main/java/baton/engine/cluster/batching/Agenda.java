@@ -117,6 +117,11 @@ public final class Agenda {
     }
   }
 
+  /** Every transaction before this position counts. It may be zero early in a generation. */
+  public long durablePosition() {
+    return durablePosition;
+  }
+
   /** Zero until a batch has settled in this generation. */
   public long settledPosition() {
     return settledPosition;

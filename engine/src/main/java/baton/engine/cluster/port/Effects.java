@@ -42,6 +42,11 @@ public interface Effects extends ParallelEncoder.Threads {
    */
   void programChanged(Program program, Code code);
 
+  /** The way to the outside world. */
+  default Receivers receivers() {
+    return Receivers.NONE;
+  }
+
   /** Something worth a line in the operator's log. Never called for a single batch or request. */
   void notice(Notice notice, String detail);
 

@@ -42,6 +42,10 @@ public final class Settings {
   @Range(min = 0, max = 1 << 24)
   public int maxBatchSize;
 
+  /** The most effects of one class that a worker has posted, and has no answer to yet. */
+  @Range(min = 1, max = 1 << 14)
+  public int maxEffectsInFlight = 256;
+
   /** A piece or a queue of this size holds nobody up, however small an even share is. */
   @Agreed
   @Range(min = 1, max = 1 << 24)

@@ -1,9 +1,11 @@
 package baton.engine.schedule.objects;
 
+import baton.engine.pending.PendingIndex;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.EntityType;
+import baton.steps.PendingSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -39,6 +41,7 @@ public final class OwnedObjects {
   private final Overlay overlay;
   private final StepExecutor executor;
   private final ParallelEncoder encoder;
+  private final PendingIndex pending;
   private final RunAhead runAhead;
   private final long mostCachedBytes;
   private final SlotTable inBatch = new SlotTable();
@@ -60,8 +63,13 @@ public final class OwnedObjects {
     this.overlay = overlay;
     this.executor = executor;
     this.encoder = encoder;
+    pending = new PendingIndex(overlay);
     this.runAhead = runAhead;
     this.mostCachedBytes = mostCachedBytes;
+  }
+
+  public PendingIndex pending() {
+    return pending;
   }
 
   /** Brings that name into the running batch. Its slot may have no value yet. */
@@ -157,6 +165,9 @@ public final class OwnedObjects {
     for (int i = 0; i < inBatch.size(); i++) {
       Slot slot = inBatch.get(i);
       rank(slot, hottest);
+      if (slot.isChanged() && (slot.type.hasPending() || slot.type.isDeletable())) {
+        writeAtOnce(slot);
+      }
       if (cachedInBatch.get(i) != null || slot.isWorthKeeping() || slot.keeper() != Slot.NOBODY) {
         keep(slot, cachedInBatch.get(i));
       } else if (slot.isChanged()) {
@@ -234,6 +245,22 @@ public final class OwnedObjects {
   private void writeAll(List<Slot> slots) {
     encoder.encodeAll(slots);
     slots.forEach(this::write);
+  }
+
+  /**
+   * The overlay is never behind for these classes, so it tells what was pending and what existed.
+   */
+  private void writeAtOnce(Slot slot) {
+    StateKey name = slot.name();
+    byte[] before = overlay.read(name);
+    byte[] after = executor.encode(slot);
+    if (after != Slot.ABSENT) {
+      overlay.write(name, after);
+    } else if (before != null) {
+      overlay.delete(name);
+    }
+    pending.update(name, PendingSummary.in(before), PendingSummary.in(after));
+    slot.setChanged(false);
   }
 
   private void write(Slot slot) {

@@ -138,7 +138,7 @@ public final class Slot extends Cell {
    * Whether the entity did not exist before the writes that have not been kept. It needs a value.
    */
   public boolean isKnownAbsent() {
-    return stored == null ? entity == null : stored == ABSENT;
+    return stored == null ? entity == null && !hasDeletion() : stored == ABSENT;
   }
 
   /** Null if only the decoded entity has the value. */
@@ -343,6 +343,7 @@ public final class Slot extends Cell {
     lastVisitor = NOBODY;
     visitorCount = 0;
     hasWriteClaim = false;
+    forgetDeletion();
     isLent = false;
     forgetAccessRule();
     lastUser = NOBODY;

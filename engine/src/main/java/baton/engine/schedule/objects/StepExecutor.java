@@ -24,6 +24,11 @@ public final class StepExecutor {
 
     /** The entries of the journal between the two marks are changes to that slot. */
     void wrote(Slot slot, int fromMark, int toMark);
+
+    /** See {@link Host#position}. */
+    default long position(Facts facts) {
+      return facts.position();
+    }
   }
 
   private final List<EntityType> types;
@@ -135,6 +140,11 @@ public final class StepExecutor {
     @Override
     public Cell enterToCreate(EntityType type, String key) {
       return entered(scope.enter(type, key, true));
+    }
+
+    @Override
+    public long position(Facts facts) {
+      return scope.position(facts);
     }
 
     @Override

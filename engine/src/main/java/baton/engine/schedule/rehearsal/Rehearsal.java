@@ -125,6 +125,7 @@ final class Rehearsal {
     private Outcome.Call waiting;
     private boolean lacksTarget;
     private boolean hasReadTime;
+    private boolean hasReadPosition;
     private long turns;
     private int missCount;
     private int touchedAtLastMiss;
@@ -192,6 +193,19 @@ final class Rehearsal {
       slot.setChanged(true);
     }
 
+    @Override
+    public long position(Facts provisional) {
+      hasReadPosition = true;
+      return provisional.position();
+    }
+
+    private long validTimeMillis() {
+      if (hasReadPosition) {
+        return RehearsalResult.NO_TIME;
+      }
+      return hasReadTime ? batch.timeMillis() : RehearsalResult.ANY_TIME;
+    }
+
     private void finish(Outcome outcome) {
       boolean hasCommitted = outcome instanceof Outcome.Committed;
       if (!hasCommitted && !(outcome instanceof Outcome.Aborted)) {
@@ -212,12 +226,7 @@ final class Rehearsal {
         accesses.add(new RehearsalResult.Access(copy.type, copy.key, before, after));
       }
       executor.undo().clear();
-      results.add(
-          new RehearsalResult(
-              outcome,
-              accesses,
-              turns,
-              hasReadTime ? batch.timeMillis() : RehearsalResult.ANY_TIME));
+      results.add(new RehearsalResult(outcome, accesses, turns, validTimeMillis()));
       sizeBytes += results.getLast().sizeBytes();
     }
   }

@@ -20,6 +20,9 @@ import java.util.List;
 public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns, long timeMillis) {
   public static final long ANY_TIME = -1;
 
+  /** For a run that asked for its position, which no rehearsal knows. Only its keys are of use. */
+  public static final long NO_TIME = -2;
+
   private static final int ACCESS_OVERHEAD_BYTES = 100;
 
   /** {@code after} is null unless the object was changed. */

@@ -1,0 +1,96 @@
+package baton.compiler.application;
+
+import java.lang.classfile.ClassSignature;
+import java.lang.classfile.Signature;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Which of an application's classes have timers, send effects, are effects or can be deleted. */
+public final class OptIns {
+  public static final String TIMED = "baton/Timed";
+  public static final String SENDER = "baton/Sender";
+  public static final String DELETABLE = "baton/Deletable";
+  public static final String EFFECT = "baton/Effect";
+  public static final Set<String> INTERFACES = Set.of(TIMED, SENDER, DELETABLE, EFFECT);
+
+  private static final String OBJECT = "Ljava/lang/Object;";
+
+  private final Application application;
+  private final Hierarchy hierarchy;
+
+  public OptIns(Application application) {
+    this.application = application;
+    hierarchy = application.hierarchy();
+  }
+
+  /** The user's classes, leaving out interfaces, that implement it. */
+  public List<ClassNode> implementing(String name) {
+    return application.classes().stream()
+        .filter(
+            type -> !application.isDependency(type) && (type.access & Opcodes.ACC_INTERFACE) == 0)
+        .filter(type -> hierarchy.isSubtype(type.name, name))
+        .toList();
+  }
+
+  /** The entity classes that implement it although their superclass does not. */
+  public List<ClassNode> firstEntitiesImplementing(String name) {
+    return implementing(name).stream()
+        .filter(type -> hierarchy.isEntity(type.name))
+        .filter(
+            type ->
+                !hierarchy.isSubtype(type.superName, name)
+                    || application.isDependency(hierarchy.find(type.superName)))
+        .toList();
+  }
+
+  /**
+   * The generic signature of what an effect is answered with. It is Object's if that is unknown.
+   */
+  public String answerSignature(ClassNode effect) {
+    return answerSignature(effect, List.of());
+  }
+
+  private String answerSignature(ClassNode type, List<String> arguments) {
+    if (type.name.equals(EFFECT)) {
+      return arguments.isEmpty() ? OBJECT : arguments.getFirst();
+    }
+    String parent =
+        type.interfaces.stream()
+            .filter(name -> hierarchy.isSubtype(name, EFFECT))
+            .findFirst()
+            .orElseThrow();
+    List<String> handedOn = new ArrayList<>();
+    if (type.signature != null) {
+      ClassSignature signature = ClassSignature.parseFrom(type.signature);
+      List<String> variables =
+          signature.typeParameters().stream().map(Signature.TypeParam::identifier).toList();
+      for (Signature.ClassTypeSig implemented : signature.superinterfaceSignatures()) {
+        if (implemented.classDesc().descriptorString().equals("L" + parent + ";")) {
+          implemented
+              .typeArgs()
+              .forEach(argument -> handedOn.add(substitute(argument, variables, arguments)));
+        }
+      }
+    }
+    return answerSignature(hierarchy.find(parent), handedOn);
+  }
+
+  private static String substitute(
+      Signature.TypeArg argument, List<String> variables, List<String> values) {
+    String text = ((Signature.TypeArg.Bounded) argument).boundType().signatureString();
+    // A variable is T, its name and a semicolon, wherever a type may begin.
+    return Pattern.compile("(?<=^|[<;\\[+-])T([^;<]+);")
+        .matcher(text)
+        .replaceAll(
+            variable -> {
+              int index = variables.indexOf(variable.group(1));
+              return Matcher.quoteReplacement(
+                  index >= 0 && index < values.size() ? values.get(index) : OBJECT);
+            });
+  }
+}

@@ -1,0 +1,41 @@
+package baton.compiler.library;
+
+import baton.steps.run.Pending;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The pending effects of one {@code Sender}, in a field that the compiler adds to it. An entity
+ * with none has no outbox. {@code HiddenState} reads these fields by name.
+ */
+public final class Outbox {
+  private final Map<String, Object> effects = new LinkedHashMap<>();
+  private final Map<String, String> bodies = new LinkedHashMap<>();
+  private long lastSendPosition = -1;
+  private int sendsAtThatPosition;
+
+  private Outbox() {}
+
+  /** The outbox may be null. Returns the one to keep. */
+  public static Outbox add(Outbox existing, Object effect, String json) {
+    Outbox outbox = existing == null ? new Outbox() : existing;
+    long position = Pending.position();
+    if (position != outbox.lastSendPosition) {
+      outbox.lastSendPosition = position;
+      outbox.sendsAtThatPosition = 0;
+    }
+    String id = Pending.effectId(position, outbox.sendsAtThatPosition++);
+    outbox.effects.put(id, effect);
+    outbox.bodies.put(id, json);
+    return outbox;
+  }
+
+  /** Returns null if no such effect is pending. */
+  public static Object take(Outbox outbox, String id) {
+    return outbox == null || outbox.bodies.remove(id) == null ? null : outbox.effects.remove(id);
+  }
+
+  public static Outbox unlessEmpty(Outbox outbox) {
+    return outbox.effects.isEmpty() ? null : outbox;
+  }
+}

@@ -1,0 +1,162 @@
+package baton.engine.cluster.pending;
+
+import baton.engine.cluster.batching.Admission;
+import baton.engine.cluster.batching.Agenda;
+import baton.engine.cluster.support.Environment;
+import baton.engine.pending.PendingIndex;
+import baton.engine.pending.TimeIndex;
+import baton.engine.schedule.Scheduler;
+import baton.engine.state.StateKey;
+import baton.steps.EntityType;
+import baton.steps.Program;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+
+/** One worker's wakes and deliveries, from when a generation serves until it ends. */
+public final class Dispatcher implements PendingIndex.Observer {
+  private static final int MOST_WAKES_AT_ONCE = 1 << 14;
+
+  /** For this long after a batch, its time is a better guide than this machine's clock. */
+  private static final long TRUST_IN_A_BATCH_MILLIS = 1_000;
+
+  private record Entry(StateKey name, long timeMillis) {}
+
+  private final Environment environment;
+  private final Scheduler scheduler;
+  private final Agenda agenda;
+  private final long firstPosition;
+  private final int[] owned;
+  private final Submitter submitter;
+  private final Wakes wakes;
+  private final Deliveries deliveries;
+  private long settledPosition;
+  private long settledAtMillis;
+
+  private Dispatcher(
+      Environment environment,
+      Admission admission,
+      Agenda agenda,
+      Scheduler scheduler,
+      Program program,
+      BitSet partitions,
+      long firstPosition) {
+    this.environment = environment;
+    this.scheduler = scheduler;
+    this.agenda = agenda;
+    this.firstPosition = firstPosition;
+    owned = partitions.stream().toArray();
+    settledPosition = agenda.settledPosition();
+    settledAtMillis = environment.realMillis() - TRUST_IN_A_BATCH_MILLIS;
+    submitter = new Submitter(environment, admission);
+    wakes =
+        new Wakes(
+            environment,
+            scheduler.pending(),
+            submitter,
+            owned,
+            Math.min(MOST_WAKES_AT_ONCE, admission.mostInternalCount()));
+    deliveries =
+        new Deliveries(
+            environment, scheduler.pending(), submitter, program, owned, this::nowMillis);
+  }
+
+  /**
+   * Empty if the program has neither timers nor effects.
+   *
+   * @param firstPosition the first after the replay, before which everything counts
+   */
+  public static Optional<Dispatcher> start(
+      Environment environment,
+      Admission admission,
+      Agenda agenda,
+      Scheduler scheduler,
+      Program program,
+      BitSet partitions,
+      long firstPosition) {
+    if (program.entityTypes().stream().noneMatch(EntityType::hasPending)) {
+      return Optional.empty();
+    }
+    Dispatcher dispatcher =
+        new Dispatcher(
+            environment, admission, agenda, scheduler, program, partitions, firstPosition);
+    scheduler.pending().observe(dispatcher);
+    return Optional.of(dispatcher);
+  }
+
+  @Override
+  public void timerSet(StateKey name, long dueMillis) {
+    wakes.timerSet(name, dueMillis);
+  }
+
+  @Override
+  public void sent(StateKey name, long position) {
+    deliveries.sent(name, position);
+  }
+
+  public void tick() {
+    if (agenda.settledPosition() != settledPosition) {
+      settledPosition = agenda.settledPosition();
+      settledAtMillis = environment.realMillis();
+    }
+    wakes.tick(nowMillis());
+    deliveries.tick(Math.max(firstPosition, agenda.durablePosition()));
+  }
+
+  /** Queues what has been gathered since the last call. */
+  public void flush() {
+    submitter.flush();
+  }
+
+  public void close() {
+    submitter.close();
+    deliveries.close();
+  }
+
+  /** This worker's oldest timers that are past their time and effects that have no answer. */
+  public List<Overdue> oldest(int limit) {
+    List<Overdue> all = new ArrayList<>();
+    oldestIn(scheduler.pending().timers(), nowMillis(), limit)
+        .forEach(entry -> all.add(wakes.describe(entry.name, entry.timeMillis)));
+    oldestIn(scheduler.pending().senders(), Long.MAX_VALUE, limit)
+        .forEach(entry -> deliveries.describe(entry.name).stream().limit(limit).forEach(all::add));
+    return all.stream()
+        .sorted(Comparator.comparingLong(Overdue::sinceMillis))
+        .limit(limit)
+        .toList();
+  }
+
+  private Collection<Entry> oldestIn(TimeIndex index, long untilMillis, int limit) {
+    PriorityQueue<Entry> newestFirst =
+        new PriorityQueue<>(Comparator.comparingLong(Entry::timeMillis).reversed());
+    long toRank = TimeIndex.lastRankAt(untilMillis);
+    for (int partition : owned) {
+      for (long rank = 0; rank <= toRank; ) {
+        rank =
+            index.scan(
+                partition,
+                rank,
+                toRank,
+                (name, millis) -> newestFirst.add(new Entry(name, millis)));
+        while (newestFirst.size() > limit) {
+          newestFirst.remove();
+          toRank = TimeIndex.lastRankAt(newestFirst.element().timeMillis - 1);
+        }
+      }
+    }
+    return newestFirst;
+  }
+
+  /** A guess at the time that the next batch will have. A wrong one costs only delay or a gap. */
+  private long nowMillis() {
+    long elapsedMillis = environment.realMillis() - settledAtMillis;
+    long estimate = scheduler.timeMillis() + elapsedMillis;
+    return elapsedMillis < TRUST_IN_A_BATCH_MILLIS
+        ? estimate
+        : Math.max(estimate, environment.effects.wallMillis());
+  }
+}

@@ -1,0 +1,70 @@
+package baton.engine.cluster.pending;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.engine.cluster.batching.Admission;
+import baton.engine.cluster.support.Environment;
+import baton.engine.state.DatedIds;
+import baton.steps.calls.InternalCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Gives wakes and answers request IDs, and queues them beside the clients' calls. */
+final class Submitter {
+  /** Those that are admitted together are answered together, so one slow call delays only a few. */
+  private static final int MOST_TOGETHER = 64;
+
+  private final Environment environment;
+  private final Admission admission;
+  private List<Submission> calls = new ArrayList<>();
+  private List<Consumer<Reply>> callbacks = new ArrayList<>();
+  private boolean isClosed;
+
+  /** Secret, so that no client can take one of these IDs first. */
+  private final SplittableRandom random;
+
+  Submitter(Environment environment, Admission admission) {
+    this.environment = environment;
+    this.admission = admission;
+    random = new SplittableRandom(environment.effects.secretRandom());
+  }
+
+  /** The ID is dated, so its record expires like a client's. The reply may be null. */
+  void submit(InternalCall call, long nowMillis, Consumer<Reply> callback) {
+    String id =
+        DatedIds.of(
+            nowMillis, new UUID(random.nextLong(), random.nextLong() >>> 2 | Long.MIN_VALUE));
+    calls.add(new Submission.Call(id, call.toBytes()));
+    callbacks.add(callback);
+    if (calls.size() == MOST_TOGETHER) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (calls.isEmpty()) {
+      return;
+    }
+    List<Consumer<Reply>> waiting = callbacks;
+    admission.admit(
+        Admission.INTERNAL_CLIENT,
+        calls,
+        replies -> environment.defer(() -> answer(waiting, replies)));
+    calls = new ArrayList<>();
+    callbacks = new ArrayList<>();
+  }
+
+  /** What has been admitted may still run, but nobody hears of it. */
+  void close() {
+    isClosed = true;
+  }
+
+  private void answer(List<Consumer<Reply>> waiting, Reply[] replies) {
+    for (int i = 0; i < replies.length && !isClosed; i++) {
+      waiting.get(i).accept(replies[i]);
+    }
+  }
+}

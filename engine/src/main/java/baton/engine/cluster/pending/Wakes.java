@@ -1,0 +1,180 @@
+package baton.engine.cluster.pending;
+
+import baton.engine.batch.Reply;
+import baton.engine.cluster.support.Environment;
+import baton.engine.pending.PendingIndex;
+import baton.engine.pending.TimeIndex;
+import baton.engine.state.Partitions;
+import baton.engine.state.StateKey;
+import baton.steps.PendingSummary;
+import baton.steps.calls.InternalCall;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+
+/**
+ * Submits a wake for each timer that is due. A cursor in each partition moves along the index with
+ * the time, so the heap holds only the wakes that are under way or waiting to be retried.
+ */
+final class Wakes {
+  /** Failed wakes beyond this many are forgotten, and found again after the longest backoff. */
+  private static final int MOST_REMEMBERED_FAILURES = 1 << 16;
+
+  private static final int MOST_ENTRIES_IN_A_TICK = 1 << 14;
+  private static final long LATE_MILLIS = 1_000;
+
+  private static final class Attempt {
+    final StateKey name;
+    final long dueMillis;
+    boolean isSubmitted;
+    int failures;
+    long retryAt;
+    String lastError;
+
+    Attempt(StateKey name, long dueMillis) {
+      this.name = name;
+      this.dueMillis = dueMillis;
+    }
+  }
+
+  private final Environment environment;
+  private final PendingIndex index;
+  private final Submitter submitter;
+  private final int[] owned;
+  private final int mostSubmitted;
+
+  /** By partition: every entry of a lower rank has an attempt, or is left for the next sweep. */
+  private final long[] cursors = new long[Partitions.COUNT];
+
+  private final Map<StateKey, Attempt> attempts = new HashMap<>();
+  private final PriorityQueue<Attempt> retries =
+      new PriorityQueue<>(Comparator.comparingLong(attempt -> attempt.retryAt));
+  private int submittedCount;
+  private int nextPlace;
+  private int entriesLeft;
+  private long sweepAt = Environment.NEVER;
+
+  Wakes(
+      Environment environment,
+      PendingIndex index,
+      Submitter submitter,
+      int[] owned,
+      int mostSubmitted) {
+    this.environment = environment;
+    this.index = index;
+    this.submitter = submitter;
+    this.owned = owned;
+    this.mostSubmitted = mostSubmitted;
+  }
+
+  void timerSet(StateKey name, long dueMillis) {
+    int partition = Partitions.of(name.key());
+    cursors[partition] = Math.min(cursors[partition], TimeIndex.rankOf(name, dueMillis));
+  }
+
+  void tick(long nowMillis) {
+    if (environment.now() >= sweepAt) {
+      sweepAt = Environment.NEVER;
+      Arrays.fill(cursors, 0);
+    }
+    // Retries take no more than half of the room, so wakes that always fail cannot keep others out.
+    for (int left = Math.ceilDiv(mostSubmitted - submittedCount, 2);
+        left > 0 && !retries.isEmpty() && retries.peek().retryAt <= environment.now();
+        left--) {
+      retry(retries.remove(), nowMillis);
+    }
+    entriesLeft = MOST_ENTRIES_IN_A_TICK;
+    long toRank = TimeIndex.lastRankAt(nowMillis);
+    TimeIndex.Visitor visitor = (name, dueMillis) -> found(name, dueMillis, nowMillis);
+    // Partitions take turns a page at a time, until all are up to date or there is no room.
+    for (int idle = 0; idle < owned.length && submittedCount < mostSubmitted && entriesLeft > 0; ) {
+      int partition = owned[nextPlace];
+      nextPlace = (nextPlace + 1) % owned.length;
+      if (cursors[partition] <= toRank) {
+        cursors[partition] = index.timers().scan(partition, cursors[partition], toRank, visitor);
+      }
+      idle = cursors[partition] <= toRank ? 0 : idle + 1;
+    }
+  }
+
+  Overdue describe(StateKey name, long dueMillis) {
+    Attempt attempt = attempts.get(name);
+    return attempt == null || attempt.dueMillis != dueMillis
+        ? new Overdue(name.toString(), null, null, dueMillis, 0, null)
+        : new Overdue(name.toString(), null, null, dueMillis, attempt.failures, attempt.lastError);
+  }
+
+  private void found(StateKey name, long dueMillis, long nowMillis) {
+    entriesLeft--;
+    Attempt known = attempts.get(name);
+    if (known == null || (!known.isSubmitted && known.dueMillis != dueMillis)) {
+      Attempt attempt = new Attempt(name, dueMillis);
+      attempts.put(name, attempt);
+      submit(attempt, nowMillis);
+    }
+  }
+
+  private void retry(Attempt attempt, long nowMillis) {
+    if (attempts.get(attempt.name) != attempt) {
+      return; // A later setting of the timer has taken its place.
+    }
+    if (dueMillisOf(attempt.name) == attempt.dueMillis) {
+      submit(attempt, nowMillis);
+    } else {
+      forget(attempt);
+    }
+  }
+
+  private void submit(Attempt attempt, long nowMillis) {
+    attempt.isSubmitted = true;
+    submittedCount++;
+    submitter.submit(
+        new InternalCall.Wake(attempt.name.typeName(), attempt.name.key()),
+        nowMillis,
+        reply -> answered(attempt, reply));
+  }
+
+  private void answered(Attempt attempt, Reply reply) {
+    attempt.isSubmitted = false;
+    submittedCount--;
+    if (reply != null && reply.isGap()) {
+      environment.count("wakes_not_due", 1);
+      forget(attempt);
+    } else if (reply != null && reply.status() == Reply.Status.COMMITTED) {
+      environment.count("wakes_committed", 1);
+      environment.count("wakes_late", reply.timeMillis() - attempt.dueMillis > LATE_MILLIS ? 1 : 0);
+      forget(attempt);
+    } else {
+      environment.count("wakes_failed", 1);
+      failed(attempt, Backoff.errorOf(reply));
+    }
+  }
+
+  private void failed(Attempt attempt, String error) {
+    if (dueMillisOf(attempt.name) != attempt.dueMillis) {
+      forget(attempt);
+    } else if (retries.size() >= MOST_REMEMBERED_FAILURES) {
+      attempts.remove(attempt.name);
+      sweepAt = Math.min(sweepAt, environment.now() + Backoff.LONGEST_MILLIS);
+    } else {
+      attempt.lastError = error;
+      attempt.retryAt = environment.now() + Backoff.millisAfter(++attempt.failures);
+      retries.add(attempt);
+    }
+  }
+
+  /** The cursor may have passed over the entity's timer while it had this attempt. */
+  private void forget(Attempt attempt) {
+    attempts.remove(attempt.name);
+    long dueMillis = dueMillisOf(attempt.name);
+    if (dueMillis != PendingSummary.NONE) {
+      timerSet(attempt.name, dueMillis);
+    }
+  }
+
+  private long dueMillisOf(StateKey name) {
+    return PendingSummary.in(index.read(name)).dueMillis();
+  }
+}

@@ -1,0 +1,29 @@
+package baton.steps.calls;
+
+/** The names of what the compiler adds to entities that are {@code Timed} or {@code Sender}s. */
+public final class HiddenMembers {
+  /** A long: one more than the due time in milliseconds, so that zero means no timer. */
+  public static final String TIMER = "$timer";
+
+  /** The pending effects, or null if there are none. */
+  public static final String OUTBOX = "$outbox";
+
+  /** A workflow that returns whether the timer was due. */
+  public static final String WAKE = "$wake";
+
+  /**
+   * With an effect's simple name after it, a workflow that takes the effect's ID and any answer,
+   * and returns whether the effect was pending.
+   */
+  public static final String ANSWER = "$answer$";
+
+  private HiddenMembers() {}
+
+  public static boolean isField(String name) {
+    return name.equals(TIMER) || name.equals(OUTBOX);
+  }
+
+  public static boolean isWorkflow(String name) {
+    return name.equals(WAKE) || name.startsWith(ANSWER);
+  }
+}
