@@ -14,6 +14,7 @@ import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
 import baton.cli.remote.ListCommand;
+import baton.cli.remote.QuarantineCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
 import baton.compiler.diagnostics.CompileFailed;
@@ -58,6 +59,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       DeployCommand.class,
       LeaveCommand.class,
+      QuarantineCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -27,12 +27,18 @@ public final class Commands {
 
   /** As a process that adds its output to a file. */
   public static Process start(Path output, List<?> arguments) throws IOException {
+    return start(output, List.of(), arguments);
+  }
+
+  static Process start(Path output, List<String> javaOptions, List<?> arguments)
+      throws IOException {
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + options.resolve("common.options"));
     command.add("@" + options.resolve(arguments.getFirst() + ".options"));
     command.add("-XX:TieredStopAtLevel=1");
+    command.addAll(javaOptions);
     command.add("-Dbaton.home=" + System.getProperty("baton.home"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     arguments.forEach(argument -> command.add(argument.toString()));

@@ -22,6 +22,8 @@ class FaultCampaignTest {
       dismissed_as_cut_off dismissed_as_slow symptom_held_up symptom_slow_processor
       slow_dismissals_put_off overworked_workers joins_held_by_a_cut
       pieces_capped queues_filled
+      processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop
+      quarantined quarantined_calls_refused released
       struck_for_miss struck_as_duplicate struck_as_blocked rehearsals overdue_requests kept_copies_revoked
       """;
 

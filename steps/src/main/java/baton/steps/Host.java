@@ -20,6 +20,13 @@ public interface Host {
     return facts.position();
   }
 
+  /**
+   * Says whose visit this is, before any of the application's code runs in it.
+   *
+   * @param workflow its class and method
+   */
+  default void visiting(String requestId, String workflow) {}
+
   /** Makes that cell current. If it is on another worker, returns null and changes nothing. */
   Cell enter(EntityType type, String key);
 

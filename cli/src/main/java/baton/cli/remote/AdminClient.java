@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -46,6 +47,11 @@ final class AdminClient {
 
   String get(String path) throws InterruptedException {
     return send("GET", path, new byte[0]);
+  }
+
+  /** For one segment of a path. */
+  static String encode(String segment) {
+    return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private String send(String method, String path, byte[] body) throws InterruptedException {

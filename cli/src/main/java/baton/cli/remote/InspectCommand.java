@@ -2,8 +2,6 @@ package baton.cli.remote;
 
 import baton.cli.Mistake;
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,12 +24,12 @@ public final class InspectCommand implements Callable<Integer> {
     if (classAndKey.length < 2) {
       throw new Mistake("Name the entity as Class/key.");
     }
-    String path = "/v1/admin/entities/" + encode(classAndKey[0]) + "/" + encode(classAndKey[1]);
+    String path =
+        "/v1/admin/entities/"
+            + AdminClient.encode(classAndKey[0])
+            + "/"
+            + AdminClient.encode(classAndKey[1]);
     spec.commandLine().getOut().println(new AdminClient(destination).get(path));
     return 0;
-  }
-
-  static String encode(String segment) {
-    return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

@@ -37,7 +37,7 @@ public final class ListCommand implements Callable<Integer> {
     for (long left = limit; cursor != null && left > 0 && !out.checkError(); ) {
       String path =
           "/v1/admin/entities/%s?limit=%d&cursor=%s"
-              .formatted(InspectCommand.encode(className), Math.min(left, PAGE_KEYS), cursor);
+              .formatted(AdminClient.encode(className), Math.min(left, PAGE_KEYS), cursor);
       JsonNode page = new ObjectMapper().readTree(admin.get(path));
       page.path("keys").forEach(key -> out.append(key.asText()).append('\n'));
       out.flush();

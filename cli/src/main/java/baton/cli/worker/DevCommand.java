@@ -13,6 +13,7 @@ import baton.server.filelog.FileLog;
 import baton.server.files.FolderLock;
 import baton.server.http.HttpSettings;
 import baton.server.net.Address;
+import baton.server.worker.MappedVisitNotes;
 import baton.server.worker.RunningWorker;
 import baton.server.worker.Sizes;
 import baton.steps.upgrade.Consent;
@@ -62,7 +63,10 @@ public final class DevCommand implements Callable<Integer> {
       Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
       byte[] code = codeOf(compiled);
       RunningWorker worker =
-          RunningWorker.alone("dev", new RunningWorker.Parts(settings, code, log, disk));
+          RunningWorker.alone(
+              "dev",
+              new RunningWorker.Parts(
+                  settings, code, log, disk, new MappedVisitNotes(folder.resolve("visits"))));
       // The data may be that of an earlier version, whose code must not answer any new call.
       CompletableFuture<DeployResult> first = deploy(worker, code);
       CompletableFuture.anyOf(first, worker.end().exceptionally(reportedBelow -> null)).get();

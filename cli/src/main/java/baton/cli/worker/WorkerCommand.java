@@ -17,6 +17,7 @@ import baton.server.memory.HeapWarmer;
 import baton.server.net.Address;
 import baton.server.net.Identity;
 import baton.server.net.PeerTls;
+import baton.server.worker.MappedVisitNotes;
 import baton.server.worker.RunningWorker;
 import baton.server.worker.Sizes;
 import com.github.luben.zstd.util.Native;
@@ -136,7 +137,11 @@ public final class WorkerCommand implements Callable<Integer> {
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
       RunningWorker worker =
           RunningWorker.inCluster(
-              name, zone, identity, new RunningWorker.Parts(settings, code, log, disk));
+              name,
+              zone,
+              identity,
+              new RunningWorker.Parts(
+                  settings, code, log, disk, new MappedVisitNotes(folder.resolve("visits"))));
       HttpServer server = Serving.overHttp(worker, httpSettings);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "leave"));
       Serving.awaitEnd(worker);

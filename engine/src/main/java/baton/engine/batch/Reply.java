@@ -19,7 +19,9 @@ public record Reply(Status status, long position, long timeMillis, byte[] body) 
     /** The request ID is dated before the horizon, which the reply has in place of a time. */
     EXPIRED,
     /** The request ID is new and has no date, which this cluster does not allow. */
-    UNDATED
+    UNDATED,
+    /** The request has crashed workers, and is not run until an operator releases it. */
+    QUARANTINED
   }
 
   /** Whether a wake or an answer found nothing to do. It has no record. */

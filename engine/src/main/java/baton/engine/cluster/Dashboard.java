@@ -58,7 +58,8 @@ final class Dashboard {
           counters,
           gauges,
           List.of(),
-          Map.copyOf(earlierDeferrals));
+          Map.copyOf(earlierDeferrals),
+          List.of());
     }
     Generation generation = current.get();
     Roster roster = generation.roster();
@@ -79,7 +80,8 @@ final class Dashboard {
         counters,
         gauges,
         countersOf(generation).map(SchedulerCounters::hottestKeys).orElse(List.of()),
-        addDeferrals(generation, new HashMap<>(earlierDeferrals)));
+        addDeferrals(generation, new HashMap<>(earlierDeferrals)),
+        generation.duties().quarantine().requests());
   }
 
   private void addGauges(Generation generation, Map<String, Long> gauges) {
@@ -91,6 +93,7 @@ final class Dashboard {
             : environment.effects.wallMillis() - snapshot.timeMillis();
     gauges.put(
         "position", Math.max(snapshot.position(), generation.duties().agenda().settledPosition()));
+    gauges.put("quarantined_requests", (long) generation.duties().quarantine().requests().size());
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));

@@ -9,6 +9,7 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.pending.Dispatcher;
 import baton.engine.cluster.pending.Overdue;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.quarantine.QuarantineView;
 import baton.engine.cluster.snapshot.BaseWriter;
 import baton.engine.cluster.snapshot.DeltaWriter;
 import baton.engine.cluster.snapshot.Reports;
@@ -38,6 +39,7 @@ final class Duties {
   private final Reports reports;
   private final DeltaWriter deltaWriter;
   private final BaseWriter baseWriter;
+  private final QuarantineView quarantine;
   private Library.Loaded code;
   private Scheduler scheduler;
   private Optional<Dispatcher> dispatcher = Optional.empty();
@@ -58,6 +60,7 @@ final class Duties {
     environment = household.environment();
     firstSnapshot = snapshot;
     latestSnapshot = snapshot;
+    quarantine = new QuarantineView(channel, household.admission(), household.crashes());
     scribe = new Scribe(environment, jobs, channel);
     agenda = new Agenda(environment, jobs, channel, household.admission(), scribe);
     reports = new Reports(environment, channel, () -> code.program().storedKinds());
@@ -67,6 +70,10 @@ final class Duties {
 
   Agenda agenda() {
     return agenda;
+  }
+
+  QuarantineView quarantine() {
+    return quarantine;
   }
 
   Optional<Scheduler> scheduler() {
@@ -117,6 +124,7 @@ final class Duties {
     scheduler().ifPresent(Scheduler::discard);
     dispatcher.ifPresent(Dispatcher::close);
     baseWriter.close();
+    quarantine.close();
   }
 
   void flush() {
@@ -141,6 +149,9 @@ final class Duties {
       case Message.Open open -> agenda.open(open);
       case Message.Contribution contribution -> scribe.collect(contribution);
       case Message.Logged logged -> channel.sendUp(logged);
+      case Message.Crashed crashed -> channel.sendUp(crashed);
+      case Message.Release release -> channel.sendUp(release);
+      case Message.Quarantined quarantined -> quarantine.changed(quarantined.requests());
       case Message.Durable(long position) -> agenda.durable(position);
       case Message.Replay replay -> agenda.replay(replay);
       case Message.Go() -> go();
@@ -183,6 +194,7 @@ final class Duties {
 
   private void go() {
     going = true;
+    quarantine.reportsLogged();
     agenda.go(scheduler);
   }
 

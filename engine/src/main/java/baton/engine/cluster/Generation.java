@@ -10,6 +10,7 @@ import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Founding.Charter;
 import baton.engine.cluster.membership.Succession;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.port.VisitNotes;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
@@ -20,6 +21,8 @@ import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.Scheduler;
 import baton.engine.schedule.Settlement;
 import baton.engine.schedule.objects.ParallelEncoder;
+import baton.engine.schedule.objects.VisitFailure;
+import baton.engine.schedule.objects.VisitNote;
 import baton.engine.schedule.rehearsal.Rehearser;
 import java.util.List;
 import java.util.function.Consumer;
@@ -74,6 +77,7 @@ final class Generation implements Channel, Scheduler.Effects {
     household.shelf().want(share().owned(), share().standby());
     household.shelf().follow(duties.latestSnapshot());
     succession.watch(links, tree);
+    duties.quarantine().start();
     duties.progressed();
   }
 
@@ -244,6 +248,22 @@ final class Generation implements Channel, Scheduler.Effects {
             }
           };
         });
+  }
+
+  @Override
+  public VisitNote visitNote() {
+    return environment.effects.visitNotes().noteOf(VisitNotes.WORKER_THREAD, roster.generation());
+  }
+
+  @Override
+  public VisitNote visitNote(Rehearser.Lane lane) {
+    return environment.effects.visitNotes().noteOf(VisitNotes.threadOf(lane), roster.generation());
+  }
+
+  @Override
+  public void failed(VisitFailure failure) {
+    household.crashes().failed(failure, roster.generation());
+    defer(() -> succession.broken(failure.getMessage()));
   }
 
   @Override

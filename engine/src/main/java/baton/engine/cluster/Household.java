@@ -3,6 +3,7 @@ package baton.engine.cluster;
 import baton.engine.cluster.batching.Admission;
 import baton.engine.cluster.code.Library;
 import baton.engine.cluster.membership.Standing;
+import baton.engine.cluster.quarantine.CrashReports;
 import baton.engine.cluster.storage.Shelf;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.wire.Post;
@@ -14,4 +15,5 @@ record Household(
     Admission admission,
     Shelf shelf,
     Library library,
-    Standing standing) {}
+    Standing standing,
+    CrashReports crashes) {}

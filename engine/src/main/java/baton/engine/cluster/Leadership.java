@@ -9,6 +9,7 @@ import baton.engine.cluster.health.Monitor;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.membership.Founding.Charter;
 import baton.engine.cluster.membership.Steward;
+import baton.engine.cluster.quarantine.QuarantineKeeper;
 import baton.engine.cluster.snapshot.Archivist;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
@@ -27,6 +28,7 @@ final class Leadership {
   private final Chain chain;
   private final Sequencer sequencer;
   private final Archivist archivist;
+  private final QuarantineKeeper quarantine;
   private final Steward steward;
   private final Doctor doctor;
   private final Every handover;
@@ -44,8 +46,17 @@ final class Leadership {
     sequencer =
         new Sequencer(
             environment, jobs, channel, chain, marks, charter.snapshot(), charter.history());
+    quarantine = new QuarantineKeeper(environment, channel, chain, charter.history().quarantine());
     archivist =
-        new Archivist(environment, jobs, channel, chain, marks, sequencer, charter.snapshot());
+        new Archivist(
+            environment,
+            jobs,
+            channel,
+            chain,
+            marks,
+            sequencer,
+            quarantine::latest,
+            charter.snapshot());
     steward = new Steward(environment, post, charter.roster());
     doctor = new Doctor(environment, channel, household.standing().dismissals());
     handover = new Every(environment);
@@ -63,9 +74,11 @@ final class Leadership {
     switch (message) {
       case Message.Want(long afterNumber) -> sequencer.wanted(afterNumber);
       case Message.Logged logged -> sequencer.logged(logged, archivist::advance);
+      case Message.Crashed crashed -> quarantine.crashed(crashed.crash());
+      case Message.Release release -> quarantine.release(release.requestId());
       case Message.Report report -> {
         switch (report.task()) {
-          case RESTORE -> go();
+          case RESTORE -> quarantine.onceCounted(this::go);
           case DELTA -> archivist.deltaWritten(report.parts(), report.storedKinds());
           case BASE -> archivist.baseWritten(report.parts());
         }

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Member;
 import baton.engine.schedule.metrics.SchedulerCounters.HotKey;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
  * @param counters totals since the process began, by names fit for metrics
  * @param gauges present levels, likewise
  * @param deferralsByWorkflow how often this worker's requests have been struck from a batch
+ * @param quarantined complete only while it serves
  */
 public record Status(
     Phase phase,
@@ -27,7 +29,8 @@ public record Status(
     Map<String, Long> counters,
     Map<String, Long> gauges,
     List<HotKey> hottestKeys,
-    Map<String, Long> deferralsByWorkflow) {
+    Map<String, Long> deferralsByWorkflow,
+    List<Crash.Suspect> quarantined) {
   public enum Phase {
     /** Looking for the leader, or warming up until the leader takes it in. */
     JOINING,

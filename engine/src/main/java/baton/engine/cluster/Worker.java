@@ -15,6 +15,8 @@ import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.quarantine.CrashReports;
+import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.engine.cluster.storage.Shelf;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
@@ -55,7 +57,9 @@ public final class Worker {
     library = new Library(environment, code, this::progressed);
     deployer = new Deployer(environment, post);
     Standing standing = new Standing(environment);
-    Household household = new Household(environment, post, admission, shelf, library, standing);
+    Household household =
+        new Household(
+            environment, post, admission, shelf, library, standing, new CrashReports(environment));
     dashboard = new Dashboard(household);
     career = new Career(household, dashboard::ended);
     leaveReminder = new Every(environment);
@@ -117,6 +121,16 @@ public final class Worker {
   /** Calls back once every worker runs that code, or it has been refused, or a dry run is over. */
   public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
     deployer.deploy(request, callback);
+  }
+
+  /** Takes a request ID out of quarantine. Calls back once the log has that. */
+  public void release(String requestId, Consumer<ReleaseResult> callback) {
+    career
+        .generation()
+        .filter(Generation::isServing)
+        .ifPresentOrElse(
+            generation -> generation.duties().quarantine().release(requestId, callback),
+            () -> callback.accept(ReleaseResult.IN_DOUBT));
   }
 
   /** Hands this worker's partitions over, and calls back when the process may exit. */

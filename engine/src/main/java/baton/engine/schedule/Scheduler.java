@@ -15,6 +15,8 @@ import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.objects.VisitFailure;
+import baton.engine.schedule.objects.VisitNote;
 import baton.engine.schedule.rehearsal.Fetches;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.engine.state.Change;
@@ -61,6 +63,20 @@ public final class Scheduler {
       return Optional.empty();
     }
 
+    /** The note of the scheduler's own thread. */
+    default VisitNote visitNote() {
+      return VisitNote.NONE;
+    }
+
+    default VisitNote visitNote(Rehearser.Lane lane) {
+      return VisitNote.NONE;
+    }
+
+    /** A request that is not in the log has broken the scheduler, which now does nothing more. */
+    default void failed(VisitFailure failure) {
+      throw failure;
+    }
+
     /** May call {@link #begin} and {@link #cut}. */
     void settled(Settlement settlement);
   }
@@ -91,6 +107,7 @@ public final class Scheduler {
 
   private long countedCalls;
   private boolean isAdvancing;
+  private boolean hasFailed;
 
   /** {@code fingerprintKey} is a secret that stays the same for as long as the store's records. */
   public Scheduler(
@@ -142,7 +159,14 @@ public final class Scheduler {
             });
     for (Rehearser.Lane lane : Rehearser.Lane.values()) {
       rehearsers.put(
-          lane, new Rehearser(lane, program, fetches, this::runInBackground, tuning.budgetBytes));
+          lane,
+          new Rehearser(
+              lane,
+              program,
+              effects.visitNote(lane),
+              fetches,
+              this::runInBackground,
+              tuning.budgetBytes));
     }
     backlog =
         new Backlog(
@@ -171,6 +195,8 @@ public final class Scheduler {
    */
   public void serve(Batch first, int mostPieceSize) {
     requireBetweenBatches();
+    // A replayed request has counted, so nothing would be gained by blaming it.
+    space.executor().noteVisitsIn(effects.visitNote());
     batch = first;
     nextPosition = first.firstPosition();
     pieceLimit = new PieceLimit(tuning.firstPieceSize, mostPieceSize);
@@ -196,7 +222,11 @@ public final class Scheduler {
     run =
         new BatchRun(
             surroundings, space, tuning, batch, backlog.nextPiece(pieceLimit.count(), takeFresh));
-    run.start();
+    try {
+      run.start();
+    } catch (VisitFailure failure) {
+      fail(failure);
+    }
     advance();
   }
 
@@ -252,8 +282,21 @@ public final class Scheduler {
       return; // The effects called back, and the loop below will carry on.
     }
     isAdvancing = true;
-    while (advanceOnce()) {}
+    try {
+      while (!hasFailed && advanceOnce()) {}
+    } catch (VisitFailure failure) {
+      fail(failure);
+    }
     isAdvancing = false;
+  }
+
+  private void fail(VisitFailure failure) {
+    if (replay != null) {
+      throw failure;
+    } else if (!hasFailed) {
+      hasFailed = true;
+      effects.failed(failure);
+    }
   }
 
   private boolean advanceOnce() {
@@ -298,11 +341,15 @@ public final class Scheduler {
     effects.run(
         lane,
         () -> {
-          Runnable done = work.get();
-          return () -> {
-            done.run();
-            advance();
-          };
+          try {
+            Runnable done = work.get();
+            return () -> {
+              done.run();
+              advance();
+            };
+          } catch (VisitFailure failure) {
+            return () -> fail(failure);
+          }
         });
   }
 

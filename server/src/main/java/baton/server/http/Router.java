@@ -78,6 +78,8 @@ final class Router {
       return new Route(Audience.OPERATORS, AdminRoutes.MAX_JAR_BYTES, admin::deploy);
     } else if (matches(path, "v1", "admin", "leave")) {
       return new Route(Audience.OPERATORS, 0, admin::leave);
+    } else if (matches(path, "v1", "admin", "quarantine", "*", "release")) {
+      return new Route(Audience.OPERATORS, 0, exchange -> admin.release(exchange, path.get(3)));
     }
     return null;
   }
@@ -101,6 +103,8 @@ final class Router {
       return page(Audience.MONITORS_AND_OPERATORS, () -> metrics.scrape(backend.admin()));
     } else if (matches(path, "v1", "admin", "status")) {
       return page(Audience.OPERATORS, admin::status);
+    } else if (matches(path, "v1", "admin", "quarantine")) {
+      return page(Audience.OPERATORS, admin::quarantine);
     } else if (matches(path, "v1", "admin", "application")) {
       return page(Audience.OPERATORS, admin::application);
     } else if (matches(path, "v1", "admin", "entities", "*", "*")) {

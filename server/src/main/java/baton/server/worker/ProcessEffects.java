@@ -7,6 +7,7 @@ import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
 import baton.engine.schedule.objects.ParallelEncoder;
+import baton.engine.cluster.port.VisitNotes;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.steps.Program;
 import baton.steps.RequestLog;
@@ -36,8 +37,11 @@ final class ProcessEffects implements Effects {
       new SpareThreads(Runtime.getRuntime().availableProcessors());
   private final Map<Rehearser.Lane, Executor> lanes = new EnumMap<>(Rehearser.Lane.class);
   private final Releases releases;
+  private final VisitNotes notes;
 
-  ProcessEffects(Engine engine, BiConsumer<String, byte[]> sender, Releases releases) {
+  ProcessEffects(
+      Engine engine, BiConsumer<String, byte[]> sender, Releases releases, VisitNotes notes) {
+    this.notes = notes;
     this.releases = releases;
     this.engine = engine;
     this.sender = sender;
@@ -96,6 +100,11 @@ final class ProcessEffects implements Effects {
   @Override
   public void runAll(int taskCount, ParallelEncoder.Task task) {
     spareThreads.runAll(taskCount, task);
+  }
+
+  @Override
+  public VisitNotes visitNotes() {
+    return notes;
   }
 
   @Override

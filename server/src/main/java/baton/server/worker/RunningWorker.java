@@ -24,17 +24,19 @@ public final class RunningWorker {
    *
    * @param code the compiled application, or null. Only an empty log takes it.
    */
-  public record Parts(Settings settings, byte[] code, Log log, Disk disk) {}
+  public record Parts(Settings settings, byte[] code, Log log, Disk disk, MappedVisitNotes notes) {}
 
   private final Engine engine;
   private final Backend backend;
+  private final CompletableFuture<Void> end;
 
   private RunningWorker(
       Engine engine, Member self, Parts parts, BiConsumer<String, byte[]> sender, Survey survey) {
     this.engine = engine;
     Programs programs = new LoadedPrograms();
     Releases releases = new Releases(parts.log(), programs);
-    ProcessEffects effects = new ProcessEffects(engine, sender, releases);
+    ProcessEffects effects = new ProcessEffects(engine, sender, releases, parts.notes());
+    end = engine.end().thenRun(parts.notes()::discard);
     Admin admin = new WorkerAdmin(engine, self, survey, effects.events(), parts.log());
     backend = new WorkerBackend(engine, releases, admin);
     Ports ports =
@@ -81,6 +83,6 @@ public final class RunningWorker {
 
   /** Completes when the worker has left, or with the reason why it cannot go on. */
   public CompletableFuture<Void> end() {
-    return engine.end();
+    return end;
   }
 }

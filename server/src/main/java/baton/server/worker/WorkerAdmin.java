@@ -6,6 +6,9 @@ import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.server.archive.LogReader;
+import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.port.Member;
+import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.http.backend.Admin;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -106,6 +110,18 @@ final class WorkerAdmin implements Admin {
               : "Every worker runs the new code.");
     }
     return String.join("\n", lines);
+  }
+
+  @Override
+  public Optional<List<Crash.Suspect>> quarantined() {
+    return Optional.ofNullable(engine.status()).filter(Status::ready).map(Status::quarantined);
+  }
+
+  @Override
+  public CompletableFuture<ReleaseResult> release(String requestId) {
+    CompletableFuture<ReleaseResult> result = new CompletableFuture<>();
+    engine.post(worker -> worker.release(requestId, result::complete));
+    return result;
   }
 
   @Override

@@ -7,6 +7,8 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.server.archive.LogReader;
+import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
@@ -191,6 +193,16 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public CompletableFuture<String> deploy(DeployRequest request) {
     return leave();
+  }
+
+  @Override
+  public Optional<List<Crash.Suspect>> quarantined() {
+    return Optional.of(List.of());
+  }
+
+  @Override
+  public CompletableFuture<ReleaseResult> release(String requestId) {
+    return CompletableFuture.completedFuture(ReleaseResult.NOT_QUARANTINED);
   }
 
   @Override

@@ -135,7 +135,7 @@ final class Clients {
   private void answered(List<Question> questions, Reply[] replies) {
     for (int i = 0; i < replies.length; i++) {
       Question question = questions.get(i);
-      if (replies[i] != null) {
+      if (replies[i] != null && replies[i].status() != Reply.Status.QUARANTINED) {
         check(question, replies[i]);
         if (!question.isAnswered) {
           question.isAnswered = true;

@@ -16,6 +16,7 @@ final class Cluster {
   final Releases releases;
   final Network network;
   final SimulatedLog log;
+  final Killers killers;
   final List<Machine> machines = new ArrayList<>();
 
   /** The application that workers are started with. */
@@ -43,6 +44,7 @@ final class Cluster {
     this.timeline = timeline;
     this.settings = settings;
     this.releases = releases;
+    killers = new Killers(timeline);
     network = new Network(timeline);
     log = new SimulatedLog(timeline);
     mostJobMicros = timeline.span(500, 20 * MILLI);

@@ -3,12 +3,16 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.Timeline.SECOND;
 import static baton.simulator.cluster.Truth.require;
 
+import baton.engine.batch.Submission;
+import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Settings;
 import baton.simulator.batch.RandomTuning;
+import baton.steps.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,11 +30,14 @@ public final class FaultSimulation {
   /** Wakes and answers abort at random, and each abort doubles the wait, up to five minutes. */
   private static final long TIME_TO_FINISH_PENDING = 900 * SECOND;
 
+  private static final int SEEDS_FOR_EACH_WITH_KILLERS = 7;
+
   private final Timeline timeline;
   private final Cluster cluster;
   private final Ailments ailments;
   private final Truth truth;
   private final Clients clients;
+  private List<Submission.Call> possibleKillers = List.of();
 
   /**
    * @param workerCount zero to leave it to the seed
@@ -39,9 +46,12 @@ public final class FaultSimulation {
   public FaultSimulation(long seed, Workload workload, int workerCount, Consumer<String> trace) {
     timeline = new Timeline(seed, trace);
     int workers = workerCount > 0 ? workerCount : drawWorkerCount(timeline.random);
-    cluster =
-        new Cluster(
-            timeline, drawSettings(timeline.random, workers), new Releases(workload.releases()));
+    List<Program> programs = new ArrayList<>(workload.releases());
+    cluster = new Cluster(timeline, drawSettings(timeline.random, workers), new Releases(programs));
+    if (seed % SEEDS_FOR_EACH_WITH_KILLERS == 1) { // Not drawn, so that it changes no other seed.
+      programs.replaceAll(cluster.killers::plantIn);
+      possibleKillers = workload.calls();
+    }
     SplittableRandom extras = new SplittableRandom(seed).split();
     if (extras.nextInt(4) == 0) {
       cluster.settings.harmlessPieceSize = 1 << extras.nextInt(4);
@@ -54,6 +64,7 @@ public final class FaultSimulation {
     ailments = new Ailments(cluster, extras);
     truth = new Truth(timeline, cluster.log, workload);
     cluster.receiver = truth.receiver();
+    truth.quarantineObserver = next -> cluster.killers.requireOnlyKillersIn(next.requests());
     clients = new Clients(cluster, truth, workload.calls());
     for (int i = 0; i < workers; i++) {
       timeline.after(timeline.span(1, SECOND / 2), cluster.addMachine()::start);
@@ -65,7 +76,13 @@ public final class FaultSimulation {
     if (timeline.chance(0.05)) {
       sufferHarmlessly();
     } else {
+      if (!possibleKillers.isEmpty()) {
+        cluster.killers.chooseAmong(possibleKillers);
+      }
       suffer(drawFaults(), ailments::maybeInflict);
+      if (!possibleKillers.isEmpty()) {
+        outliveKillers();
+      }
     }
     recover();
     cluster.machines.forEach(Machine::stop);
@@ -93,6 +110,33 @@ public final class FaultSimulation {
     timeline.runFor(micros);
     timeline.runFor(Math.max(0, saboteur.lastEnd() - timeline.now()));
     timeline.trace("fault", "no more");
+  }
+
+  /** All other calls are answered while the killers' clients retry. Then an operator steps in. */
+  private void outliveKillers() {
+    Set<String> killers = cluster.killers.requestIds();
+    await(
+        "quarantined the killers and answered the rest",
+        () ->
+            clients.openCount() == killers.size()
+                && cluster.isWhole()
+                && cluster.processes().stream()
+                    .allMatch(each -> quarantinedAt(each).size() == killers.size()));
+    killers.forEach(id -> require(truth.verdictOn(id).isEmpty(), id + " kills, but has counted"));
+    cluster.killers.cure();
+    await("released the killers", this::release);
+  }
+
+  private boolean release() {
+    for (SimulatedProcess process : cluster.processes()) {
+      quarantinedAt(process)
+          .forEach(request -> process.post(worker -> worker.release(request.requestId(), _ -> {})));
+    }
+    return clients.openCount() == 0;
+  }
+
+  private static List<Crash.Suspect> quarantinedAt(SimulatedProcess process) {
+    return process.worker.status().quarantined();
   }
 
   private void recover() {

@@ -15,6 +15,7 @@ final class Machine {
   final int number;
   final String zone;
   final SimulatedDisk disk = new SimulatedDisk();
+  final SimulatedNotes notes = new SimulatedNotes();
 
   /** Added to everything that it sends or gets. */
   long lagMicros;
@@ -67,6 +68,7 @@ final class Machine {
     if (process != null) {
       cluster.timeline.trace(name(), "stops");
       process.end();
+      cluster.killers.stopped(notes);
       process = null;
     }
   }

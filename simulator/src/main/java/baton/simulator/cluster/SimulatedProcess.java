@@ -15,6 +15,7 @@ import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Receivers;
 import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.port.VisitNotes;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Pulse;
 import baton.engine.schedule.rehearsal.Rehearser;
@@ -128,6 +129,11 @@ final class SimulatedProcess implements Effects {
   }
 
   @Override
+  public VisitNotes visitNotes() {
+    return machine.notes;
+  }
+
+  @Override
   public void after(long nanos, Runnable event) {
     timeline.after(Math.ceilDiv(nanos, 1_000), () -> post(_ -> event.run()));
   }
@@ -174,6 +180,9 @@ final class SimulatedProcess implements Effects {
   @Override
   public void notice(Notice notice, String detail) {
     timeline.trace(machine.name(), notice + " " + detail);
+    if (notice == Notice.REQUEST_FAILED) {
+      cluster.killers.requireKillerIn(detail);
+    }
     cluster.noticeObserver.accept(notice);
   }
 
@@ -199,6 +208,8 @@ final class SimulatedProcess implements Effects {
     } catch (SimulatedDisk.Full _) {
       timeline.count("stopped_by_full_disk", 1);
       machine.stop();
+    } catch (Killers.Death _) {
+      cluster.killers.restart(machine);
     }
   }
 
@@ -221,10 +232,14 @@ final class SimulatedProcess implements Effects {
     if (ended || inbox.isEmpty() || timeline.now() < busyUntil) {
       return;
     }
-    while (!inbox.isEmpty()) {
-      inbox.remove().accept(worker);
+    try {
+      while (!inbox.isEmpty()) {
+        inbox.remove().accept(worker);
+      }
+      worker.flush();
+    } catch (Killers.Death _) {
+      cluster.killers.restart(machine);
     }
-    worker.flush();
   }
 
   private void whenThawed(Runnable action) {

@@ -9,6 +9,7 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Entry;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
+import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Filing;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -34,6 +36,8 @@ import java.util.function.Predicate;
 final class Truth {
   /** The first use of a request ID. */
   record Verdict(Facts facts, Predicate<Reply> isRight) {}
+
+  Consumer<Quarantine> quarantineObserver = _ -> {};
 
   private final Timeline timeline;
   private final SimulatedLog log;
@@ -128,6 +132,7 @@ final class Truth {
         snapshot = next;
       }
       case Agreement _, Restored _ -> {}
+      case Quarantine next -> quarantineObserver.accept(next);
       case Roster next -> {
         int nextRelease = bytesOf(next.code().receipt())[0];
         require(

@@ -43,6 +43,7 @@ final class CompiledProgram implements Program {
   private final Catalogue catalogue;
   private final Endpoint[] endpoints;
   private final int[] workflowOfEndpoint;
+  private final String[] endpointNames;
 
   /** Lower if a constant holds a long chain, which any request may use. */
   private int depthLimit = Integer.MAX_VALUE;
@@ -70,6 +71,10 @@ final class CompiledProgram implements Program {
     }
     endpoints = catalogue.endpoints().toArray(Endpoint[]::new);
     workflowOfEndpoint = Arrays.stream(endpoints).mapToInt(this::workflowOf).toArray();
+    endpointNames =
+        Arrays.stream(endpoints)
+            .map(each -> each.owner().getSimpleName() + "." + each.method().getName())
+            .toArray(String[]::new);
   }
 
   private Steps newSteps() {
@@ -151,8 +156,7 @@ final class CompiledProgram implements Program {
             ? answer.effectName() + ".onAnswer"
             : internal.typeName() + ".wake";
       }
-      Endpoint endpoint = catalogue.open(call).endpoint();
-      return endpoint.owner().getSimpleName() + "." + endpoint.method().getName();
+      return nameOf(catalogue.open(call).endpoint().number());
     } catch (StaleCall removed) {
       return Program.super.workflowOf(call);
     }
@@ -224,5 +228,9 @@ final class CompiledProgram implements Program {
 
   Object invoke(int endpoint, Object[] arguments) {
     return steps.invoke(workflowOfEndpoint[endpoint], arguments);
+  }
+
+  String nameOf(int endpoint) {
+    return endpointNames[endpoint];
   }
 }

@@ -84,6 +84,10 @@ public final class Execution extends Context {
     return Context.current() instanceof Execution execution && execution.program.isTracing();
   }
 
+  void announceVisit() {
+    host.visiting(transaction.requestId, program.nameOf(transaction.endpoint));
+  }
+
   void beginVisit(Facts facts) {
     values.beginVisit(facts);
     localInputs = 0;

@@ -128,6 +128,7 @@ final class Messages {
             : readAddress(new ByteReader(message, addressOffset, addressLength));
     ByteReader in = reader.begin(message, 0, addressOffset);
     execution.transaction.read(facts, in);
+    execution.announceVisit();
     execution.unchecked.read(in, execution);
     execution.meter.restore(facts.limits(), in);
     execution.values.restore(in);

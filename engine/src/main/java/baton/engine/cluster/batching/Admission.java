@@ -36,6 +36,8 @@ public final class Admission {
   /** A ticket may always hold this much in replies, however much the others hold. */
   private static final int ASSURED_REPLY_BYTES = 1 << 20;
 
+  private static final Reply QUARANTINED = new Reply(Reply.Status.QUARANTINED, 0, 0, new byte[0]);
+
   private final Environment environment;
   private final Set<Ticket> tickets = new LinkedHashSet<>();
 
@@ -48,6 +50,7 @@ public final class Admission {
   private long heldBytes;
   private long replyBytes;
   private Quotas quotas;
+  private Set<String> quarantinedIds = Set.of();
 
   public Admission(Environment environment) {
     this.environment = environment;
@@ -62,6 +65,11 @@ public final class Admission {
   public int mostInternalCount() {
     return Math.max(
         1, Math.min(environment.settings.maxHeldSubmissions / 4, quotas.queueCount() / 3));
+  }
+
+  /** From now on, calls with exactly these IDs get into no batch. */
+  public void refuse(Set<String> requestIds) {
+    quarantinedIds = requestIds;
   }
 
   /** The most submissions that this worker may put into one batch. */
@@ -148,6 +156,11 @@ public final class Admission {
         Ticket.Line line = dequeue(queue);
         if (line.ticket().isFull()) {
           resolve(line, null);
+        } else if (!quarantinedIds.isEmpty()
+            && line.submission() instanceof Submission.Call call
+            && quarantinedIds.contains(call.requestId())) {
+          environment.count("quarantined_calls_refused", 1);
+          resolve(line, QUARANTINED);
         } else {
           turn.add(line);
           bytes += Ticket.bytesOf(line);

@@ -1,4 +1,4 @@
 package baton.engine.cluster.control;
 
 /** A fact that a leader records. */
-public sealed interface Entry permits Agreement, Manifest, Restored, Roster, Snapshot {}
+public sealed interface Entry permits Agreement, Manifest, Quarantine, Restored, Roster, Snapshot {}

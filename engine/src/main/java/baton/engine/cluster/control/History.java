@@ -25,6 +25,7 @@ public final class History {
   private Roster roster;
   private Code code;
   private Snapshot snapshot;
+  private Quarantine quarantine = Quarantine.EMPTY;
 
   private History() {}
 
@@ -103,6 +104,10 @@ public final class History {
     return Optional.ofNullable(code);
   }
 
+  public Quarantine quarantine() {
+    return quarantine;
+  }
+
   /** The batches after the snapshot, in order. */
   public List<Manifest> manifests() {
     return Collections.unmodifiableList(manifests);
@@ -152,6 +157,7 @@ public final class History {
     switch (entry) {
       case Manifest manifest -> manifests.add(manifest);
       case Agreement _ -> {} // Each leader logs its own, and takes none from the last.
+      case Quarantine next -> quarantine = next;
       case Roster next -> {
         roster = next;
         code = next.code();

@@ -21,6 +21,8 @@ public interface Effects extends ParallelEncoder.Threads {
   /** Runs the job on that lane's own thread, after those before it. It runs application code. */
   void rehearse(Rehearser.Lane lane, Job job);
 
+  VisitNotes visitNotes();
+
   /** Runs the event on the worker's thread after that long, for waits shorter than a tick. */
   void after(long nanos, Runnable event);
 

@@ -6,6 +6,7 @@ import baton.engine.cluster.control.Chain;
 import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Marks;
+import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Snapshot.Base;
 import baton.engine.cluster.format.Blobs;
@@ -24,6 +25,7 @@ import baton.engine.cluster.wire.Message.Cut;
 import baton.engine.cluster.wire.Message.WriteBase;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The leader's part in snapshots. It has one delta and one base under way at most. */
@@ -56,6 +58,7 @@ public final class Archivist {
   private final Chain chain;
   private final Marks marks;
   private final Sequencer sequencer;
+  private final Supplier<Quarantine> quarantine;
   private final Trimmer trimmer;
   private final long periodMillis;
   private Snapshot latest;
@@ -71,7 +74,9 @@ public final class Archivist {
       Chain chain,
       Marks marks,
       Sequencer sequencer,
+      Supplier<Quarantine> quarantine,
       Snapshot latest) {
+    this.quarantine = quarantine;
     this.environment = environment;
     this.jobs = jobs;
     this.channel = channel;
@@ -154,9 +159,11 @@ public final class Archivist {
     if (isDurable && draft.index != null) {
       draft.recorded = true;
       Snapshot next = finish(draft);
-      // The roster is said again, so that the records before this one can be trimmed.
+      // The roster and the quarantine are said again, so that the records before this one can be
+      // trimmed.
       Agreement agreement = Agreement.of(environment.proposedSettings());
-      chain.record(List.of(channel.roster(), agreement, next), () -> counted(next));
+      chain.record(
+          List.of(channel.roster(), agreement, quarantine.get(), next), () -> counted(next));
     }
   }
 

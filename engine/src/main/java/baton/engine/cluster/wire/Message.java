@@ -5,6 +5,7 @@ import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Filing;
+import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.storage.Part;
 import java.util.List;
@@ -56,6 +57,15 @@ public sealed interface Message {
 
   /** These workers hold the others up, and the leader may be among them. */
   record Dismiss(List<Integer> workers, Notice why) implements Broadcast {}
+
+  /** Sent before the worker reports that it is restored, so it is judged before any batch. */
+  record Crashed(Crash crash) implements Upward {}
+
+  /** An operator asks to take that ID out of quarantine. */
+  record Release(String requestId) implements Upward {}
+
+  /** The requests that are in quarantine from now on, as the log has them. */
+  record Quarantined(List<Crash.Suspect> requests) implements Broadcast {}
 
   /** A whole subtree has finished a task. {@code storedKinds}: all that it has encoded so far. */
   record Report(Task task, long number, List<Part> parts, KindSet storedKinds) implements Upward {

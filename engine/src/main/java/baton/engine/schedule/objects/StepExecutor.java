@@ -38,6 +38,11 @@ public final class StepExecutor {
   private Scope scope;
   private Slot current;
   private int fromMark;
+  private VisitNote note = VisitNote.NONE;
+
+  // The visit in progress, or null.
+  private String requestId;
+  private String workflow;
 
   /** The worker's number is the address to which answers for frames parked here come back. */
   public StepExecutor(Program program, int worker) {
@@ -47,14 +52,29 @@ public final class StepExecutor {
     emptyParking = runner.newParking();
   }
 
+  /** Later visits are noted there. */
+  public void noteVisitsIn(VisitNote threadsNote) {
+    note = threadsNote;
+  }
+
   public Outcome start(Scope within, Runner.Parking parking, Facts facts, Submission.Call call) {
     scope = within;
-    return ended(runner.start(parking, facts, call.requestId(), call.call()));
+    try {
+      return ended(runner.start(parking, facts, call.requestId(), call.call()));
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError | LinkageError failure) {
+      blameVisitFor(failure);
+      throw failure;
+    }
   }
 
   public Outcome resume(Scope within, Runner.Parking parking, Facts facts, byte[] message) {
     scope = within;
-    return ended(runner.resume(parking, facts, message));
+    try {
+      return ended(runner.resume(parking, facts, message));
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError | LinkageError failure) {
+      blameVisitFor(failure);
+      throw failure;
+    }
   }
 
   /** Runs a transaction to its end, in a scope that never sends it elsewhere. */
@@ -105,7 +125,17 @@ public final class StepExecutor {
   private Outcome ended(Outcome outcome) {
     switchTo(null);
     scope = null;
+    requestId = null;
+    note.clear();
     return outcome;
+  }
+
+  /** Returns only if the failure came before any request's code could run. */
+  private void blameVisitFor(Throwable failure) {
+    note.clear();
+    if (requestId != null) {
+      throw new VisitFailure(requestId, workflow, failure);
+    }
   }
 
   private void switchTo(Slot next) {
@@ -130,6 +160,13 @@ public final class StepExecutor {
     @Override
     public int worker() {
       return worker;
+    }
+
+    @Override
+    public void visiting(String id, String name) {
+      requestId = id;
+      workflow = name;
+      note.set(id, name);
     }
 
     @Override

@@ -6,6 +6,7 @@ import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.Slot;
 import baton.engine.schedule.objects.SlotTable;
 import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.schedule.objects.VisitNote;
 import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Limits;
@@ -30,6 +31,7 @@ final class Rehearsal {
   private static final int MOST_FETCHES_BEFORE_A_CALL = 1_000;
 
   private final Program program;
+  private final VisitNote note;
   private final Batch batch;
   private final List<Submission.Call> calls;
   private final List<RehearsalResult> results = new ArrayList<>();
@@ -42,7 +44,8 @@ final class Rehearsal {
   /** The call in progress, or null. */
   private Run run;
 
-  Rehearsal(Program program, Batch batch, List<Submission.Call> calls) {
+  Rehearsal(Program program, VisitNote note, Batch batch, List<Submission.Call> calls) {
+    this.note = note;
     this.program = program;
     this.batch = batch;
     this.calls = calls;
@@ -78,7 +81,7 @@ final class Rehearsal {
    */
   List<Slot> advance(RunAhead runAhead, long mostBytes) {
     if (executor == null) {
-      executor = new StepExecutor(program, 0);
+      executor = newExecutor();
     }
     for (Slot copy : arrived) {
       copies.add(copy);
@@ -106,6 +109,12 @@ final class Rehearsal {
     if (run != null) {
       run.parking.clear();
     }
+  }
+
+  private StepExecutor newExecutor() {
+    StepExecutor fresh = new StepExecutor(program, 0);
+    fresh.noteVisitsIn(note);
+    return fresh;
   }
 
   private boolean mayStartAnother(long mostBytes) {
@@ -237,7 +246,7 @@ final class Rehearsal {
     private final SlotTable scratch = new SlotTable();
 
     /** Its own, since the real run's journal would keep all that the guess has made in memory. */
-    private final StepExecutor guesser = new StepExecutor(program, 0);
+    private final StepExecutor guesser = newExecutor();
 
     Guess(RunAhead runAhead) {
       this.runAhead = runAhead;

@@ -4,6 +4,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.Slot;
+import baton.engine.schedule.objects.VisitNote;
 import baton.steps.Program;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -53,6 +54,7 @@ public final class Rehearser {
 
   private final Lane lane;
   private final Program program;
+  private final VisitNote note;
   private final Fetches fetches;
   private final Background background;
   private final long roomBytes;
@@ -73,7 +75,13 @@ public final class Rehearser {
   private boolean isPaused;
 
   public Rehearser(
-      Lane lane, Program program, Fetches fetches, Background background, long roomBytes) {
+      Lane lane,
+      Program program,
+      VisitNote note,
+      Fetches fetches,
+      Background background,
+      long roomBytes) {
+    this.note = note;
     this.lane = lane;
     this.program = program;
     this.fetches = fetches;
@@ -139,7 +147,7 @@ public final class Rehearser {
   }
 
   private void activate(Entry entry) {
-    entry.rehearsal = new Rehearsal(program, entry.batch, entry.calls);
+    entry.rehearsal = new Rehearsal(program, note, entry.batch, entry.calls);
     entry.id = nextId++;
     active.put(entry.id, entry);
     ready.add(entry);

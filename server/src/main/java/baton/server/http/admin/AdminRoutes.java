@@ -41,6 +41,8 @@ public final class AdminRoutes {
   private static final Refusal IN_DOUBT =
       new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
 
+  record Quarantined(String id, String workflow) {}
+
   record Inspection(String entity, int storedBytes, RawValue state) {}
 
   /** In a class of its own, since loading it would add a tenth of a second to every start. */
@@ -97,6 +99,34 @@ public final class AdminRoutes {
 
   public void leave(Exchange exchange) {
     await(exchange, backend.admin().leave());
+  }
+
+  public Response quarantine() {
+    return json(
+        backend
+            .admin()
+            .quarantined()
+            .orElseThrow(
+                () ->
+                    new Refusal(Refusal.Kind.UNAVAILABLE, "this worker is not serving; ask again"))
+            .stream()
+            .map(request -> new Quarantined(request.requestId(), request.workflow()))
+            .toList());
+  }
+
+  public void release(Exchange exchange, String requestId) {
+    await(
+        exchange,
+        backend
+            .admin()
+            .release(requestId)
+            .thenApply(
+                result ->
+                    switch (result) {
+                      case RELEASED -> "Request " + requestId + " will run when it is sent again.";
+                      case NOT_QUARANTINED -> "Request " + requestId + " is not in quarantine.";
+                      case IN_DOUBT -> throw IN_DOUBT;
+                    }));
   }
 
   public Response openApi() {
@@ -165,7 +195,9 @@ public final class AdminRoutes {
       return json(Map.of("status", "done", "message", message));
     }
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-    if (cause instanceof Admin.Refused) {
+    if (cause instanceof Refusal refusal) {
+      throw refusal;
+    } else if (cause instanceof Admin.Refused) {
       throw new Refusal(Refusal.Kind.CONFLICT, cause.getMessage());
     }
     throw new IllegalStateException(cause);

@@ -2,8 +2,12 @@ package baton.server.http.backend;
 
 import baton.engine.cluster.code.DeployRequest;
 import baton.server.archive.LogReader;
+import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.quarantine.ReleaseResult;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,6 +30,12 @@ public interface Admin {
 
   /** Switches to this compiled application between two batches, and says what that changes. */
   CompletableFuture<String> deploy(DeployRequest request);
+
+  /** The requests that are in quarantine, or empty if this worker cannot tell just now. */
+  Optional<List<Crash.Suspect>> quarantined();
+
+  /** Lets that request ID run again. */
+  CompletableFuture<ReleaseResult> release(String requestId);
 
   /** Hands this worker's partitions to the others, after which its process ends. */
   CompletableFuture<String> leave();

@@ -71,7 +71,7 @@ public final class HttpMetrics {
     add(aborted, counts[Reply.Status.ABORTED.ordinal()]);
     add(rejected, counts[Reply.Status.CONFLICT.ordinal()]);
     add(rejected, counts[Reply.Status.EXPIRED.ordinal()] + counts[Reply.Status.UNDATED.ordinal()]);
-    add(retried, inDoubt);
+    add(retried, inDoubt + counts[Reply.Status.QUARANTINED.ordinal()]);
     waits.record(System.nanoTime() - arrivedNanos, TimeUnit.NANOSECONDS);
   }
 

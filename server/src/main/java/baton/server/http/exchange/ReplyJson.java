@@ -24,6 +24,11 @@ public final class ReplyJson {
   private static final byte[] EXPIRED =
       Errors.json("expired", "this ID is too old: it may have run, and will never run again");
 
+  private static final Refusal QUARANTINED =
+      new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "this request has crashed workers, and is in quarantine until an operator releases it");
+
   private ReplyJson() {}
 
   /** A null reply tells the client to retry. */
@@ -38,6 +43,7 @@ public final class ReplyJson {
       case UNKNOWN -> refusal(id, UNKNOWN, out);
       case EXPIRED -> expiry(id, reply.timeMillis(), out);
       case UNDATED -> refusal(id, UNDATED, out);
+      case QUARANTINED -> refusal(id, QUARANTINED, out);
       case INSPECTED -> throw new IllegalStateException("a call was answered as an inspection");
     };
   }

@@ -1,0 +1,143 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that are within their limits, on a process that has less memory than they ask for. */
+@Timeout(180)
+class SmallHeapTest {
+  private static final String SOURCE =
+      """
+      import baton.*;
+      public class Table extends Entity {
+        private final long[] cells;
+        Table(String key, int megabytes) { super(key); cells = new long[megabytes << 17]; }
+        @Workflow public static void open(String key, int megabytes) { new Table(key, megabytes); }
+        @Workflow public static int scratch(int megabytes) { return new byte[megabytes << 20].length; }
+      }
+      """;
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final int port = FreePorts.run(1);
+  private final String url = "http://127.0.0.1:" + port;
+
+  @TempDir Path folder;
+  private Process dev;
+
+  @Test
+  void oneBatchMayCreateManyTimesTheHeap() throws Exception {
+    start(256);
+
+    String replies =
+        send(
+            IntStream.range(0, 100)
+                .mapToObj(n -> call("t" + n, "open", "\"t" + n + "\",8"))
+                .collect(Collectors.joining(",")));
+
+    assertThat(dev.isAlive()).as(output()).isTrue();
+    assertThat(replies.split("committed", -1)).hasSize(101);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aRequestThatEndsTheProcessTwiceIsRefusedUntilItIsReleased() throws Exception {
+    String killer = call("a killer/1", "scratch", "300");
+    for (int death = 0; death < 2; death++) {
+      start(256);
+      assertThat(send(call("before" + death, "scratch", "1"))).contains("committed");
+      assertThat(send(killer)).isEmpty();
+      dev.waitFor();
+    }
+
+    start(256);
+    assertThat(send(killer)).contains("retry", "in quarantine");
+    assertThat(send(call("after", "scratch", "1"))).contains("committed");
+    stop();
+
+    start(1_024);
+    assertThat(quarantine()).isEqualTo("a killer/1\tTable.scratch");
+    assertThat(quarantine("--release", "a killer/1")).contains("will run");
+    assertThat(send(killer)).contains("committed");
+    assertThat(quarantine("--release", "a killer/1")).contains("is not in quarantine");
+  }
+
+  @AfterEach
+  void stop() {
+    dev.destroyForcibly().onExit().join();
+  }
+
+  private void start(int heapMegabytes) throws Exception {
+    Path application = Files.createDirectories(folder.resolve("app"));
+    Files.writeString(application.resolve("Table.java"), SOURCE);
+    Files.deleteIfExists(folder.resolve("output"));
+    dev =
+        Commands.start(
+            folder.resolve("output"),
+            List.of("-Xmx" + heapMegabytes + "m"),
+            List.of(
+                "dev",
+                application,
+                "--dir",
+                folder.resolve("data"),
+                "--port",
+                port,
+                "--set=allocatedBytes=1000000000"));
+    Patience.until(() -> output().contains("Serving") || !dev.isAlive());
+    assertThat(dev.isAlive()).as(output()).isTrue();
+  }
+
+  private static String call(String id, String method, String arguments) {
+    return "{\"id\":\"%s\",\"class\":\"Table\",\"method\":\"%s\",\"args\":[%s]}"
+        .formatted(id, method, arguments);
+  }
+
+  /** Returns nothing if the connection broke. */
+  private String send(String calls) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/batch"))
+            .POST(HttpRequest.BodyPublishers.ofString("[" + calls + "]"))
+            .build();
+    try {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.body().contains("send the same ID again")) {
+        Patience.pause();
+        return send(calls);
+      }
+      return response.body();
+    } catch (IOException broken) {
+      return "";
+    }
+  }
+
+  private String quarantine(String... flags) {
+    StringWriter out = new StringWriter();
+    String[] arguments =
+        Stream.concat(Stream.of("quarantine", "--url", url), Stream.of(flags))
+            .toArray(String[]::new);
+    assertThat(Main.commandLine().setOut(new PrintWriter(out, true)).execute(arguments)).isZero();
+    return out.toString().strip();
+  }
+
+  private String output() throws IOException {
+    return Files.readString(folder.resolve("output"));
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * Keeps a request that kills workers from doing so for ever. Such a request never counts, but its
+ * client sends it again.
+ *
+ * <p>Each worker's {@code CrashReports} knows which requests were running when its process or its
+ * scheduler last stopped. The leader's {@code QuarantineKeeper} judges those reports and logs the
+ * result, before a generation runs its first batch. Each member's {@code QuarantineView} then has
+ * the listed IDs refused.
+ */
+package baton.engine.cluster.quarantine;

@@ -1,0 +1,20 @@
+package baton.engine.schedule.objects;
+
+/**
+ * Where one thread notes the request whose code it is running, so that a crash can be traced to it.
+ * It is written for every visit, so it must take only nanoseconds.
+ */
+public interface VisitNote {
+  VisitNote NONE =
+      new VisitNote() {
+        @Override
+        public void set(String requestId, String workflow) {}
+
+        @Override
+        public void clear() {}
+      };
+
+  void set(String requestId, String workflow);
+
+  void clear();
+}

@@ -1,0 +1,51 @@
+package baton.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.port.Crash;
+import baton.engine.schedule.objects.VisitNote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MappedVisitNotesTest {
+  @TempDir Path folder;
+
+  @Test
+  void laterProcessesFindTheVisitsThatHadNotEndedUntilOneHasReportedThem() throws IOException {
+    MappedVisitNotes first = open();
+    assertThat(first.lastCrash()).isEmpty();
+    first.noteOf(0, 7).set("a longer ID", "Account.withdraw");
+    first.noteOf(0, 7).set("id", "A.b");
+    VisitNote ended = first.noteOf(1, 7);
+    ended.set("ended", "A.b");
+    ended.clear();
+    first.noteOf(2, 7).set("~".repeat(128), "\u20ac".repeat(1_000));
+
+    Crash crash =
+        new Crash(
+            7,
+            List.of(
+                new Crash.Suspect("id", "A.b"),
+                new Crash.Suspect("~".repeat(128), "\u20ac".repeat(255))));
+    assertThat(open().lastCrash()).contains(crash);
+    assertThat(open().lastCrash()).contains(crash);
+    open().forgetLastCrash();
+    assertThat(open().lastCrash()).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatLeavesBlamesNobody() throws IOException {
+    MappedVisitNotes notes = open();
+    notes.discard();
+    notes.noteOf(1, 7).set("still rehearsing", "A.b");
+
+    assertThat(open().lastCrash()).isEmpty();
+  }
+
+  private MappedVisitNotes open() throws IOException {
+    return new MappedVisitNotes(folder.resolve("visits"));
+  }
+}
