@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Requests that are within their limits, on a process that has less memory than they ask for. */
 @Timeout(180)
 class SmallHeapTest {
+  private static final int LIMIT = 206 << 20;
   private static final String SOURCE =
       """
       import baton.*;
@@ -45,7 +46,7 @@ class SmallHeapTest {
 
   @Test
   void oneBatchMayCreateManyTimesTheHeap() throws Exception {
-    start(256);
+    start(256, 64 << 20);
 
     String replies =
         send(
@@ -60,20 +61,21 @@ class SmallHeapTest {
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void aRequestThatEndsTheProcessTwiceIsRefusedUntilItIsReleased() throws Exception {
-    String killer = call("a killer/1", "scratch", "300");
+    // Within the limit, but larger than any one of the heap's spaces.
+    String killer = call("a killer/1", "scratch", "205");
     for (int death = 0; death < 2; death++) {
-      start(256);
+      start(300, LIMIT);
       assertThat(send(call("before" + death, "scratch", "1"))).contains("committed");
       assertThat(send(killer)).isEmpty();
       dev.waitFor();
     }
 
-    start(256);
+    start(300, LIMIT);
     assertThat(send(killer)).contains("retry", "in quarantine");
     assertThat(send(call("after", "scratch", "1"))).contains("committed");
     stop();
 
-    start(1_024);
+    start(1_024, LIMIT);
     assertThat(quarantine()).isEqualTo("a killer/1\tTable.scratch");
     assertThat(quarantine("--release", "a killer/1")).contains("will run");
     assertThat(send(killer)).contains("committed");
@@ -85,7 +87,7 @@ class SmallHeapTest {
     dev.destroyForcibly().onExit().join();
   }
 
-  private void start(int heapMegabytes) throws Exception {
+  private void start(int heapMegabytes, int allocatedBytes) throws Exception {
     Path application = Files.createDirectories(folder.resolve("app"));
     Files.writeString(application.resolve("Table.java"), SOURCE);
     Files.deleteIfExists(folder.resolve("output"));
@@ -100,7 +102,7 @@ class SmallHeapTest {
                 folder.resolve("data"),
                 "--port",
                 port,
-                "--set=allocatedBytes=1000000000"));
+                "--set=allocatedBytes=" + allocatedBytes));
     Patience.until(() -> output().contains("Serving") || !dev.isAlive());
     assertThat(dev.isAlive()).as(output()).isTrue();
   }

@@ -76,12 +76,17 @@ record RelayProgram(int release, int paddingBytes) implements Program {
 
     @Override
     public Outcome start(Parking parking, Facts facts, String requestId, byte[] call) {
-      return resume(parking, facts, call);
+      return resume(
+          parking,
+          facts,
+          new ByteWriter().writeString(requestId).writeRaw(call, 0, call.length).toByteArray());
     }
 
     @Override
     public Outcome resume(Parking parking, Facts facts, byte[] message) {
       ByteReader in = new ByteReader(message);
+      String requestId = in.readString();
+      host.visiting(requestId, "Post.relay");
       long carried = in.readLong();
       while (in.hasMore()) {
         int start = in.position();
@@ -89,7 +94,10 @@ record RelayProgram(int release, int paddingBytes) implements Program {
         Cell cell = host.enter(POST, key);
         if (cell == null) {
           ByteWriter rest =
-              new ByteWriter().writeLong(carried).writeRaw(message, start, message.length - start);
+              new ByteWriter()
+                  .writeString(requestId)
+                  .writeLong(carried)
+                  .writeRaw(message, start, message.length - start);
           return new Outcome.Call(POST, key, rest.toByteArray());
         }
         Entity before = cell.entity;
