@@ -183,7 +183,7 @@ final class Duties {
               roster.placement(),
               channel.self(),
               environment.disk,
-              firstSnapshot.clusterId(),
+              firstSnapshot.fingerprintKey(),
               schedulerEffects);
       environment.effects.programChanged(code.program(), roster.code());
       reports.add(

@@ -62,6 +62,7 @@ class ControlLogTest {
     Snapshot next =
         new Snapshot(
             9,
+            9,
             1,
             generation,
             5,
@@ -120,7 +121,7 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("d19eda59", "ddd4bac7", "6896edc7");
+        .containsExactly("6570cf05", "68d95e1d", "6c8bc4db");
   }
 
   private long link(long previous, Entry... entries) {

@@ -122,6 +122,7 @@ class DeletionTest {
       snapshots.add(
           new Snapshot(
               last.clusterId(),
+              last.fingerprintKey(),
               number,
               0,
               number,

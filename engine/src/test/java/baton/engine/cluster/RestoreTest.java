@@ -123,7 +123,21 @@ class RestoreTest {
             log, Streams.CATALOG, Index.CODEC.encode(new Index(1, Snapshot.first(7, 0), parts)));
     Snapshot.Base none = Snapshot.Base.EMPTY;
     return new Snapshot(
-        7, 1, 0, 1, 0, 0, 0, List.of(index), none.marks(), none, none, 0, KindSet.EMPTY, List.of());
+        7,
+        7,
+        1,
+        0,
+        1,
+        0,
+        0,
+        0,
+        List.of(index),
+        none.marks(),
+        none,
+        none,
+        0,
+        KindSet.EMPTY,
+        List.of());
   }
 
   private Effects effects() {

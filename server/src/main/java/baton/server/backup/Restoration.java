@@ -145,6 +145,7 @@ public final class Restoration {
   private Snapshot relocated(Snapshot old, List<Receipt> indexes, long bytesSinceBase) {
     return new Snapshot(
         clusterId,
+        old.fingerprintKey(),
         old.number(),
         0,
         old.position(),

@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * The state of every partition at one position: a base, and the deltas numbered after it.
  *
- * @param clusterId random, and never shown to clients, since it keys the fingerprints of calls
+ * @param fingerprintKey the secret behind the fingerprints in request records. A cluster that is
+ *     restored from a backup has a new ID, but keeps this.
  * @param generation the one that cut its delta
  * @param horizonMillis no request after this position will read the record of an ID that is dated
  *     before it, so stores and bases may drop those
@@ -21,6 +22,7 @@ import java.util.List;
  */
 public record Snapshot(
     long clusterId,
+    long fingerprintKey,
     long number,
     long generation,
     long position,
@@ -45,9 +47,10 @@ public record Snapshot(
     public static final Base EMPTY = new Base(0, Receipt.NONE, 0, NO_MARKS);
   }
 
-  /** The empty state that a cluster is born with. */
+  /** The empty state that a cluster is born with. Its ID must be random, and secret. */
   public static Snapshot first(long clusterId, long generation) {
     return new Snapshot(
+        clusterId,
         clusterId,
         0,
         generation,

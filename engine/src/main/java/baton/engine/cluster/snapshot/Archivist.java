@@ -197,6 +197,7 @@ public final class Archivist {
     boolean rebased = uncountedBase != null;
     return new Snapshot(
         latest.clusterId(),
+        latest.fingerprintKey(),
         latest.number() + 1,
         channel.roster().generation(),
         done.progress.position(),

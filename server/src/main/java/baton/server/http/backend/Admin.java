@@ -1,9 +1,9 @@
 package baton.server.http.backend;
 
 import baton.engine.cluster.code.DeployRequest;
-import baton.server.archive.LogReader;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.quarantine.ReleaseResult;
+import baton.server.archive.LogReader;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
