@@ -184,6 +184,12 @@ class FeedAndBackupTest {
       assertThat(found.equals(add.reply)).as("%s", add).isEqualTo(add.position() <= middle);
     }
 
+    Add oldest = adds.getFirst();
+    Map<String, Object> retry =
+        new HashMap<>(request("add", oldest.key, oldest.from, oldest.count));
+    retry.put("id", oldest.reply.path("id").asText());
+    assertThat(call(List.of(retry)).get(0)).isEqualTo(oldest.reply);
+
     // Without keepFeedSeconds, two more bases trim all of that away.
     addUntilBases(2);
     assertThat(get("/v1/admin/feed?after=0").statusCode()).isEqualTo(410);

@@ -115,7 +115,7 @@ public final class FeedCommand implements Callable<Integer> {
   private String path() {
     return "/v1/admin/feed?after=%s&only=%s&shard=%s"
         .formatted(
-            after == null ? "" : after, AdminClient.encode(kinds), InspectCommand.encode(shard));
+            after == null ? "" : after, AdminClient.encode(kinds), AdminClient.encode(shard));
   }
 
   /** Returns when the stream ends, or enough has been printed. */
