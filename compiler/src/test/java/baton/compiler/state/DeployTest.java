@@ -235,4 +235,29 @@ class DeployTest {
         .anyMatch(obstacle -> obstacle.startsWith("The class Note is gone"))
         .anyMatch(obstacle -> obstacle.startsWith("The constant shop.Tier.VIP is gone"));
   }
+
+  private static String withPlans(String plans) {
+    return shop("Plan plan = Plans.ALL.get(1);", "plan.name")
+        + """
+        class Plan {
+          final String name; final int[] prices;
+          Plan(String name, int price) { this.name = name; prices = new int[] {price}; }
+        }
+        class Plans { static final java.util.List<Plan> ALL = java.util.List.of(%s); }
+        """
+            .formatted(plans.replaceAll("(\\w+):(\\d+)", "new Plan(\"$1\", $2)"));
+  }
+
+  @Test
+  void aStoredReferenceIntoAConstantKeepsItsObject() {
+    start(withPlans("free:0, pro:20"));
+
+    for (String edit : new String[] {"free:0, lite:5, pro:20", "pro:20, free:0", "free:0, pro:9"}) {
+      Review review = deploy(withPlans(edit), Consent.ALL);
+      assertThat(read("ann")).isEqualTo("pro");
+      assertThat(review.obstacles()).singleElement().asString().contains("Plans.ALL");
+    }
+    accept(withPlans("trial:1, pro:20, team:90"));
+    assertThat(read("ann")).isEqualTo("pro");
+  }
 }

@@ -70,7 +70,7 @@ final class Constants {
       kinds.addConstant(root, names);
     }
     for (int i = 0; i < found.size(); i++) {
-      List<String> own = i == 0 ? names : suffixed(names, "#" + i);
+      List<String> own = found.get(i) == root ? names : suffixed(names, "#" + i);
       Marks.set(found.get(i), nameOf(own.getFirst()));
       if (!isRootNamed || found.get(i) != root) {
         kinds.addConstant(found.get(i), own);

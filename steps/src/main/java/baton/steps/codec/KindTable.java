@@ -151,11 +151,14 @@ public final class KindTable {
 
   /** The first name that an object is given is the one it is stored under. */
   void addConstant(Object value, List<String> names) {
+    if (constants.get(value) instanceof Kind known) {
+      names.forEach(name -> byName.put(new Description(Sort.CONSTANT, name), known));
+      return;
+    }
     Kind kind = SimpleKind.constant(value);
     add(kind, Sort.CONSTANT, names);
-    if (constants.putIfAbsent(value, kind) == null) {
-      constantNames.put(names.getFirst(), value);
-    }
+    constants.put(value, kind);
+    constantNames.put(names.getFirst(), value);
   }
 
   private void add(Kind kind, Sort sort, List<String> names) {

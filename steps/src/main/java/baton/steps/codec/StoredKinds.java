@@ -1,6 +1,7 @@
 package baton.steps.codec;
 
 import baton.steps.codec.Description.Sort;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,18 +17,20 @@ public final class StoredKinds {
   private final Set<Class<?>> mentioned = new HashSet<>();
   private final Set<String> referenced = new HashSet<>();
   private final Set<Object> constants = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<String> constantNames = new ArrayList<>();
 
   /** The numbers are those of the {@link Dictionary}. Any that later versions added are ignored. */
   public StoredKinds(KindTable kinds, BitSet numbers) {
     List<Dictionary.Entry> entries = kinds.dictionary().entries();
     for (int number = 0; number < entries.size(); number++) {
       if (numbers.get(number) || kinds.dictionary().isInInitialValue(number)) {
-        add(number, entries.get(number).description().sort(), kinds.kindNumbered(number));
+        add(number, entries.get(number).description(), kinds.kindNumbered(number));
       }
     }
   }
 
-  private void add(int number, Sort sort, Kind kind) {
+  private void add(int number, Description description, Kind kind) {
+    Sort sort = description.sort();
     if (kind instanceof Layout layout) {
       layouts.computeIfAbsent(layout.type, _ -> new BitSet()).set(number);
       mentioned.add(layout.type);
@@ -38,6 +41,7 @@ public final class StoredKinds {
     } else if (sort == Sort.CONSTANT) {
       Object value = kind.readHead(null);
       constants.add(value);
+      constantNames.add(description.name());
       if (value instanceof Enum<?> constant) {
         mentioned.add(constant.getDeclaringClass());
       }
@@ -61,6 +65,11 @@ public final class StoredKinds {
 
   public boolean hasReferencesTo(Class<?> entityClass) {
     return referenced.contains(entityClass.getSimpleName());
+  }
+
+  /** As they stand in stored state, which may be older names. */
+  public List<String> constantNames() {
+    return List.copyOf(constantNames);
   }
 
   public boolean hasConstant(Object value) {

@@ -73,6 +73,7 @@ public final class Upgrade {
         .filter(Entity.class::isAssignableFrom)
         .forEach(type -> upgrade.checkClass(type, "the cluster"));
     old.classes().forEach(upgrade::checkOptIns);
+    upgrade.obstacles.addAll(ConstantParts.obstacles(upgrade.succession, upgrade.stored));
     return List.copyOf(upgrade.obstacles);
   }
 
@@ -256,6 +257,7 @@ public final class Upgrade {
               boolean mayBeHeld =
                   declared.isInstance(value) && (declared != Object.class || value instanceof Enum);
               if (mayBeHeld
+                  && !name.contains("#")
                   && stored.hasConstant(value)
                   && next.constantNamed(name) == null
                   && succession.successor(classOf(value)) != null) {
