@@ -83,6 +83,15 @@ so a leader whose clock is far ahead at its first batch would refuse every dated
 `benchmarks/store.sh --buyers 1000000 --keep-seconds 20 --rounds 10` made 20 million sales. From the fourth million on, the two stores stayed between 1,290 and 1,390 MB.
 Compaction then costs each store about 2 µs a sale.
 
+Two real workers then served 22 million transfers in 15 minutes, with replies kept for one, and the audit passed:
+
+    bin/baton bench --profile transfers --dated-ids --workers 2 --rate 25000 --seconds 900 --warmup 5 --dir run/flat \
+      --up-flag=--worker-memory=1500 --worker-flag=--set=keepRepliesSeconds=60
+
+From the third minute on, each worker's folder stayed between 179 and 251 MB, and the live heap between 71 and 73 MB. The index files stopped at 108 MB. A log node's folder
+went up and down between 279 and 513 MB, and was higher in the last five minutes than in the middle five, so this run does not show that it is flat. Anonymous memory
+rose from 890 to 1,030 MB with the old generation's garbage, [as before](flat-memory.md).
+
 ## State larger than memory
 
 One run each, with a cgroup that limits the JVM and its page cache together. The index of the hash store was about twice the cache that was left.
