@@ -1,6 +1,7 @@
 package baton.cli.log;
 
 import baton.cli.Mistake;
+import baton.cli.StartTimes;
 import baton.cli.log.folder.KafkaFolder;
 import baton.cli.log.folder.Scrubber;
 import baton.cli.log.folder.SmallFiles;
@@ -55,6 +56,8 @@ public final class LogNode {
    * @param trustDisk skips the question to the other nodes, on the operator's word
    */
   public void run(boolean trustDisk) throws Exception {
+    StartTimes times = new StartTimes();
+    times.ended("launch");
     Scrubber scrubber = new Scrubber(folder);
     if (trustDisk) {
       requireWholeFolder();
@@ -65,7 +68,9 @@ public final class LogNode {
     Witness.serve(settings.witness(settings.self()), this::testimony);
     if (!trustDisk) {
       scrubber.repair();
+      times.ended("checking the files");
       awaitAdmission();
+      times.ended("waiting for peers");
     }
     Trims trims = new Trims(folder);
     trims.lowerToOurCopy();
@@ -74,7 +79,9 @@ public final class LogNode {
     folder.rememberBrokerEpoch(kafka.brokerEpoch());
     awaitVote(kafka);
     serving = true;
+    times.ended("starting Kafka");
     LOG.info("Log node {} serves at {}", settings.self(), settings.nodes().get(settings.self()));
+    LOG.info("{}", times);
     watch("disk-probe", () -> disk.run(folder.resolve("baton-probe")));
     watch("trims", () -> trims.keepCopying(kafka::startOffsets));
     watch("warden", () -> warden.run(kafka));

@@ -105,6 +105,7 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
   private static void addSizes(Properties kafka, int cores) {
     kafka.put("num.network.threads", Integer.toString(Math.clamp(cores / 2, 2, 4)));
     kafka.put("num.io.threads", "8"); // They mostly wait for fsync, so cores do not matter.
+    kafka.put("num.recovery.threads.per.data.dir", "8"); // Only a start waits for them.
     kafka.put("num.replica.fetchers", "8");
     kafka.put("background.threads", "2");
     kafka.put("log.cleaner.dedupe.buffer.size", Integer.toString(2 << 20));

@@ -2,6 +2,7 @@ package baton.cli.worker;
 
 import baton.cli.Flags;
 import baton.cli.Mistake;
+import baton.cli.StartTimes;
 import baton.cli.compile.CompiledApplication;
 import baton.cli.log.TopicOptions;
 import baton.engine.cluster.port.Disk;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +41,7 @@ import picocli.CommandLine.Option;
     name = "worker",
     description = "Runs one worker, in the foreground. On SIGTERM it hands its work over first.")
 public final class WorkerCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger("baton.Worker");
   private static final int LEAVE_SECONDS = 20;
 
   @Option(
@@ -128,10 +132,17 @@ public final class WorkerCommand implements Callable<Integer> {
     Flags.requireFreePorts(address, Identity.PORT_COUNT);
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
     try (Closeable _ = FolderLock.take(folder)) {
-      byte[] code = application == null ? null : CompiledApplication.compile(application);
-      Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
-      Identity identity = new Identity(address, Topic.prepare(kafka), tls);
+      StartTimes times = new StartTimes();
+      times.ended("launch");
+      // After a power loss the log takes longest to return, and the time until then is free.
       KafkaLog log = new KafkaLog(kafka);
+      Thread.ofPlatform().name("preload").daemon().start(() -> preload(log));
+      byte[] code = application == null ? null : CompiledApplication.compile(application);
+      times.ended("the application");
+      Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
+      times.ended("opening the store");
+      Identity identity = new Identity(address, Topic.prepare(kafka), tls);
+      times.ended("waiting for the log");
       log.warmUp();
       HeapWarmer.start();
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
@@ -143,11 +154,18 @@ public final class WorkerCommand implements Callable<Integer> {
               new RunningWorker.Parts(
                   settings, code, log, disk, new MappedVisitNotes(folder.resolve("visits"))));
       HttpServer server = Serving.overHttp(worker, httpSettings);
+      times.ended("connecting");
+      LOG.info("{}", times);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "leave"));
       Serving.awaitEnd(worker);
       server.close();
     }
     return 0;
+  }
+
+  private static void preload(KafkaLog log) {
+    RunningWorker.preload();
+    log.makeClients();
   }
 
   private Optional<PeerTls> loadPeerTls() throws IOException {

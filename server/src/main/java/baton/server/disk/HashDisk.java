@@ -154,19 +154,23 @@ public final class HashDisk implements Disk, Closeable {
 
   private void rebuildTables() throws IOException {
     List<Entry> found = new ArrayList<>();
-    segments.open(
-        (address, record) -> {
-          entries.expand(address, record, found);
-          Erasure erasure = Entries.erasureIn(record);
-          boolean isFull = !found.isEmpty() && address - found.getFirst().address() >= STEP_BYTES;
-          if (erasure != null || isFull) {
-            index(found);
-            found.clear();
-          }
-          if (erasure != null) {
-            tables.erase(erasure.fromPartition(), erasure.toPartition());
-          }
-        });
+    try (Indexer indexer = new Indexer()) {
+      segments.open(
+          (address, record) -> {
+            entries.expand(address, record, found);
+            Erasure erasure = Entries.erasureIn(record);
+            boolean isFull = !found.isEmpty() && address - found.getFirst().address() >= STEP_BYTES;
+            if (erasure != null || isFull) {
+              List<Entry> step = List.copyOf(found);
+              found.clear();
+              indexer.add(() -> index(step));
+            }
+            if (erasure != null) {
+              indexer.add(() -> tables.erase(erasure.fromPartition(), erasure.toPartition()));
+            }
+          });
+      indexer.finish();
+    }
     index(found);
   }
 

@@ -71,7 +71,7 @@ final class Appender implements AutoCloseable {
     producer().partitionsFor(settings.topic());
   }
 
-  private synchronized Producer<byte[], byte[]> producer() {
+  synchronized Producer<byte[], byte[]> producer() {
     if (producer == null) {
       var bytes = new ByteArraySerializer();
       producer = new KafkaProducer<>(settings.forProducer(cargo), bytes, bytes);

@@ -41,6 +41,16 @@ public final class KafkaLog implements Log, AutoCloseable {
     bulk = new Appender(settings, Cargo.BULK, pathfinder::alarm);
   }
 
+  /** Loads Kafka's clients without naming the topic to a broker, which might then create it. */
+  public void makeClients() {
+    try {
+      List.of(control, input, bulk).forEach(Appender::producer);
+      reading(_ -> null);
+    } catch (KafkaException | LogUnavailable misconfigured) {
+      // Topic.prepare reports it.
+    }
+  }
+
   /** Loads classes and connects, which would otherwise delay the first batch or failover. */
   public void warmUp() {
     try {

@@ -9,10 +9,13 @@ import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Programs;
 import baton.engine.cluster.port.Settings;
+import baton.engine.cluster.wire.Frame;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.net.Identity;
+import baton.server.net.Sockets;
 import baton.server.timing.TimedLog;
+import io.netty.channel.DefaultChannelId;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -42,6 +45,13 @@ public final class RunningWorker {
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
+  }
+
+  /** Does the slow class initialisation that a worker in a cluster needs for its first frames. */
+  public static void preload() {
+    Sockets.ioHandler();
+    DefaultChannelId.newInstance();
+    Frame.CODEC.encode(new Frame.NotLeading(0));
   }
 
   public static RunningWorker inCluster(String name, String zone, Identity identity, Parts parts) {

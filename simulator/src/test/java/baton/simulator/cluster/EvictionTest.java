@@ -47,16 +47,17 @@ class EvictionTest extends ClusterFixture {
     assertThat(count(Notice.CLAIM_WON)).isEqualTo(1);
   }
 
-  @Test
-  void aClaimOutlastsALogThatFailsTogetherWithTheLeader() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aClaimOutlastsALogThatFailsTogetherWithAWorker(int worker) {
     form(5);
-    machineOf(0).stop();
+    machineOf(worker).stop();
     cluster.log.lateLandingChance = 0;
-    cluster.log.takeDown(Streams.CONTROL, 3 * SECOND);
+    cluster.log.takeDown(Streams.CONTROL, 2_100 * MILLI);
 
     serveFor(20 * SECOND);
     assertThat(memberNames()).hasSize(4);
-    assertThat(notices).doesNotContain(Notice.KNOCKED);
+    assertThat(notices).doesNotContain(Notice.KNOCKED, Notice.LEFT_GENERATION);
   }
 
   @ParameterizedTest

@@ -7,8 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final int READER_COUNT = 8;
   private static final long PATROL_BYTES_PER_MILLI = 32_000;
   private static final Duration BETWEEN_PATROLS = Duration.ofSeconds(5);
   private static final Duration BEFORE_SECOND_LOOK = Duration.ofMillis(500);
@@ -53,15 +60,17 @@ public final class Scrubber {
 
   /** Before Kafka starts: cuts off what is damaged, so that it is copied from the other nodes. */
   public void repair() throws Exception {
-    for (Map.Entry<Path, Long> replica : folder.replicasWithCommittedOffsets().entrySet()) {
+    Map<Path, Long> replicas = folder.replicasWithCommittedOffsets();
+    Map<Segment, Future<Segment.Verdict>> verdicts = checkAtOnce(replicas.keySet());
+    for (Map.Entry<Path, Long> replica : replicas.entrySet()) {
       List<Segment> segments = KafkaFolder.segmentsOf(replica.getKey());
       long endOffset = -1;
       for (int index = 0; index < segments.size(); index++) {
         Segment segment = segments.get(index);
-        if (!folder.needsCheck(segment, segments.size() - 1 - index)) {
+        if (!verdicts.containsKey(segment)) {
           continue;
         }
-        Segment.Verdict verdict = segment.check();
+        Segment.Verdict verdict = verdictOf(verdicts.get(segment));
         endOffset = verdict.endOffset();
         if (isBad(segments, index, verdict)) {
           distrust(segment.file() + " is damaged at offset " + endOffset);
@@ -75,6 +84,31 @@ public final class Scrubber {
       }
     }
     folder.clearSuspicion();
+  }
+
+  /** After a power loss none of this is cached, and a disk is quicker with many reads in flight. */
+  private Map<Segment, Future<Segment.Verdict>> checkAtOnce(Set<Path> replicas) throws IOException {
+    Map<Segment, Future<Segment.Verdict>> verdicts = new HashMap<>();
+    try (ExecutorService readers = Executors.newFixedThreadPool(READER_COUNT)) {
+      for (Path replica : replicas) {
+        List<Segment> segments = KafkaFolder.segmentsOf(replica);
+        for (int index = 0; index < segments.size(); index++) {
+          Segment segment = segments.get(index);
+          if (folder.needsCheck(segment, segments.size() - 1 - index)) {
+            verdicts.put(segment, readers.submit(segment::check));
+          }
+        }
+      }
+    }
+    return verdicts;
+  }
+
+  private static Segment.Verdict verdictOf(Future<Segment.Verdict> check) throws Exception {
+    try {
+      return check.get();
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof IOException unreadable ? unreadable : failure;
+    }
   }
 
   /** While Kafka runs: reads everything slowly, again and again, and returns a damaged file. */

@@ -161,13 +161,14 @@ public final class Succession implements Links.Trouble {
 
   public void tick() {
     pingAllIfLeaderIsLate();
-    if (claiming && environment.now() - troubledSince >= environment.settings.logPatienceMillis) {
+    if (claiming && environment.now() - troubledSince >= claimPatienceMillis()) {
       outcomes.gaveUp("it cannot reach the log");
     }
     if (!isTroubled() || claiming) {
       return;
     }
-    if (environment.now() - troubledSince >= timeouts.patienceMillis()) {
+    long patienceMillis = isClaimAwaited() ? claimPatienceMillis() : timeouts.patienceMillis();
+    if (environment.now() - troubledSince >= patienceMillis) {
       outcomes.gaveUp(
           canvassedAt == NEVER || claimed
               ? "no next generation came"
@@ -194,6 +195,18 @@ public final class Succession implements Links.Trouble {
     } else if (margin < 0 && isKnockDue()) {
       knock();
     }
+  }
+
+  /** Long enough for Kafka to replace a log node that failed together with a worker. */
+  private long claimPatienceMillis() {
+    return 2 * timeouts.patienceMillis();
+  }
+
+  /** Whether this worker's side is making a claim. To give up would send its clients away. */
+  private boolean isClaimAwaited() {
+    return canvassedAt == NEVER
+        ? self != Tree.LEADER && links.hasAnsweredSince(Tree.LEADER, troubledSince)
+        : claimed && unopposedSince == NEVER;
   }
 
   /** Should this worker have to claim, it will know by then who fell silent with the leader. */
