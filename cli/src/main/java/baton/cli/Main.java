@@ -15,6 +15,7 @@ import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
 import baton.cli.remote.ListCommand;
 import baton.cli.remote.QuarantineCommand;
+import baton.cli.remote.PurgeCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
 import baton.compiler.diagnostics.CompileFailed;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      PurgeCommand.class,
       DeployCommand.class,
       LeaveCommand.class,
       QuarantineCommand.class,

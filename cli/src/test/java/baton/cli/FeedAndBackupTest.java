@@ -47,6 +47,7 @@ class FeedAndBackupTest {
 
       public class Tally extends Entity {
         private final List<Integer> seen = new ArrayList<>();
+        private String email = "";
 
         Tally(String key) {
           super(key);
@@ -60,6 +61,15 @@ class FeedAndBackupTest {
         @Workflow
         public static String echo(int length) {
           return "VERSION".repeat(length);
+        }
+
+        @Workflow
+        public static void note(String key, String email) {
+          Entity.get(Tally.class, key).setEmail(email);
+        }
+
+        void setEmail(String next) {
+          email = next;
         }
 
         int take(int from, int count) {
@@ -174,11 +184,8 @@ class FeedAndBackupTest {
       assertThat(history.manifests().getLast().digest()).isEqualTo(Manifest.UNKNOWN_DIGEST);
     }
 
-    start(restored, "one", 0);
-    run("export", "--log", restored, "-o", folder.resolve("export"));
-    Map<String, List<Integer>> state = new HashMap<>();
-    apply(Files.readString(folder.resolve("export/Tally.jsonl")), state);
-    assertThat(state).isEqualTo(serialState(middle));
+    start(restored, "one", 600);
+    assertThat(exportedState(restored)).isEqualTo(serialState(middle));
     for (Add add : adds.subList(adds.size() - 60, adds.size())) {
       JsonNode found = JSON.readTree(get("/v1/requests/" + add.reply.path("id").asText()).body());
       assertThat(found.equals(add.reply)).as("%s", add).isEqualTo(add.position() <= middle);
@@ -190,14 +197,53 @@ class FeedAndBackupTest {
     retry.put("id", oldest.reply.path("id").asText());
     assertThat(call(List.of(retry)).get(0)).isEqualTo(oldest.reply);
 
-    // Without keepFeedSeconds, two more bases trim all of that away.
-    addUntilBases(2);
-    assertThat(get("/v1/admin/feed?after=0").statusCode()).isEqualTo(410);
+    adds.removeIf(add -> add.position() > middle);
+    purgesAnOldValueAndNothingElse(restored);
   }
 
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();
+  }
+
+  private void purgesAnOldValueAndNothingElse(Path data) throws Exception {
+    String email = "someone@example.org";
+    call(List.of(request("note", "k0", email)));
+    Patience.until(() -> filesWith(email, data.resolve("store")) > 0);
+    call(List.of(request("note", "k0", "")));
+    assertThat(filesWith(email, data.resolve("log"))).isPositive();
+
+    run("purge", "--url", url);
+    assertThat(filesWith(email, data)).isZero();
+    assertThat(get("/v1/admin/feed?after=" + lastPosition()).statusCode()).isEqualTo(410);
+
+    kill();
+    start(data, "one", 600);
+    addSome();
+
+    assertThat(exportedState(data)).isEqualTo(serialState(Long.MAX_VALUE));
+    for (Add add : adds.subList(0, 10)) {
+      assertThat(JSON.readTree(get("/v1/requests/" + add.reply.path("id").asText()).body()))
+          .isEqualTo(add.reply);
+    }
+  }
+
+  private static long filesWith(String text, Path folder) throws IOException {
+    long count = 0;
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        count += Files.readString(file, StandardCharsets.ISO_8859_1).contains(text) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  private Map<String, List<Integer>> exportedState(Path data) throws IOException {
+    Path export = Files.createTempDirectory(folder, "export");
+    run("export", "--log", data, "-o", export);
+    Map<String, List<Integer>> state = new HashMap<>();
+    apply(Files.readString(export.resolve("Tally.jsonl")), state);
+    return state;
   }
 
   private void readsNothingAndHoldsNobodyUp() throws Exception {

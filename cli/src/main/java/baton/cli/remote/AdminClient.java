@@ -30,14 +30,27 @@ final class AdminClient {
 
   private final ClientSettings settings;
   private final Duration timeout;
+  private final List<URI> workers;
 
   AdminClient(Destination destination) throws IOException {
     settings = destination.settings(TokenFiles.ADMIN_VARIABLE);
     timeout = destination.timeout(USUAL_TIMEOUT);
+    workers = settings.workers();
+  }
+
+  private AdminClient(ClientSettings settings, Duration timeout, List<URI> workers) {
+    this.settings = settings;
+    this.timeout = timeout;
+    this.workers = workers;
+  }
+
+  /** For what only that worker can do. */
+  AdminClient at(URI worker, Duration patience) {
+    return new AdminClient(settings, patience, List.of(worker));
   }
 
   List<URI> workers() {
-    return settings.workers();
+    return workers;
   }
 
   /** Posts the body, and returns the sentence that says what was done. */

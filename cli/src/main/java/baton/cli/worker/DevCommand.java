@@ -6,7 +6,6 @@ import baton.cli.compile.CompiledApplication;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
-import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
 import baton.server.disk.HashDisk;
 import baton.server.filelog.FileLog;
@@ -60,7 +59,7 @@ public final class DevCommand implements Callable<Integer> {
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
       Thread.ofPlatform().name("compile").daemon().start(compiled);
-      Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
+      HashDisk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
       byte[] code = codeOf(compiled);
       RunningWorker worker =
           RunningWorker.alone(

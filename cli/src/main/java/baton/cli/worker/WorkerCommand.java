@@ -5,7 +5,6 @@ import baton.cli.Mistake;
 import baton.cli.StartTimes;
 import baton.cli.compile.CompiledApplication;
 import baton.cli.log.TopicOptions;
-import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Settings;
 import baton.server.disk.HashDisk;
 import baton.server.files.FolderLock;
@@ -139,7 +138,7 @@ public final class WorkerCommand implements Callable<Integer> {
       Thread.ofPlatform().name("preload").daemon().start(() -> preload(log));
       byte[] code = application == null ? null : CompiledApplication.compile(application);
       times.ended("the application");
-      Disk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
+      HashDisk disk = HashDisk.open(folder.resolve("store"), Sizes.diskBytes());
       times.ended("opening the store");
       Identity identity = new Identity(address, Topic.prepare(kafka), tls);
       times.ended("waiting for the log");

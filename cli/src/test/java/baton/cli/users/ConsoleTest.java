@@ -60,6 +60,9 @@ class ConsoleTest {
     await("#hottest", "Account/<img src=x");
     browser.executeScript("document.querySelector('#hottest button').click()");
     await("#state", "Account/<img src=x.*\"cents\": 9223372036854775806");
+    browser.executeScript("document.querySelector('#list').requestSubmit()");
+    await("#keys", "<img src=x");
+
     type("requestId", "first/one");
     await("#reply", "\"status\": \"committed\"");
     type("requestId", "never sent");

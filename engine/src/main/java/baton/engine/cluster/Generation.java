@@ -138,6 +138,7 @@ final class Generation implements Channel, Scheduler.Effects {
       case Frame.Suspect report -> asLeader(_ -> succession.told(report));
       case Frame.Checkup checkup -> monitor.told(checkup.vitals());
       case Frame.Copy copy -> household.shelf().hold(hold(copy));
+      case Frame.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
       case Frame.Leave(_, int from) -> asLeader(leader -> leader.steward().leaving(from));
       case Frame.Deploy request -> asLeader(leader -> leader.steward().deploy(request));
       case Frame.Warmed report -> asLeader(leader -> leader.warmed(report));

@@ -91,6 +91,10 @@ final class Leadership {
     drainForPlan();
   }
 
+  void purgeBefore(long number) {
+    archivist.purgeBefore(number);
+  }
+
   void closing() {
     sequencer.closing();
   }

@@ -138,6 +138,27 @@ public final class Worker {
     leaveCallbacks.add(left);
   }
 
+  /**
+   * Asks that the log need nothing from before the snapshot of that number. The request ends with
+   * the generation, so repeat it until the log shows that.
+   */
+  public void purgeBefore(long number) {
+    career
+        .generation()
+        .map(Generation::roster)
+        .ifPresent(
+            roster ->
+                post.send(
+                    roster.member(Tree.LEADER), new Frame.Purge(roster.generation(), number)));
+  }
+
+  /**
+   * Whether every partition on this worker's disk has either reached that snapshot or been erased.
+   */
+  public boolean hasNoStateBefore(long number) {
+    return shelf.hasNothingBefore(number);
+  }
+
   /** Cheaper than {@link #status}. */
   public Status.Phase phase() {
     if (career.hasRetired()) {

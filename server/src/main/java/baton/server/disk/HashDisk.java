@@ -144,6 +144,18 @@ public final class HashDisk implements Disk, Closeable {
     horizonMillis = millis;
   }
 
+  /** Blocks until no file holds what was outdated, deleted or expired before this call. */
+  public void compactAll() throws InterruptedException {
+    long end;
+    synchronized (this) {
+      commit(segments::beginFile);
+      end = segments.end();
+    }
+    while (compactAStepTowards(end)) {
+      Thread.sleep(1); // The lock is not fair, and snapshots must not wait for all of this.
+    }
+  }
+
   /** Nothing may be using the disk any more. */
   @Override
   public void close() throws IOException {
@@ -200,6 +212,19 @@ public final class HashDisk implements Disk, Closeable {
     while (segments.start() < limit && isMostlyWaste()) {
       compactUpTo(Math.min(limit, segments.start() + STEP_BYTES));
     }
+  }
+
+  /** Returns whether any is left. */
+  private synchronized boolean compactAStepTowards(long end) {
+    OldestFirst running = scan;
+    long limit =
+        Math.min(
+            Math.min(end, segments.start() + STEP_BYTES),
+            running == null ? end : running.neededFrom());
+    if (segments.start() < limit) {
+      commit(() -> compactUpTo(limit));
+    }
+    return segments.start() < end;
   }
 
   private boolean isMostlyWaste() {

@@ -140,10 +140,7 @@ final class Segments implements Closeable {
       throw new IOException("a record of " + sizeOf(record) + " bytes is too large for a file");
     }
     if (positionOf(end) + sizeOf(record) > roomBytes) {
-      add(SEAL);
-      sync();
-      end = nextFile(end);
-      map();
+      beginFile();
     }
     long address = end;
     add(record);
@@ -151,6 +148,13 @@ final class Segments implements Closeable {
       flush();
     }
     return address;
+  }
+
+  void beginFile() throws IOException {
+    add(SEAL);
+    sync();
+    end = nextFile(end);
+    map();
   }
 
   /** Writes go through the channel, where a full disk is an exception and not a signal. */

@@ -5,10 +5,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import baton.engine.cluster.port.Halt;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
 import baton.server.filelog.Index.Place;
 import baton.server.files.DurableFiles;
+import baton.server.files.PurgeableLog;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
@@ -24,13 +25,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The log in one folder. The caller makes sure that no other process uses the folder. */
-public final class FileLog implements Log, Closeable {
+public final class FileLog implements PurgeableLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileLog.class);
   private static final int SEGMENT_BYTES = 16 << 20;
 
@@ -94,9 +96,7 @@ public final class FileLog implements Log, Closeable {
       write(index.appendRecord(stream, records));
       return LongStream.range(first, index.end(stream)).toArray();
     } catch (IOException problem) {
-      // After a failed sync nobody knows what the file holds, so nothing more may follow it.
-      failure = new Halt("Cannot write the log in " + folder + ": " + problem.getMessage() + ".");
-      throw failure;
+      throw fail(problem);
     }
   }
 
@@ -118,11 +118,63 @@ public final class FileLog implements Log, Closeable {
     index.trim(stream, beforeOffset);
   }
 
+  /** Its files are blanked record by record, so it needs no new ones. */
+  @Override
+  public synchronized long[] beginNewFiles() {
+    return IntStream.range(0, Streams.COUNT)
+        .mapToLong(stream -> stream == Streams.CODE ? 0 : index.end(stream))
+        .toArray();
+  }
+
+  /** Code is never trimmed, so a segment that holds some would otherwise stay for good. */
+  @Override
+  public synchronized void eraseTrimmed() {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      beginSegment(segments.lastKey() + 1);
+      deleteTrimmedSegments();
+      for (long number : List.copyOf(segments.headMap(segments.lastKey()).keySet())) {
+        blankTrimmed(number);
+      }
+    } catch (IOException problem) {
+      throw fail(problem);
+    }
+  }
+
   @Override
   public synchronized void close() throws IOException {
     for (FileChannel segment : segments.values()) {
       segment.close();
     }
+  }
+
+  /** After a failed sync nobody knows what the file holds, so nothing more may follow it. */
+  private Halt fail(IOException problem) {
+    failure = new Halt("Cannot write the log in " + folder + ": " + problem.getMessage() + ".");
+    return failure;
+  }
+
+  /** Every record keeps its place and its length. */
+  private void blankTrimmed(long number) throws IOException {
+    byte[] bytes = Files.readAllBytes(pathOf(number));
+    int end =
+        Records.scan(
+            bytes,
+            body -> {
+              int start = body.position();
+              int length = body.remaining();
+              index.blankTrimmed(body);
+              byte[] blanked = Arrays.copyOfRange(bytes, start, start + length);
+              int position = start - Records.HEADER_BYTES;
+              Records.frame(position, blanked, length).get(bytes, position, Records.HEADER_BYTES);
+            });
+    if (end != bytes.length) {
+      throw new IOException(pathOf(number) + " is damaged");
+    }
+    DurableFiles.publish(Files.write(folder.resolve("blanked.draft"), bytes), pathOf(number));
+    segments.put(number, FileChannel.open(pathOf(number), READ, WRITE)).close();
   }
 
   private byte[] read(int stream, long offset) {

@@ -5,6 +5,7 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -61,6 +62,19 @@ final class Index {
     while (body.hasMore()) {
       int length = body.readCount();
       places.get(stream).put(ends[stream]++, new Place(segment, shift + body.skip(length), length));
+    }
+  }
+
+  /** Overwrites the trimmed entries of a record with zeros, in the reader's array. */
+  void blankTrimmed(ByteReader body) {
+    int stream = body.readBelow(BOUNDS + 1);
+    if (stream == BOUNDS) {
+      return;
+    }
+    for (long offset = body.readUnsigned(); offset < firsts[stream] && body.hasMore(); offset++) {
+      int length = body.readCount();
+      int start = body.skip(length);
+      Arrays.fill(body.array(), start, start + length, (byte) 0);
     }
   }
 

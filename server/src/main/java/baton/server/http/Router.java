@@ -76,6 +76,8 @@ final class Router {
       return call(path.get(2), path.get(3), path.get(4));
     } else if (matches(path, "v1", "admin", "deploy")) {
       return new Route(Audience.OPERATORS, AdminRoutes.MAX_JAR_BYTES, admin::deploy);
+    } else if (matches(path, "v1", "admin", "purge")) {
+      return new Route(Audience.OPERATORS, 0, admin::purge);
     } else if (matches(path, "v1", "admin", "leave")) {
       return new Route(Audience.OPERATORS, 0, admin::leave);
     } else if (matches(path, "v1", "admin", "quarantine", "*", "release")) {

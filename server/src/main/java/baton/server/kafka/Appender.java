@@ -33,11 +33,16 @@ final class Appender implements AutoCloseable {
   }
 
   long[] append(int stream, List<byte[]> records) {
+    return append(stream, records, NO_TIME);
+  }
+
+  long[] append(int stream, List<byte[]> records, long timeMillis) {
     try {
       List<Future<RecordMetadata>> sent = new ArrayList<>(records.size());
       for (byte[] record : records) {
         sent.add(
-            producer().send(new ProducerRecord<>(settings.topic(), stream, NO_TIME, null, record)));
+            producer()
+                .send(new ProducerRecord<>(settings.topic(), stream, timeMillis, null, record)));
         if (sent.getLast().isDone()) {
           sent.getLast().get(); // Sending blocks before it fails, so do not wait for each in turn.
         }

@@ -1,8 +1,9 @@
 package baton.server.kafka;
 
-import baton.engine.cluster.port.Log;
+import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.server.files.PurgeableLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,10 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** The log on Kafka. {@link Topic#prepare} must have accepted the topic. */
-public final class KafkaLog implements Log, AutoCloseable {
+public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private static final int MAX_IDLE_READERS = 4;
   private static final int TRIM_MILLIS = 2_000;
+  private static final int DELETION_MILLIS = 8_000;
 
   private final KafkaSettings settings;
   private final Pathfinder pathfinder;
@@ -100,6 +102,30 @@ public final class KafkaLog implements Log, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new LogUnavailable("Interrupted", interrupted);
     }
+  }
+
+  /**
+   * Kafka deletes only whole segments, and begins one when a record's time is {@code segment.ms}
+   * past that of the segment's first. All other records have the time zero, so only these do that.
+   */
+  @Override
+  public long[] beginNewFiles() throws InterruptedException {
+    Topic.requireShortSegmentTime(admin(), settings);
+    Thread.sleep(2 * Topic.SEGMENT_MILLIS); // The last purge may have begun the present segments.
+    long[] offsets = new long[Streams.COUNT];
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (stream != Streams.CODE) {
+        byte[] harmless = new ControlRecord.Knock().toBytes();
+        offsets[stream] = bulk.append(stream, List.of(harmless), System.currentTimeMillis())[0];
+      }
+    }
+    return offsets;
+  }
+
+  /** A broker cannot be asked, so this waits as long as Baton's own log nodes take. */
+  @Override
+  public void eraseTrimmed() throws InterruptedException {
+    Thread.sleep(DELETION_MILLIS);
   }
 
   private <T> T reading(Function<Reader, T> read) {

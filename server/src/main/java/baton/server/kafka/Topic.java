@@ -1,6 +1,7 @@
 package baton.server.kafka;
 
 import baton.engine.cluster.port.Halt;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,6 +34,10 @@ import org.slf4j.LoggerFactory;
 /** Creates the log's topic, or checks that it cannot lose an acknowledged write. */
 public final class Topic {
   private static final Logger LOG = LoggerFactory.getLogger(Topic.class);
+
+  /** Only a purge dates its records, so only a purge begins a segment by time. */
+  static final long SEGMENT_MILLIS = 1_000;
+
   private static final short REPLICAS = 3;
   private static final int RETRY_MILLIS = 100;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
@@ -71,6 +76,20 @@ public final class Topic {
     }
   }
 
+  static void requireShortSegmentTime(Admin admin, KafkaSettings settings)
+      throws InterruptedException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+    try {
+      Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+      if (Long.parseLong(valueOf(config, "segment.ms")) > SEGMENT_MILLIS) {
+        throw new Halt("A purge needs segment.ms=" + SEGMENT_MILLIS + " on " + settings + ".");
+      }
+    } catch (ExecutionException failure) {
+      throw new LogUnavailable(
+          "Cannot read the topic's settings: " + failure.getMessage(), failure);
+    }
+  }
+
   private static Halt cannotUse(KafkaSettings settings, Throwable failure) {
     Throwable cause = failure.getCause() instanceof KafkaException inner ? inner : failure;
     // Kafka quotes the parts of a JAAS setting that it cannot parse, and they may be secret.
@@ -105,6 +124,8 @@ public final class Topic {
         settings.put("max.message.bytes", Integer.toString(4 << 20));
         settings.put("message.timestamp.before.max.ms", Long.toString(Long.MAX_VALUE));
         settings.put("segment.bytes", Integer.toString(64 << 20)); // Trimming frees whole ones.
+        settings.put("segment.ms", Long.toString(SEGMENT_MILLIS));
+        settings.put("message.timestamp.type", "CreateTime");
         settings.put("segment.index.bytes", Integer.toString(256 << 10));
         NewTopic topic = placed(name, brokers).configs(settings);
         admin.createTopics(List.of(topic)).all().get();

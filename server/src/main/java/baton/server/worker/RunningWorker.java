@@ -3,13 +3,13 @@ package baton.server.worker;
 import baton.engine.cluster.Worker;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
-import baton.engine.cluster.port.Disk;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Programs;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.wire.Frame;
+import baton.server.disk.HashDisk;
+import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.net.Identity;
@@ -27,7 +27,7 @@ public final class RunningWorker {
    *
    * @param code the compiled application, or null. Only an empty log takes it.
    */
-  public record Parts(Settings settings, byte[] code, Log log, Disk disk, MappedVisitNotes notes) {}
+  public record Parts(Settings settings, byte[] code, PurgeableLog log, HashDisk disk, MappedVisitNotes notes) {}
 
   private final Engine engine;
   private final Backend backend;
@@ -40,7 +40,7 @@ public final class RunningWorker {
     Releases releases = new Releases(parts.log(), programs);
     ProcessEffects effects = new ProcessEffects(engine, sender, releases, parts.notes());
     end = engine.end().thenRun(parts.notes()::discard);
-    Admin admin = new WorkerAdmin(engine, self, survey, effects.events(), parts.log());
+    Admin admin = new WorkerAdmin(engine, self, survey, effects.events(), parts.log(), parts.disk());
     backend = new WorkerBackend(engine, releases, admin);
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);

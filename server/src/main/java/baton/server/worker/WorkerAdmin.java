@@ -8,6 +8,8 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.archive.LogReader;
+import baton.server.disk.HashDisk;
+import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -36,9 +38,17 @@ final class WorkerAdmin implements Admin {
   private final RecentEvents events;
   private final WorkerMetrics metrics;
   private final LogReader logReader;
+  private final Purger purger;
 
-  WorkerAdmin(Engine engine, Member self, Survey survey, RecentEvents events, Log log) {
+  WorkerAdmin(
+      Engine engine,
+      Member self,
+      Survey survey,
+      RecentEvents events,
+      PurgeableLog log,
+      HashDisk disk) {
     logReader = new LogReader(log, LOG_PATIENCE);
+    purger = new Purger(engine, log, logReader, disk, self.name());
     this.engine = engine;
     this.self = self;
     this.survey = survey;
@@ -74,6 +84,11 @@ final class WorkerAdmin implements Admin {
                   member.name(), member.address(), partitions, survey.reportOf(member));
             })
         .toList();
+  }
+
+  @Override
+  public CompletableFuture<String> purge(String id, boolean includesLog) {
+    return purger.purge(id, includesLog);
   }
 
   @Override

@@ -211,6 +211,11 @@ class EchoBackend implements Backend, Admin, Program {
   }
 
   @Override
+  public CompletableFuture<String> purge(String id, boolean includesLog) {
+    return leave();
+  }
+
+  @Override
   public LogReader logReader() {
     throw new LogUnavailable("an echo has no log");
   }

@@ -67,6 +67,9 @@ public final class Archivist {
   private Snapshot baseStart;
   private Base uncountedBase;
 
+  /** A purge wants the log to keep nothing from before the snapshot of this number. */
+  private long purgeNumber;
+
   public Archivist(
       Environment environment,
       Jobs jobs,
@@ -109,9 +112,18 @@ public final class Archivist {
     }
   }
 
+  /**
+   * Writes bases at once, and gives up checkpoints, until the log needs nothing before that
+   * snapshot.
+   */
+  public void purgeBefore(long number) {
+    purgeNumber = Math.max(purgeNumber, number);
+  }
+
   /** Unless a snapshot is under way, or there is nothing new for it. */
   public void cutNow() {
-    if (draft != null || (sequencer.isAllInSnapshot() && uncountedBase == null)) {
+    boolean isForPurge = baseStart == null && latest.oldestKeptNumber() < purgeNumber;
+    if (draft != null || (sequencer.isAllInSnapshot() && uncountedBase == null && !isForPurge)) {
       return;
     }
     draft = new Draft();
@@ -212,7 +224,9 @@ public final class Archivist {
         rebased ? latest.base() : latest.spare(),
         done.bytes + latest.bytesSinceBase() - (rebased ? baseStart.bytesSinceBase() : 0),
         done.storedKinds,
-        Checkpoint.after(latest, environment.effects.wallMillis(), keepMillis()));
+        Checkpoint.after(latest, environment.effects.wallMillis(), keepMillis()).stream()
+            .filter(kept -> kept.number() >= purgeNumber)
+            .toList());
   }
 
   private void counted(Snapshot next) {
@@ -230,9 +244,11 @@ public final class Archivist {
     environment.count("snapshot_millis", environment.realMillis() - lastCutMillis);
     channel.send(Tree.LEADER, new Counted(next));
     sequencer.snapshotted(next.position());
-    if (baseStart == null
-        && next.bytesSinceBase()
-            >= Math.max(environment.settings.minBytesBetweenBases, 2 * next.base().bytes())) {
+    boolean isDue =
+        next.bytesSinceBase()
+            >= Math.max(environment.settings.minBytesBetweenBases, 2 * next.base().bytes());
+    boolean isForPurge = next.number() >= purgeNumber && next.spare().number() < purgeNumber;
+    if (baseStart == null && (isDue || isForPurge)) {
       baseStart = next;
       channel.send(Tree.LEADER, new WriteBase(next.number()));
     }

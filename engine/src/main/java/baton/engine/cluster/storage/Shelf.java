@@ -113,6 +113,13 @@ public final class Shelf {
     return stamps == null ? -1 : Math.min(stamps.lowestOf(partitions), target.number());
   }
 
+  public boolean hasNothingBefore(long number) {
+    return stamps != null
+        && !isStamping
+        && target.number() >= number
+        && stamps.between(1, number).isEmpty();
+  }
+
   /** Call it with a generation's first snapshot, which no disk can have got beyond. */
   public void checkNotBeyond(Snapshot latest) {
     if (stamps.highest() > latest.number()) {

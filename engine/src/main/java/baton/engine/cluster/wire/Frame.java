@@ -67,6 +67,9 @@ public sealed interface Frame {
 
   record Leave(long generation, int from) implements Inner {}
 
+  /** Asks the leader to make all that the log holds from before that snapshot needless. */
+  record Purge(long generation, long snapshotNumber) implements Inner {}
+
   record Deploy(long generation, Receipt replaced, Code code) implements Inner {}
 
   /** The generation has drained, and the plan's first member should start the next. */

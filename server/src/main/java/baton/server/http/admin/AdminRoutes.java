@@ -127,6 +127,19 @@ public final class AdminRoutes {
                       case NOT_QUARANTINED -> "Request " + requestId + " is not in quarantine.";
                       case IN_DOUBT -> throw IN_DOUBT;
                     }));
+}
+
+  public void purge(Exchange exchange) {
+    Query query = new Query(exchange.head.uri(), "id", "only");
+    String id =
+        query
+            .text("id")
+            .orElseThrow(
+                () -> Refusal.malformed("a purge needs an id, so that it can be asked for again"));
+    if (!query.text("only").orElse("store").equals("store")) {
+      throw Refusal.malformed("a purge takes only=store, or no only");
+    }
+    await(exchange, backend.admin().purge(id, query.text("only").isEmpty()));
   }
 
   public Response openApi() {

@@ -40,6 +40,12 @@ public interface Admin {
   /** Hands this worker's partitions to the others, after which its process ends. */
   CompletableFuture<String> leave();
 
+  /**
+   * Removes old copies from this worker's files, after those in the log if that is asked. A second
+   * call with the same ID joins the first.
+   */
+  CompletableFuture<String> purge(String id, boolean includesLog);
+
   /** For the feed and for lists. Its methods block, so they need threads of their own. */
   LogReader logReader();
 }

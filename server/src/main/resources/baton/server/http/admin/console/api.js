@@ -9,10 +9,14 @@ export function keepToken(token) {
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 
 /** The status and the parsed body. Status 0 means that the worker did not answer. */
-export async function get(...segments) {
+export const get = (...segments) => getWith({}, ...segments);
+
+/** Like get, with the parameters of a query. */
+export async function getWith(parameters, ...segments) {
   const headers = hasToken() ? {Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`} : {};
   try {
-    const path = '/' + segments.map(encodeURIComponent).join('/');
+    const query = new URLSearchParams(parameters).toString();
+    const path = '/' + segments.map(encodeURIComponent).join('/') + (query && `?${query}`);
     const response = await fetch(path, {headers, signal: AbortSignal.timeout(10_000)});
     const text = await response.text();
     return {status: response.status, body: JSON.parse(text), text};

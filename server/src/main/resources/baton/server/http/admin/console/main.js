@@ -3,6 +3,7 @@
 import {get, hasToken, keepToken} from './api.js';
 import {showCluster} from './cluster.js';
 import {byId} from './dom.js';
+import {showListableClasses} from './keys.js';
 import {showEntityClasses} from './lookups.js';
 import {showWorkflows} from './steps.js';
 import {showTraffic} from './traffic.js';
@@ -39,6 +40,7 @@ async function showApplication(codeHash) {
     shownCode = codeHash;
     showWorkflows(body);
     showEntityClasses(body.entityClasses);
+    showListableClasses(body.entityClasses);
   }
 }
 

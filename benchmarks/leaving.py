@@ -1,0 +1,295 @@
+#!/usr/bin/env python3
+"""Checks the ways in which data leaves Baton, on real processes on this host.
+
+  benchmarks/leaving.py sql      an export and then the feed, across a failover, give the audit's totals in PostgreSQL
+  benchmarks/leaving.py waits    p99 with and without a backup running
+  benchmarks/leaving.py restore  a restore onto other ports, to before a bad deploy, gives the serial run's state
+  benchmarks/leaving.py erase    after `baton purge`, no node's files hold an erased person's email
+
+`sql` needs psql, and a database in PGHOST, PGPORT and so on. It replaces the schema `baton` there.
+"""
+import argparse, concurrent.futures, contextlib, json, os, pathlib, shutil, statistics, subprocess, sys, tempfile
+import threading, time, urllib.error, urllib.request, uuid
+
+HOME = pathlib.Path(__file__).resolve().parent.parent
+BATON = str(HOME / 'bin/baton')
+KESTREL = HOME / 'examples/kestrel/src/main/java'
+
+
+def baton(*arguments):
+    return subprocess.run([BATON, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def spawn(*arguments, **options):
+    return subprocess.Popen([BATON, *map(str, arguments)], text=True, **options)
+
+
+class Cluster(contextlib.AbstractContextManager):
+    def __init__(self, name, port, app=KESTREL, settings=()):
+        self.folder, self.port, self.app = scratch / name, port, app
+        self.settings = [f'--set={each}' for each in settings]
+        self.log = ','.join(f'127.0.0.1:{port + 990 + 3 * node}' for node in range(3))
+
+    def up(self, *more):
+        baton('cluster', 'up', self.app, '--dir', self.folder, '--port', self.port, '--workers', flags.workers,
+              '--worker-memory', 1500, '--timeout', 180, *more, '--', *self.settings)
+
+    def __exit__(self, *_):
+        if self.folder.exists():
+            baton('cluster', 'down', '--dir', self.folder)
+
+    def call(self, request):
+        """Returns a line of a history, as `baton faults check` reads them."""
+        entry = {'id': request['id'], 'class': request['type'], 'method': request['method'], 'args': json.loads(request['args'])}
+        if request.get('key') is not None:
+            entry['key'] = request['key']
+        sent = time.monotonic_ns()
+        while True:
+            with contextlib.suppress(urllib.error.URLError):
+                with urllib.request.urlopen(f'http://127.0.0.1:{self.port}/v1/batch', json.dumps([entry]).encode()) as response:
+                    reply = json.load(response)[0]
+                if reply['status'] != 'retry':
+                    return {'request': request, 'sentNanos': sent, 'answeredNanos': time.monotonic_ns(), 'reply': reply}
+            time.sleep(0.2)
+
+    def bench(self, runs, *more):
+        return spawn('bench', '--running', self.folder, '--scale', flags.scale, '--warmup', 20, '--seconds', flags.seconds,
+                     '--rate', ','.join([str(flags.rate)] * runs), '--out', scratch / 'bench', *more, stdout=subprocess.PIPE)
+
+
+def request(type, method, *arguments, key=None, id=None):
+    return {'id': id or str(uuid.uuid4()), 'type': type, 'key': key, 'method': method, 'args': json.dumps(arguments), 'hot': False}
+
+
+def finish(bench):
+    for line in bench.stdout:
+        print(line, end='', flush=True)
+    if bench.wait():
+        sys.exit('The benchmark failed.')
+    return json.loads((scratch / 'bench/result.json').read_text())
+
+
+def await_line(bench, text):
+    for line in bench.stdout:
+        print(line, end='', flush=True)
+        if text in line:
+            return
+    sys.exit('The benchmark ended early.')
+
+
+# No JSON line holds either control character, so COPY takes each line whole.
+COPY = r"COPY incoming FROM STDIN (FORMAT csv, QUOTE e'\x01', DELIMITER e'\x02');" + '\n'
+SCHEMA = '''
+DROP SCHEMA IF EXISTS baton CASCADE; CREATE SCHEMA baton;
+CREATE TABLE baton.entities (name text PRIMARY KEY, fields jsonb NOT NULL);
+CREATE TABLE baton.mark AS SELECT -1::bigint AS through;
+CREATE TEMPORARY TABLE incoming (line jsonb) ON COMMIT DELETE ROWS;
+'''
+APPLY = '''\\.
+DELETE FROM baton.entities WHERE name IN (SELECT line->>'entity' FROM incoming WHERE line->'fields' = 'null');
+INSERT INTO baton.entities SELECT line->>'entity', line->'fields' FROM incoming WHERE line->'fields' <> 'null'
+  ON CONFLICT (name) DO UPDATE SET fields = excluded.fields;
+UPDATE baton.mark SET through = {};
+COMMIT;
+BEGIN;
+''' + COPY
+TOTALS = {
+    'orders': "SELECT count(*) FROM baton.entities WHERE name LIKE 'Order/%'",
+    'seats held': """SELECT count(*) FROM baton.entities, jsonb_array_elements(fields->'holders') holder
+                     WHERE name LIKE 'Section/%' AND holder <> 'null'""",
+    "cents in promoters' wallets": "SELECT sum((fields->>'cents')::bigint) FROM baton.entities WHERE name LIKE 'Wallet/%.promoter'",
+    "cents out of buyers' wallets": """SELECT sum((hold->>'cents')::bigint) FROM baton.entities, jsonb_array_elements(fields->'holds') hold
+                     WHERE name LIKE 'Order/%' AND fields->'cancelled' = 'false'""",
+}
+
+
+def load_and_follow(export, mark, feed):
+    """Each mark commits with its changes, so the tables always hold the state at some position."""
+    with subprocess.Popen(['psql', '-qX', '-v', 'ON_ERROR_STOP=1'], stdin=subprocess.PIPE, text=True) as psql:
+        psql.stdin.write(SCHEMA + 'BEGIN;\n' + COPY)
+        for file in export.glob('*.jsonl'):
+            psql.stdin.writelines(file.open())
+        psql.stdin.write(APPLY.format(mark))
+        for line in feed.stdout:
+            if line.startswith('{"kind":"mark"'):
+                psql.stdin.write(APPLY.format(json.loads(line)['through']))
+                psql.stdin.flush()
+            else:
+                psql.stdin.write(line)
+
+
+def query(sql):
+    return int(subprocess.check_output(['psql', '-qXAtc', sql], text=True))
+
+
+def sql():
+    with Cluster('cluster', flags.port, settings=['keepFeedSeconds=600']) as cluster:
+        cluster.up()
+        bench = cluster.bench(2, '--fault', f'kill:leader@{flags.seconds // 2}')
+        await_line(bench, 'Warming up')
+        began = time.monotonic()
+        mark = baton('export', '--log', cluster.log, '-o', scratch / 'export')
+        print(f'Exported at mark {mark} in {time.monotonic() - began:.1f} s.')
+        feed = spawn('feed', '--dir', cluster.folder, '--after', mark, '--only', 'change', stdout=subprocess.PIPE)
+        follower = threading.Thread(target=load_and_follow, args=(scratch / 'export', mark, feed))
+        follower.start()
+        try:
+            result = finish(bench)
+            if 1000 * (time.time() - time.monotonic() + began) > result['runs'][-1]['startEpochMillis']:
+                sys.exit('The export began too late for the feed to cross a failover.')
+            last = cluster.call(request('Audit', 'balances', []))['reply']['position']
+            while follower.is_alive() and query('SELECT through FROM baton.mark') < last:
+                time.sleep(0.5)
+        finally:
+            feed.terminate()
+            follower.join()
+        totals = {name: (result['books'][name]['found'], query(text)) for name, text in TOTALS.items()}
+        for name, (audited, summed) in totals.items():
+            print(f'{name:30} audit {audited:>16,}   SQL {summed:>16,}')
+        return all(audited == summed for audited, summed in totals.values())
+
+
+def waits():
+    """Takes whole backups back to back through every second run, so that drift hits both kinds alike."""
+    with Cluster('cluster', flags.port, settings=['keepFeedSeconds=600']) as cluster:
+        cluster.up()
+        bench = cluster.bench(6)
+        spans, wanted, over = [], threading.Event(), threading.Event()
+
+        def back_up():
+            while wanted.wait() and not over.is_set():
+                began = time.time()
+                baton('backup', '--log', cluster.log, '-o', scratch / 'backup')
+                spans.append((began, time.time()))
+                shutil.rmtree(scratch / 'backup')
+
+        backups = threading.Thread(target=back_up)
+        backups.start()
+        for line in bench.stdout:
+            print(line, end='', flush=True)
+            if line.startswith(f'{flags.seconds:4d} s'):
+                wanted.clear() if wanted.is_set() else wanted.set()
+        over.set()
+        wanted.set()
+        backups.join()
+        for run in finish(bench)['runs']:
+            start = run['startEpochMillis'] / 1000
+            overlap = sum(max(0, min(end, start + flags.seconds) - max(begin, start)) for begin, end in spans)
+            print(f"backing up for {overlap / flags.seconds:4.0%} of the run: p99 {run['summary']['all']['p99Millis']:7.1f} ms")
+        print(f'{len(spans)} backups, the median in {statistics.median(end - begin for begin, end in spans):.1f} s.')
+        return True
+
+
+def restore():
+    history, backup, bad = scratch / 'history.ndjson', scratch / 'backup', scratch / 'bad'
+    wallet = shutil.copytree(KESTREL, bad) / 'kestrel/Wallet.java'
+    wallet.write_text(wallet.read_text().replace('cents += amount;', 'cents += 2 * amount;'))
+    settings = ['keepFeedSeconds=600', 'minBytesBetweenBases=4000000']
+    with Cluster('first', flags.port, settings=settings) as cluster:
+        cluster.up()
+        load = spawn('faults', 'run', '--running', cluster.folder, '--faults', 'none', '--record-only', '--history', history,
+                     '--profile', 'checkout', '--scale', 0.001, '--rate', 3000, '--count', 120_000, stdout=subprocess.PIPE)
+        await_line(load, 'Sending: load')
+        time.sleep(5)
+        print('The first backup reaches', baton('backup', '--log', cluster.log, '-o', backup))
+        print(baton('deploy', bad, '--dir', cluster.folder))
+        await_line(load, 'Recorded')
+        second = subprocess.run([BATON, 'backup', '--log', cluster.log, '-o', backup], check=True, capture_output=True, text=True)
+        print(second.stderr + 'The second backup reaches', second.stdout.strip())
+    deploy = int(second.stderr.split('deploy after position ')[1].split('.')[0])
+    seen = list({line['request']['id']: line for line in map(json.loads, reversed(history.read_text().splitlines()))}.values())
+    audits = [line['request'] for line in seen if line['request']['type'] == 'Audit']
+    sales = sorted((line for line in seen if line['request']['type'] == 'Checkout'), key=lambda line: line['reply']['position'])
+    # The second position is between two sales of one batch, which share their time.
+    early = [line['reply'] for line in sales if line['reply']['position'] <= deploy]
+    middle = next(one['position'] for one, next_one in reversed(list(zip(early, early[1:]))[:-100]) if one['time'] == next_one['time'])
+    for number, position in enumerate([deploy, middle]):
+        shift = 100 * (number + 1)
+        with Cluster(f'log-{number}', flags.port - shift) as log, Cluster(f'restored-{number}', flags.port + shift) as cluster:
+            log.up('--log-only')
+            began = time.monotonic()
+            baton('restore', backup, '--log', log.log, '--to-position', position)
+            cluster.up('--log', log.log)
+            print(f'Restored to {position}, and serving, in {time.monotonic() - began:.1f} s.')
+            kept = [line for line in seen if line['reply']['position'] <= position]
+            lost = [line['request'] for line in sales if line['reply']['position'] > position]
+            # The audits read every wallet, seat and order. Lost sales run again, under the old code.
+            with concurrent.futures.ThreadPoolExecutor(64) as pool:
+                kept += pool.map(cluster.call, audits)
+                kept += pool.map(cluster.call, lost[:1000])
+            history.write_text(''.join(json.dumps(line) + '\n' for line in kept))
+            if spawn('faults', 'check', '--profile', 'checkout', '--history', history).wait():
+                return False
+    return True
+
+
+PERSON = '''
+import baton.*;
+
+public class Person extends Entity implements Deletable {
+  private final String email;
+
+  Person(String key, String email) {
+    super(key);
+    this.email = email;
+  }
+
+  @Workflow
+  public static String join(String key, String email, String padding) {
+    return new Person(key, email).email;
+  }
+
+  @Workflow
+  public void erase() {
+    delete();
+  }
+}
+'''
+
+
+def dated_id():
+    digits = f'{time.time_ns() // 1_000_000:012x}7{os.urandom(2).hex()[:3]}8{os.urandom(8).hex()[:15]}'
+    return str(uuid.UUID(digits))
+
+
+def erase():
+    (scratch / 'app').mkdir()
+    (scratch / 'app/Person.java').write_text(PERSON)
+    erased, kept = (os.urandom(12).hex() + '@example.org' for _ in range(2))
+
+    def search(text):
+        command = 'source bin/jdk.sh && "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -cp "target/lib/*" benchmarks/Search.java "$@"'
+        return subprocess.check_output(['bash', '-c', command, 'search', text, cluster.folder], cwd=HOME, text=True).split()
+
+    with Cluster('cluster', flags.port, scratch / 'app', ['keepRepliesSeconds=5', 'keepFeedSeconds=600']) as cluster:
+        cluster.up()
+        # The padding sends the batch to an input stream, where a small one stays in its manifest.
+        for key, email, padding in [('small', erased, ''), ('large', erased, 'x' * 100_000), ('kept', kept, '')]:
+            assert cluster.call(request('Person', 'join', key, email, padding, id=dated_id()))['reply']['status'] == 'committed'
+        time.sleep(2)
+        for key in 'small', 'large':
+            assert cluster.call(request('Person', 'erase', key=key, id=dated_id()))['reply']['status'] == 'committed'
+        time.sleep(6)
+        before = search(erased)
+        began = time.monotonic()
+        print(baton('purge', '--dir', cluster.folder))
+        seconds = time.monotonic() - began
+        after, others = search(erased), search(kept)
+        print(f'{len(before)} files held the email, and {len(after)} after a purge of {seconds:.0f} s. {len(others)} hold that of someone else.')
+        print(*after, sep='\n')
+        return before and others and not after
+
+
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument('check', choices=['sql', 'waits', 'restore', 'erase'])
+parser.add_argument('--port', type=int, default=9000, help='uses a thousand ports from here on')
+parser.add_argument('--workers', type=int, default=3)
+parser.add_argument('--rate', type=int, default=5000)
+parser.add_argument('--seconds', type=int, default=20)
+parser.add_argument('--scale', type=float, default=0.005)
+flags = parser.parse_args()
+scratch = pathlib.Path(tempfile.mkdtemp(prefix='baton-leaving-'))
+if not globals()[flags.check]():
+    sys.exit(f'FAILED. See {scratch}.')
+shutil.rmtree(scratch)
+print('Done.' if flags.check == 'waits' else 'PASSED')

@@ -1,0 +1,56 @@
+package baton.cli.remote;
+
+import baton.cli.Mistake;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code baton purge}. */
+@Command(
+    name = "purge",
+    description =
+        "Removes deleted entities, old values and expired replies from the files of the log and of every worker. The feed then begins anew.")
+public final class PurgeCommand implements Callable<Integer> {
+  private static final Duration USUAL_TIMEOUT = Duration.ofHours(12);
+
+  @Mixin Destination destination = new Destination();
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    AdminClient all = new AdminClient(destination);
+    String path = "/v1/admin/purge?id=" + UUID.randomUUID();
+    Set<String> purged = new HashSet<>();
+    Set<String> missed = new TreeSet<>();
+    // One at a time, so that only one worker's disk is busy.
+    for (URI url : new LinkedHashSet<>(all.workers())) {
+      AdminClient worker = all.at(url, destination.timeout(USUAL_TIMEOUT));
+      spec.commandLine()
+          .getOut()
+          .println(worker.change(purged.isEmpty() ? path : path + "&only=store", new byte[0]));
+      JsonNode status = new ObjectMapper().readTree(worker.get("/v1/admin/status"));
+      purged.add(status.path("name").asText());
+      status.path("members").forEach(member -> missed.add(member.path("name").asText()));
+    }
+    missed.removeAll(purged);
+    if (!missed.isEmpty()) {
+      throw new Mistake(
+          "Old copies may remain on "
+              + String.join(", ", missed)
+              + "; give every worker in --url.");
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,18 @@
+package baton.server.files;
+
+import baton.engine.cluster.port.Log;
+
+/**
+ * A log whose trimmed records can be made to leave its files, which trimming alone does not
+ * promise.
+ */
+public interface PurgeableLog extends Log {
+  /**
+   * Keeps later records out of the files that hold those so far. Returns an offset for each stream,
+   * which a trim must reach to free those files.
+   */
+  long[] beginNewFiles() throws InterruptedException;
+
+  /** Returns once no file holds a record that was trimmed that far. */
+  void eraseTrimmed() throws InterruptedException;
+}
