@@ -203,7 +203,8 @@ def restore():
     # The second position is between two sales of one batch, which share their time.
     early = [line['reply'] for line in sales if line['reply']['position'] <= deploy]
     middle = next(one['position'] for one, next_one in reversed(list(zip(early, early[1:]))[:-100]) if one['time'] == next_one['time'])
-    for number, position in enumerate([deploy, middle]):
+    # The third is after the deploy, to show that the check can fail.
+    for number, position in enumerate([deploy, middle, deploy + 1000]):
         shift = 100 * (number + 1)
         with Cluster(f'log-{number}', flags.port - shift) as log, Cluster(f'restored-{number}', flags.port + shift) as cluster:
             log.up('--log-only')
@@ -218,7 +219,7 @@ def restore():
                 kept += pool.map(cluster.call, audits)
                 kept += pool.map(cluster.call, lost[:1000])
             history.write_text(''.join(json.dumps(line) + '\n' for line in kept))
-            if spawn('faults', 'check', '--profile', 'checkout', '--history', history).wait():
+            if (spawn('faults', 'check', '--profile', 'checkout', '--history', history).wait() == 0) != (position <= deploy):
                 return False
     return True
 

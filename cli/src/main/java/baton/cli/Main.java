@@ -14,15 +14,17 @@ import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
 import baton.cli.remote.ListCommand;
-import baton.cli.remote.QuarantineCommand;
 import baton.cli.remote.PurgeCommand;
+import baton.cli.remote.QuarantineCommand;
 import baton.cli.worker.DevCommand;
 import baton.cli.worker.WorkerCommand;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.port.Halt;
 import baton.server.net.Address;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -83,7 +85,9 @@ public final class Main {
     // Applications may format with the default locale and zone, so every worker has the same ones.
     Locale.setDefault(Locale.US);
     TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
-    System.exit(commandLine().execute(arguments));
+    // Programs read the JSON that commands print, and a shell with no locale would give them ASCII.
+    PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    System.exit(commandLine().setOut(out).execute(arguments));
   }
 
   /** The whole command, for tests that capture its output. */

@@ -84,6 +84,32 @@ class FeedAndBackupTest {
       }
       """;
 
+  private static final String HOLD =
+      """
+      import baton.*;
+
+      public class Hold extends Entity implements Timed, Deletable {
+        Hold(String key, long millis) {
+          super(key);
+          wakeAt(Request.time().plusMillis(millis));
+        }
+
+        @Workflow
+        public static void open(String key, long millis) {
+          new Hold(key, millis);
+        }
+
+        @Workflow
+        public void hurry() {
+          wakeAt(Request.time());
+        }
+
+        public void wake() {
+          delete();
+        }
+      }
+      """;
+
   private record Add(String key, int from, int count, JsonNode reply) {
     long position() {
       return reply.path("position").asLong();
@@ -147,6 +173,7 @@ class FeedAndBackupTest {
     assertThat(get("/v1/admin/feed?after=" + (lastPosition() + 1_000)).statusCode()).isEqualTo(409);
     assertThat(get("/v1/admin/feed?shard=3/3").statusCode()).isEqualTo(400);
 
+    showsAWakeAndTheDeletionThatItMakes(data);
     readsNothingAndHoldsNobodyUp();
   }
 
@@ -244,6 +271,36 @@ class FeedAndBackupTest {
     Map<String, List<Integer>> state = new HashMap<>();
     apply(Files.readString(export.resolve("Tally.jsonl")), state);
     return state;
+  }
+
+  private void showsAWakeAndTheDeletionThatItMakes(Path data) throws Exception {
+    for (String key : List.of("gone", "kept")) {
+      call(
+          List.of(
+              Map.of(
+                  "id", key, "class", "Hold", "method", "open", "args", List.of(key, 3_600_000))));
+    }
+    assertThat(run("list", "Hold", "--url", url).lines()).containsExactlyInAnyOrder("gone", "kept");
+    long hurried =
+        call(List.of(
+                Map.of(
+                    "id", "hurry", "class", "Hold", "key", "gone", "method", "hurry", "args",
+                    List.of())))
+            .at("/0/position")
+            .asLong();
+    Patience.until(() -> run("list", "Hold", "--url", url).equals("kept\n"));
+
+    Path export = folder.resolve("holds");
+    String mark = run("export", "--log", data, "-o", export).strip();
+    assertThat(Files.readAllLines(export.resolve("Hold.jsonl")))
+        .singleElement()
+        .asString()
+        .contains("Hold/kept", "$wakeAt");
+    String lines = feed("--after", hurried, "--until", mark, "--only", "wake,change");
+    assertThat(lines)
+        .containsPattern(
+            "\"wake\",\"entity\":\"Hold/gone\",\"id\":\"§(\\d+)\",\"status\":\"committed\",\"position\":\\1,")
+        .contains("{\"kind\":\"change\",\"entity\":\"Hold/gone\",\"fields\":null}");
   }
 
   private void readsNothingAndHoldsNobodyUp() throws Exception {
@@ -426,6 +483,7 @@ class FeedAndBackupTest {
   private Path writeSource(String version) throws IOException {
     Path application = Files.createDirectories(folder.resolve("app"));
     Files.writeString(application.resolve("Tally.java"), SOURCE.replace("VERSION", version));
+    Files.writeString(application.resolve("Hold.java"), HOLD);
     return application;
   }
 

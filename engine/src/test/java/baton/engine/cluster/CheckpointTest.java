@@ -28,6 +28,7 @@ class CheckpointTest {
   private static Snapshot next(Snapshot last, List<Checkpoint> checkpoints) {
     return new Snapshot(
         1,
+        1,
         last.number() + 1,
         0,
         0,

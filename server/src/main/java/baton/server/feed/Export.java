@@ -66,7 +66,8 @@ public final class Export {
         index -> {
           for (Part part : index.parts()) {
             List<Change> changes = snapshots.changes(index, part);
-            changes.removeIf(Change::isRequest);
+            changes.removeIf(
+                change -> change.isRequest() || StateKey.decode(change.key()).isIndex());
             store.write(changes);
           }
         });

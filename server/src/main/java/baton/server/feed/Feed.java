@@ -1,6 +1,5 @@
 package baton.server.feed;
 
-import baton.engine.batch.Reply;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.storage.Index;
 import baton.engine.cluster.storage.Part;
@@ -12,6 +11,7 @@ import baton.server.archive.Head;
 import baton.server.archive.LogReader;
 import baton.server.archive.Snapshots;
 import baton.server.archive.Trimmed;
+import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import java.io.IOException;
 import java.util.BitSet;
@@ -144,11 +144,19 @@ public final class Feed {
       if (name.isEntity() && kinds.contains(Kind.CHANGE)) {
         lines.change(name, change.value(), out);
       }
-    } else if (kinds.contains(Kind.REPLY)) {
-      Reply reply = RequestRecord.decode(change.value()).reply();
-      if (reply.position() > after) {
-        lines.reply(name.key(), reply, out);
-      }
+      return;
+    }
+    RequestRecord record = RequestRecord.decode(change.value());
+    InternalCall call =
+        record.internalCall() == null ? null : InternalCall.decode(record.internalCall());
+    Kind kind =
+        call == null ? Kind.REPLY : call instanceof InternalCall.Wake ? Kind.WAKE : Kind.ANSWER;
+    if (!kinds.contains(kind) || record.reply().position() <= after) {
+      return;
+    } else if (call == null) {
+      Lines.reply(name.key(), record.reply(), out);
+    } else {
+      Lines.wakeOrAnswer(call, record.reply(), out);
     }
   }
 

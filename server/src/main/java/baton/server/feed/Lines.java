@@ -4,6 +4,7 @@ import baton.engine.batch.Reply;
 import baton.engine.state.StateKey;
 import baton.steps.EntityType;
 import baton.steps.Program;
+import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -23,9 +24,26 @@ final class Lines {
     out.ascii("{\"kind\":\"mark\",\"through\":").number(through).ascii("}\n");
   }
 
-  void reply(String id, Reply reply, JsonWriter out) {
+  static void reply(String id, Reply reply, JsonWriter out) {
+    endWithReply(id, reply, out.ascii("{\"kind\":\"reply\""));
+  }
+
+  /** Its ID is the one that the application saw. */
+  static void wakeOrAnswer(InternalCall call, Reply reply, JsonWriter out) {
+    out.ascii("{\"kind\":").string(call instanceof InternalCall.Wake ? "wake" : "answer");
+    out.ascii(",\"entity\":").string(call.entity());
+    if (call instanceof InternalCall.Answer answer) {
+      // A receiver may have indented it. Within a string, JSON has no bare line break.
+      String json = answer.json().replace('\n', ' ').replace('\r', ' ');
+      out.ascii(",\"effect\":").string(answer.effectId());
+      out.ascii(",\"answer\":").raw(json.getBytes(StandardCharsets.UTF_8));
+    }
+    endWithReply("§" + reply.position(), reply, out);
+  }
+
+  private static void endWithReply(String id, Reply reply, JsonWriter out) {
     boolean isCommitted = reply.status() == Reply.Status.COMMITTED;
-    out.ascii("{\"kind\":\"reply\",\"id\":").string(id);
+    out.ascii(",\"id\":").string(id);
     out.ascii(isCommitted ? ",\"status\":\"committed\"" : ",\"status\":\"aborted\"");
     out.ascii(",\"position\":").number(reply.position());
     out.ascii(",\"time\":").number(reply.timeMillis());

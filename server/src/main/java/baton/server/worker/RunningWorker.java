@@ -27,7 +27,8 @@ public final class RunningWorker {
    *
    * @param code the compiled application, or null. Only an empty log takes it.
    */
-  public record Parts(Settings settings, byte[] code, PurgeableLog log, HashDisk disk, MappedVisitNotes notes) {}
+  public record Parts(
+      Settings settings, byte[] code, PurgeableLog log, HashDisk disk, MappedVisitNotes notes) {}
 
   private final Engine engine;
   private final Backend backend;
@@ -40,7 +41,8 @@ public final class RunningWorker {
     Releases releases = new Releases(parts.log(), programs);
     ProcessEffects effects = new ProcessEffects(engine, sender, releases, parts.notes());
     end = engine.end().thenRun(parts.notes()::discard);
-    Admin admin = new WorkerAdmin(engine, self, survey, effects.events(), parts.log(), parts.disk());
+    Admin admin =
+        new WorkerAdmin(engine, self, survey, effects.events(), parts.log(), parts.disk());
     backend = new WorkerBackend(engine, releases, admin);
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);

@@ -4,7 +4,6 @@ import baton.engine.cluster.Status;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Crash;
-import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.archive.LogReader;

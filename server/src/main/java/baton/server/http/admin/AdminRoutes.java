@@ -127,7 +127,7 @@ public final class AdminRoutes {
                       case NOT_QUARANTINED -> "Request " + requestId + " is not in quarantine.";
                       case IN_DOUBT -> throw IN_DOUBT;
                     }));
-}
+  }
 
   public void purge(Exchange exchange) {
     Query query = new Query(exchange.head.uri(), "id", "only");
