@@ -24,6 +24,8 @@ class FaultCampaignTest {
       pieces_capped queues_filled
       processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop
       quarantined quarantined_calls_refused released
+      crashes_met_by_struck_for_miss crashes_met_by_kept_copies_revoked crashes_met_by_rehearsals
+      crashes_met_by_overdue_requests crashes_met_by_duplicates_of_deferred_ids
       struck_for_miss struck_as_duplicate struck_as_blocked rehearsals overdue_requests kept_copies_revoked
       """;
 
@@ -52,7 +54,16 @@ class FaultCampaignTest {
             "wakes_committed",
             "wakes_failed",
             "wakes_not_due",
+            "quarantines_with_internal_calls",
             "answers_committed",
             "effects_failed");
+  }
+
+  @Test
+  void racesForKeysHoldThemToo() {
+    Findings<String> report = new FaultCampaign().withRaces().run(Seeds.first(100));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals()).containsKey("crashes_met_by_rehearsals");
   }
 }

@@ -27,6 +27,12 @@ import java.util.function.Predicate;
  * One seed's requests: an on-sale or a tangle of conflicts, with marks of the release among them.
  */
 final class CompiledWorkload implements Workload {
+  enum Traffic {
+    USUAL,
+    PENDING,
+    RACES
+  }
+
   private static final String MARK_KEYS = "ab";
 
   private final boolean isAuction;
@@ -34,15 +40,22 @@ final class CompiledWorkload implements Workload {
   private final List<Request> requests = new ArrayList<>();
   private final List<Submission.Call> calls;
 
-  CompiledWorkload(long seed, boolean isAuction) {
-    this.isAuction = isAuction;
+  CompiledWorkload(long seed, Traffic traffic) {
+    isAuction = traffic == Traffic.PENDING;
     SplittableRandom random = new SplittableRandom(~seed);
     boolean isOnSale = random.nextBoolean();
-    releases = isAuction ? Releases.AUCTION : isOnSale ? Releases.TICKETS : Releases.TANGLE;
+    releases =
+        switch (traffic) {
+          case USUAL -> isOnSale ? Releases.TICKETS : Releases.TANGLE;
+          case PENDING -> Releases.AUCTION;
+          case RACES -> Releases.RACES;
+        };
     Scenario scenario =
-        isAuction
-            ? Scenarios.auction(random)
-            : isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
+        switch (traffic) {
+          case USUAL -> isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
+          case PENDING -> Scenarios.auction(random);
+          case RACES -> Scenarios.races(random);
+        };
     for (Request request : scenario.requests()) {
       requests.add(request);
       if (random.nextInt(6) == 0) {

@@ -1,5 +1,6 @@
 package baton.conformance.faults;
 
+import baton.conformance.faults.CompiledWorkload.Traffic;
 import baton.conformance.seeds.Findings;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.FaultSimulation;
@@ -30,6 +31,16 @@ public final class FaultCampaign implements Callable<Integer> {
       description = "Runs an application with timers, effects and deletions.")
   private boolean pending;
 
+  @Option(
+      names = "--races",
+      description = "Sends requests that race for keys which no guess can find.")
+  private boolean races;
+
+  public FaultCampaign withRaces() {
+    races = true;
+    return this;
+  }
+
   public FaultCampaign withPending() {
     pending = true;
     return this;
@@ -37,9 +48,10 @@ public final class FaultCampaign implements Callable<Integer> {
 
   public Findings<String> run(Seeds chosen) {
     Consumer<String> tracer = trace ? System.out::println : null;
+    Traffic traffic = pending ? Traffic.PENDING : races ? Traffic.RACES : Traffic.USUAL;
     return chosen.run(
         seed ->
-            new FaultSimulation(seed, new CompiledWorkload(seed, pending), workerCount, tracer)
+            new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer)
                 .run());
   }
 
@@ -47,7 +59,9 @@ public final class FaultCampaign implements Callable<Integer> {
   public Integer call() {
     return run(seeds)
         .print(
-            "bin/baton simulate faults" + (pending ? " --pending" : "") + " --trace --seed",
+            "bin/baton simulate faults"
+                + (pending ? " --pending" : races ? " --races" : "")
+                + " --trace --seed",
             seeds + ", no violation and no hang");
   }
 }

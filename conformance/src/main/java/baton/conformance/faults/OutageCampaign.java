@@ -47,7 +47,10 @@ public final class OutageCampaign implements Callable<Integer> {
               seed -> {
                 costs.add(
                     new OutageSimulation(
-                            seed, new CompiledWorkload(seed, false), workerCount, tracer)
+                            seed,
+                            new CompiledWorkload(seed, CompiledWorkload.Traffic.USUAL),
+                            workerCount,
+                            tracer)
                         .run(outage));
                 return Map.of();
               });

@@ -21,6 +21,8 @@ final class Releases {
 
   static final List<BothForms> AUCTION = of(List.of(Resources.text("schedule/Auction.java")));
 
+  static final List<BothForms> RACES = of(List.of(Resources.text("schedule/Races.java")));
+
   private Releases() {}
 
   private static List<BothForms> of(List<String> sources) {

@@ -42,6 +42,11 @@ public final class Scenarios {
     static final BothForms FORMS = BothForms.resource("schedule/Auction.java");
   }
 
+  /** Loaded when first needed. */
+  private static final class Races {
+    static final BothForms FORMS = BothForms.resource("schedule/Races.java");
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -194,6 +199,27 @@ public final class Scenarios {
           });
     }
     return numbered("market", Markets.FORMS, calls);
+  }
+
+  /**
+   * Each seed has only some kinds of request, so that a kind is not always drowned by the others.
+   */
+  public static Scenario races(SplittableRandom random) {
+    int keys = 2 << random.nextInt(6);
+    int counters = 1 + random.nextInt(5);
+    List<String> all =
+        List.of(
+            "claim", "next", "probe", "stamp", "draw", "undone", "survey", "sorted", "share",
+            "link", "grind", "widen");
+    List<String> kinds =
+        random.ints(1 + random.nextInt(6), 0, all.size()).mapToObj(all::get).toList();
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, counters).forEach(n -> calls.add(Call.of("Races", "open", n)));
+    for (int left = 20 + random.nextInt(130); left > 0; left--) {
+      String kind = kinds.get(random.nextInt(kinds.size()));
+      calls.add(Call.of("Races", kind, random.nextInt(counters), random.nextInt(keys), keys));
+    }
+    return numbered("races " + kinds, Races.FORMS, calls);
   }
 
   private static Call walk(SplittableRandom random, int from, int knots) {

@@ -2,7 +2,6 @@ package baton.conformance.schedule;
 
 import baton.conformance.seeds.Findings;
 import baton.conformance.seeds.Seeds;
-import baton.engine.schedule.metrics.Counter;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -27,33 +26,49 @@ public final class ScheduleCampaign implements Callable<Integer> {
       description = "Run an application with timers, effects and deletions.")
   private boolean hasPending;
 
+  @Option(
+      names = "--races",
+      description =
+          "Run requests that race for keys which no guess can find, with crashes within batches.")
+  private boolean hasRaces;
+
   @Option(names = "--trace", description = "Print every step of every worker. Use it with --seed.")
   private boolean isTracing;
 
   /** The trace may be null. */
-  public static Findings<Counter> runSteadily(Seeds seeds, Consumer<String> trace) {
+  public static Findings<String> runSteadily(Seeds seeds, Consumer<String> trace) {
     return seeds.run(
         seed -> SeededRun.runSteadily(Scenarios.market(new SplittableRandom(~seed)), seed, trace));
   }
 
-  public static Findings<Counter> runWithPending(Seeds seeds, Consumer<String> trace) {
+  public static Findings<String> runWithPending(Seeds seeds, Consumer<String> trace) {
     return seeds.run(
         seed -> SeededRun.runSteadily(Scenarios.auction(new SplittableRandom(~seed)), seed, trace));
   }
 
-  public static Findings<Counter> run(Seeds seeds, Consumer<String> trace) {
+  public static Findings<String> runRaces(Seeds seeds, Consumer<String> trace) {
+    return seeds.run(
+        seed -> SeededRun.runHarshly(Scenarios.races(new SplittableRandom(~seed)), seed, trace));
+  }
+
+  public static Findings<String> run(Seeds seeds, Consumer<String> trace) {
     return seeds.run(seed -> SeededRun.run(Scenarios.of(seed), seed, trace));
   }
 
   @Override
   public Integer call() {
-    String replay = "bin/baton simulate schedule" + (isSteady ? " --steady" : "") + " --seed";
+    String replay =
+        "bin/baton simulate schedule"
+            + (hasRaces ? " --races" : isSteady ? " --steady" : "")
+            + " --seed";
     Consumer<String> trace = isTracing ? System.out::println : null;
     if (hasPending) {
       return runWithPending(seeds, trace)
           .print("bin/baton simulate schedule --pending --seed", seeds + ", no mismatch");
     }
-    return (isSteady ? runSteadily(seeds, trace) : run(seeds, trace))
+    return (hasRaces
+            ? runRaces(seeds, trace)
+            : isSteady ? runSteadily(seeds, trace) : run(seeds, trace))
         .print(replay, seeds + ", no mismatch");
   }
 }

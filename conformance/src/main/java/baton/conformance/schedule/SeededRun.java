@@ -9,13 +9,13 @@ import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.BatchSimulator.Logged;
+import baton.simulator.batch.CrashExposure;
 import baton.simulator.batch.RandomTuning;
 import baton.steps.Limits;
 import baton.testkit.state.StateText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,11 +42,18 @@ public final class SeededRun {
   private final SerialRun serial;
   private final List<Submission> submissions;
   private final RandomInternalCalls internalCalls;
-  private final Map<Counter, Long> totals = new EnumMap<>(Counter.class);
+  private final Map<String, Long> totals = new HashMap<>();
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final List<Logged> log = new ArrayList<>();
   private final List<Submission> unanswered = new ArrayList<>();
   private BatchSimulator cluster;
+  private CrashExposure exposure;
+
+  /** Whether crashes also come within batches, and memory may be too small for some requests. */
+  private boolean isHarsh;
+
+  private boolean isCramped;
+  private boolean hasRefused;
   private int batchesInSnapshot;
   private long timeMillis;
 
@@ -63,7 +70,7 @@ public final class SeededRun {
    * Returns what the schedulers counted, or throws an {@link AssertionError}. The trace may be
    * null.
    */
-  public static Map<Counter, Long> run(Scenario scenario, long seed, Consumer<String> trace) {
+  public static Map<String, Long> run(Scenario scenario, long seed, Consumer<String> trace) {
     SeededRun seeded = new SeededRun(scenario, seed, trace);
     int size = seeded.submissions.size();
     int longestBatch = seeded.random.nextInt(3) == 0 ? size : 1 + seeded.random.nextInt(size);
@@ -71,14 +78,24 @@ public final class SeededRun {
   }
 
   /** Like {@link #run}, but in many even batches, so that copies are kept from one to the next. */
-  public static Map<Counter, Long> runSteadily(
+  public static Map<String, Long> runSteadily(
       Scenario scenario, long seed, Consumer<String> trace) {
     SeededRun seeded = new SeededRun(scenario, seed, trace);
     int batchSize = 10 + seeded.random.nextInt(30);
     return seeded.run(() -> batchSize);
   }
 
-  private Map<Counter, Long> run(IntSupplier batchSizes) {
+  /**
+   * Like {@link #runSteadily}, with more crashes, some within batches, and at times little memory.
+   */
+  public static Map<String, Long> runHarshly(Scenario scenario, long seed, Consumer<String> trace) {
+    SeededRun seeded = new SeededRun(scenario, seed, trace);
+    seeded.isHarsh = true;
+    int mostBatchSize = 2 << seeded.random.nextInt(6);
+    return seeded.run(() -> 1 + seeded.random.nextInt(mostBatchSize));
+  }
+
+  private Map<String, Long> run(IntSupplier batchSizes) {
     recover();
     for (int from = 0, to; from < submissions.size() || !unanswered.isEmpty(); from = to) {
       to = Math.min(submissions.size(), from + batchSizes.getAsInt());
@@ -91,14 +108,18 @@ public final class SeededRun {
           cluster.submitAll(internal);
         }
       }
+      if (isHarsh && random.nextInt(24) == 0) {
+        cluster.runPartOfBatch(timeMillis, random.nextInt(4 << random.nextInt(9)));
+        count("crashes_within_batches", 1);
+        crash();
+      }
       runBatch();
-      if (random.nextInt(24) == 0) {
-        cluster.applyCuts();
-        retire(cluster);
-        recover();
+      if (hasRefused || random.nextInt(24) == 0) {
+        crash();
       } else if (random.nextInt(3) == 0) {
         cluster.cut();
         batchesInSnapshot = log.size();
+        exposure.secured(this::totalOf);
       }
     }
     cluster.snapshot();
@@ -112,12 +133,27 @@ public final class SeededRun {
     return totals;
   }
 
+  private void crash() {
+    exposure.crashed(this::totalOf, this::count);
+    cluster.applyCuts();
+    retire(cluster);
+    recover();
+  }
+
+  private long totalOf(Counter counter) {
+    return cluster.acrossWorkers(counter).getSum();
+  }
+
+  private void count(String name, long amount) {
+    totals.merge(name, amount, Long::sum);
+  }
+
   private void runBatch() {
     if (log.size() > MOST_BATCHES_FOR_A_REQUEST * submissions.size()) {
       throw new AssertionError(unanswered.getFirst().name() + " is never answered");
     }
     timeMillis += 1_000 * random.nextInt(2);
-    BatchSimulator.Result result = cluster.runBatch(timeMillis);
+    BatchSimulator.Result result = withoutRefusals(cluster.runBatch(timeMillis));
     serial.check(result);
     log.add(result.logged());
     Set<Submission> answered = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -129,9 +165,18 @@ public final class SeededRun {
     }
   }
 
+  /** A request that cramped workers refuse stays unanswered, and goes to the next cluster. */
+  private BatchSimulator.Result withoutRefusals(BatchSimulator.Result result) {
+    List<BatchSimulator.Answer> answers =
+        result.answers().stream().filter(answer -> !isCramped || answer.reply() != null).toList();
+    hasRefused = answers.size() < result.answers().size();
+    return new BatchSimulator.Result(result.logged(), answers);
+  }
+
   /** As a new generation does: from the last snapshot, with the requests that were waiting. */
   private void recover() {
     cluster = newCluster(stored);
+    exposure = new CrashExposure();
     replay(cluster, log.subList(batchesInSnapshot, log.size()));
     long position = log.isEmpty() ? 0 : log.getLast().endPosition();
     cluster.serve(
@@ -209,13 +254,21 @@ public final class SeededRun {
       case 2 -> tuning.cacheBytes = random.nextInt(2_000);
       default -> {}
     }
+    if (isHarsh && random.nextBoolean()) {
+      tuning.leastHops = 1; // Keys are then guessed, and more are assumed to be absent.
+      tuning.mostHops = 1 + random.nextInt(2);
+    }
+    isCramped = isHarsh && random.nextInt(6) == 0;
+    if (isCramped) {
+      tuning.budgetBytes = 1_024L << random.nextInt(6);
+    }
     return new BatchSimulator(forms.program(), placement, tuning, state, random, options);
   }
 
   private void retire(BatchSimulator ended) {
     ended.discard();
     for (Counter counter : Counter.values()) {
-      totals.merge(counter, ended.acrossWorkers(counter).getSum(), Long::sum);
+      count(CrashExposure.nameOf(counter), ended.acrossWorkers(counter).getSum());
     }
   }
 

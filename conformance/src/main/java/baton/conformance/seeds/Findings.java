@@ -10,7 +10,7 @@ public record Findings<K>(SortedMap<K, Long> totals, SortedMap<Long, Throwable> 
    * @param replayCommand repeats one seed, once its number is added
    */
   public int print(String replayCommand, String verdictIfAllPassed) {
-    totals.forEach((counter, total) -> System.out.printf("%-28s%,20d%n", counter, total));
+    totals.forEach((counter, total) -> System.out.printf("%-46s%,20d%n", counter, total));
     failures.forEach(
         (seed, failure) -> {
           System.out.println("replay with: " + replayCommand + " " + seed);

@@ -65,6 +65,7 @@ final class Ledger {
   private final Int2ObjectMap<Question> allowed = new Int2ObjectOpenHashMap<>();
   private final IntArrayList answered = new IntArrayList();
   private final IntArrayList duplicates = new IntArrayList();
+  private final Map<String, Integer> duplicateCounts = new HashMap<>();
   private final IntArrayList unreached = new IntArrayList();
   private final List<Question> ended = new ArrayList<>();
   private final List<byte[]> records = new ArrayList<>();
@@ -208,6 +209,14 @@ final class Ledger {
         counters.increment(Counter.TRANSACTIONS);
       }
     }
+    if (!duplicateCounts.isEmpty()) {
+      ended.stream()
+          .filter(first -> plan.strikeOf(first.transaction) == null)
+          .forEach(first -> duplicateCounts.remove(first.name.key()));
+      duplicateCounts
+          .values()
+          .forEach(count -> counters.add(Counter.DUPLICATES_OF_DEFERRED_IDS, count));
+    }
   }
 
   /** {@code others} have the same ID, and may be null. */
@@ -234,6 +243,7 @@ final class Ledger {
         answer(question, replyOf(question, Reply.Status.UNDATED, NO_BODY));
       } else if (isTaken) {
         duplicates.add(question.transaction);
+        duplicateCounts.merge(question.name.key(), 1, Integer::sum);
       } else if (question.kind == Kind.CALL) {
         allowed.put(question.transaction, question);
         isTaken = true;

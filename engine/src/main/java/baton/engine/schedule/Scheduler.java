@@ -273,6 +273,11 @@ public final class Scheduler {
     return batch.timeMillis();
   }
 
+  /** The cluster's lasting secret. */
+  public long fingerprintKey() {
+    return space.fingerprintKey();
+  }
+
   public SchedulerCounters counters() {
     return counters;
   }

@@ -42,7 +42,10 @@ class QuarantineTest {
   void aReleasedRequestStartsAfresh() {
     crash(7, "a");
     crash(8, "a");
-    quarantine = quarantine.without("a");
+    quarantine = quarantine.without("a", 9);
+
+    crash(5, "a"); // Reported late.
+    crash(6, "a");
 
     crash(9, "a");
     assertThat(held()).isEmpty();

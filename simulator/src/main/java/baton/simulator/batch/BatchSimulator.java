@@ -161,6 +161,14 @@ public final class BatchSimulator {
         answers);
   }
 
+  /** Begins a batch and takes up to that many steps of it. Only a crash can follow. */
+  public void runPartOfBatch(long timeMillis, int stepCount) {
+    workers.forEach(worker -> pending.add(() -> worker.begin(timeMillis)));
+    for (int left = stepCount; left > 0 && !pending.isEmpty(); left--) {
+      step("nothing is pending");
+    }
+  }
+
   /** Cuts a snapshot, which the stores apply at some later time. */
   public void cut() {
     workers.forEach(SimulatedWorker::cut);

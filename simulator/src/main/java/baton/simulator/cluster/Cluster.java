@@ -65,6 +65,14 @@ final class Cluster {
     return machines.stream().flatMap(machine -> machine.process().stream()).toList();
   }
 
+  /** Those that are in that process's generation, itself included. */
+  List<SimulatedProcess> membersBeside(SimulatedProcess one) {
+    long generation = one.worker.status().generation();
+    return processes().stream()
+        .filter(each -> each.worker.status().generation() == generation)
+        .toList();
+  }
+
   long jobMicros() {
     return timeline.chance(sluggishness)
         ? timeline.span(10 * MILLI, 2_000 * MILLI)

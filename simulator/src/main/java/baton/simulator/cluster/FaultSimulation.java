@@ -65,6 +65,7 @@ public final class FaultSimulation {
     truth = new Truth(timeline, cluster.log, workload);
     cluster.receiver = truth.receiver();
     truth.quarantineObserver = next -> cluster.killers.requireOnlyKillersIn(next.requests());
+    truth.rosterObserver = () -> cluster.processes().forEach(SimulatedProcess::snapshotCounted);
     clients = new Clients(cluster, truth, workload.calls());
     for (int i = 0; i < workers; i++) {
       timeline.after(timeline.span(1, SECOND / 2), cluster.addMachine()::start);
@@ -121,22 +122,25 @@ public final class FaultSimulation {
             clients.openCount() == killers.size()
                 && cluster.isWhole()
                 && cluster.processes().stream()
-                    .allMatch(each -> quarantinedAt(each).size() == killers.size()));
+                    .allMatch(each -> quarantinedAt(each).containsAll(killers)));
     killers.forEach(id -> require(truth.verdictOn(id).isEmpty(), id + " kills, but has counted"));
     cluster.killers.cure();
+    timeline.runFor(Killers.MOST_RESTART_MICROS); // So that the last crash has been reported.
+    await("reported the last crash", cluster::isWhole);
     await("released the killers", this::release);
   }
 
   private boolean release() {
     for (SimulatedProcess process : cluster.processes()) {
-      quarantinedAt(process)
-          .forEach(request -> process.post(worker -> worker.release(request.requestId(), _ -> {})));
+      quarantinedAt(process).forEach(id -> process.post(worker -> worker.release(id, _ -> {})));
     }
-    return clients.openCount() == 0;
+    return clients.openCount() == 0
+        && cluster.isWhole()
+        && cluster.processes().stream().allMatch(each -> quarantinedAt(each).isEmpty());
   }
 
-  private static List<Crash.Suspect> quarantinedAt(SimulatedProcess process) {
-    return process.worker.status().quarantined();
+  private static List<String> quarantinedAt(SimulatedProcess process) {
+    return process.worker.status().quarantined().stream().map(Crash.Suspect::requestId).toList();
   }
 
   private void recover() {

@@ -7,11 +7,13 @@ import static baton.simulator.cluster.Truth.require;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Crash;
 import baton.steps.Program;
+import baton.steps.calls.InternalCall;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The fault of requests that bring down whichever worker runs them. They are some of the workload's
@@ -28,12 +30,15 @@ final class Killers {
   /** How one request does its harm. */
   record Manner(boolean endsProcess, boolean waitsForItsEnd) {}
 
+  static final long MOST_RESTART_MICROS = 3 * SECOND;
+
   private static final String PLANTED = "planted by the simulator";
 
   private final Timeline timeline;
 
   private final Map<String, Manner> manners = new TreeMap<>();
   private final Set<String> suspectedInnocents = new HashSet<>();
+  private String internalName;
   private boolean areCured;
 
   Killers(Timeline timeline) {
@@ -42,23 +47,22 @@ final class Killers {
 
   /** The same program, except that it runs the killers as such. */
   Program plantIn(Program program) {
-    return new LethalProgram(id -> areCured ? null : manners.get(id), this::strike).wrap(program);
+    return new LethalProgram(this::mannerOf, this::strike).wrap(program);
   }
 
   void chooseAmong(List<Submission.Call> calls) {
     for (int left = 1 + timeline.random.nextInt(2); left > 0; left--) {
-      add(
+      manners.put(
           calls.get(timeline.random.nextInt(calls.size())).requestId(),
           new Manner(timeline.random.nextBoolean(), timeline.random.nextBoolean()));
     }
   }
 
-  void add(String requestId, Manner manner) {
-    manners.put(requestId, manner);
-  }
-
+  /** Of those that clients send. */
   Set<String> requestIds() {
-    return manners.keySet();
+    return manners.keySet().stream()
+        .filter(id -> !id.equals(internalName))
+        .collect(Collectors.toSet());
   }
 
   /** As a deploy or a larger heap would. */
@@ -69,7 +73,7 @@ final class Killers {
   /** What a supervisor does. */
   void restart(Machine machine) {
     machine.stop();
-    timeline.after(timeline.random.nextLong(50 * MILLI, 3 * SECOND), machine::start);
+    timeline.after(timeline.random.nextLong(50 * MILLI, MOST_RESTART_MICROS), machine::start);
   }
 
   /** Any stop may find an innocent request running, which must cost that one nothing. */
@@ -89,6 +93,9 @@ final class Killers {
 
   void requireOnlyKillersIn(List<Crash.Suspect> quarantined) {
     for (Crash.Suspect request : quarantined) {
+      if (request.requestId().equals(internalName)) {
+        timeline.count("quarantines_with_internal_calls", 1);
+      }
       require(
           manners.containsKey(request.requestId()),
           request.requestId() + " is innocent, but in quarantine");
@@ -98,6 +105,18 @@ final class Killers {
   /** The worker survives a failed visit, which must not hide a bug from the simulator. */
   void requireKillerIn(String failure) {
     require(failure.contains(PLANTED), failure);
+  }
+
+  /** The first wake or answer to run becomes a killer too. Nobody knows its name before. */
+  private Manner mannerOf(String name) {
+    if (!manners.isEmpty()
+        && internalName == null
+        && !areCured
+        && name.startsWith(InternalCall.stableName(""))) {
+      internalName = name;
+      manners.put(name, manners.values().iterator().next());
+    }
+    return areCured ? null : manners.get(name);
   }
 
   private void strike(Manner manner) {

@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.Timeline.MILLI;
 
+import baton.engine.cluster.Status;
 import baton.engine.cluster.port.Settings;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
@@ -67,6 +68,9 @@ final class Machine {
   void stop() {
     if (process != null) {
       cluster.timeline.trace(name(), "stops");
+      if (process.worker.phase() == Status.Phase.SERVING) {
+        cluster.membersBeside(process).forEach(SimulatedProcess::memberCrashed);
+      }
       process.end();
       cluster.killers.stopped(notes);
       process = null;

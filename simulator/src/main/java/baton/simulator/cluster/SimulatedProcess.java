@@ -18,8 +18,10 @@ import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.port.VisitNotes;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Pulse;
+import baton.engine.schedule.metrics.Counter;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.engine.state.StateKey;
+import baton.simulator.batch.CrashExposure;
 import baton.steps.PendingEffect;
 import baton.steps.Program;
 import java.util.ArrayDeque;
@@ -27,6 +29,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** One run of a real worker. Its thread, its pulse and its jobs can each be held up. */
 final class SimulatedProcess implements Effects {
@@ -37,6 +40,7 @@ final class SimulatedProcess implements Effects {
   Runnable afterMessage = () -> {};
 
   private final Cluster cluster;
+  private final CrashExposure exposure = new CrashExposure();
   private final Timeline timeline;
   private final Machine machine;
   private final ArrayDeque<Consumer<Worker>> inbox = new ArrayDeque<>();
@@ -88,6 +92,21 @@ final class SimulatedProcess implements Effects {
   void end() {
     ended = true;
     worker.status().counters().forEach(timeline::count);
+  }
+
+  /** What this worker does from now on is certainly in no snapshot that has counted. */
+  void snapshotCounted() {
+    exposure.secured(totals());
+  }
+
+  /** Some member of this worker's generation has stopped, if not this worker itself. */
+  void memberCrashed() {
+    exposure.crashed(totals(), timeline::count);
+  }
+
+  private ToLongFunction<Counter> totals() {
+    Map<String, Long> counters = worker.status().counters();
+    return counter -> counters.getOrDefault(CrashExposure.nameOf(counter), 0L);
   }
 
   void post(Consumer<Worker> event) {

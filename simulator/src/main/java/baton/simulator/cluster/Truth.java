@@ -39,6 +39,9 @@ final class Truth {
 
   Consumer<Quarantine> quarantineObserver = _ -> {};
 
+  /** Told of each roster, which is logged with each snapshot and each new generation. */
+  Runnable rosterObserver = () -> {};
+
   private final Timeline timeline;
   private final SimulatedLog log;
   private final Workload workload;
@@ -139,6 +142,7 @@ final class Truth {
             roster == null || nextRelease == release || isAllInSnapshot(),
             "the code changed with input left to replay");
         roster = next;
+        rosterObserver.run();
         release = nextRelease;
         releasesRun.add(release);
       }

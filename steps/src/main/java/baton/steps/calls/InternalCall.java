@@ -26,6 +26,14 @@ public sealed interface InternalCall {
   record Answer(String typeName, String key, String effectName, String effectId, String json)
       implements InternalCall {}
 
+  /** How many characters at the end of its request ID are the same for every try. */
+  int STABLE_ID_CHARS = 12;
+
+  /** Each try has another request ID, so the quarantine knows it by this. */
+  static String stableName(String requestId) {
+    return "internal-" + requestId.substring(Math.max(0, requestId.length() - STABLE_ID_CHARS));
+  }
+
   /** As {@code Class/key}. */
   default String entity() {
     return typeName() + "/" + key();

@@ -11,6 +11,7 @@ import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Host;
 import baton.steps.Shells;
+import baton.steps.calls.InternalCall;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -85,7 +86,10 @@ public final class Execution extends Context {
   }
 
   void announceVisit() {
-    host.visiting(transaction.requestId, program.nameOf(transaction.endpoint));
+    String id = transaction.requestId;
+    boolean isInternal = program.endpoint(transaction.endpoint).isInternal();
+    host.visiting(
+        isInternal ? InternalCall.stableName(id) : id, program.nameOf(transaction.endpoint));
   }
 
   void beginVisit(Facts facts) {

@@ -6,6 +6,7 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
 import baton.engine.schedule.Settlement;
+import baton.steps.calls.InternalCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -158,7 +159,10 @@ public final class Admission {
           resolve(line, null);
         } else if (!quarantinedIds.isEmpty()
             && line.submission() instanceof Submission.Call call
-            && quarantinedIds.contains(call.requestId())) {
+            && quarantinedIds.contains(
+                InternalCall.isInternal(call.call())
+                    ? InternalCall.stableName(call.requestId())
+                    : call.requestId())) {
           environment.count("quarantined_calls_refused", 1);
           resolve(line, QUARANTINED);
         } else {

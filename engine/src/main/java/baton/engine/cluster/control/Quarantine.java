@@ -11,9 +11,12 @@ import java.util.stream.Stream;
  *
  * @param requests oldest first
  * @param unexplained the last crashes that name no quarantined request, oldest first
+ * @param releaseGeneration that of the last release. Earlier crashes are ignored, or workers that
+ *     come back late would undo it.
  */
-public record Quarantine(List<Suspect> requests, List<Crash> unexplained) implements Entry {
-  public static final Quarantine EMPTY = new Quarantine(List.of(), List.of());
+public record Quarantine(List<Suspect> requests, List<Crash> unexplained, long releaseGeneration)
+    implements Entry {
+  public static final Quarantine EMPTY = new Quarantine(List.of(), List.of(), 0);
 
   // It is logged again with each snapshot, so it must stay small. The oldest make way.
   private static final int MOST_REQUESTS = 256;
@@ -28,7 +31,8 @@ public record Quarantine(List<Suspect> requests, List<Crash> unexplained) implem
    * others that were running beside it.
    */
   public Quarantine after(Crash crash) {
-    if (unexplained.contains(crash)
+    if (crash.generation() < releaseGeneration
+        || unexplained.contains(crash)
         || requests.stream().anyMatch(held -> crash.names(held.requestId()))) {
       return this;
     }
@@ -38,16 +42,19 @@ public record Quarantine(List<Suspect> requests, List<Crash> unexplained) implem
           .anyMatch(old -> old.generation() != crash.generation() && old.names(id))) {
         return new Quarantine(
             append(requests, suspect, MOST_REQUESTS),
-            unexplained.stream().filter(old -> !old.names(id)).toList());
+            unexplained.stream().filter(old -> !old.names(id)).toList(),
+            releaseGeneration);
       }
     }
-    return new Quarantine(requests, append(unexplained, crash, MOST_UNEXPLAINED));
+    return new Quarantine(
+        requests, append(unexplained, crash, MOST_UNEXPLAINED), releaseGeneration);
   }
 
-  public Quarantine without(String requestId) {
+  public Quarantine without(String requestId, long generation) {
     return new Quarantine(
         requests.stream().filter(request -> !request.requestId().equals(requestId)).toList(),
-        unexplained);
+        unexplained,
+        generation);
   }
 
   private static <T> List<T> append(List<T> list, T last, int mostCount) {

@@ -52,7 +52,7 @@ public final class Dispatcher implements PendingIndex.Observer {
     owned = partitions.stream().toArray();
     settledPosition = agenda.settledPosition();
     settledAtMillis = environment.realMillis() - TRUST_IN_A_BATCH_MILLIS;
-    submitter = new Submitter(environment, admission);
+    submitter = new Submitter(environment, admission, scheduler.fingerprintKey());
     wakes =
         new Wakes(
             environment,

@@ -5,6 +5,8 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.Admission;
 import baton.engine.cluster.support.Environment;
 import baton.engine.state.DatedIds;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.SipHash;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +19,11 @@ final class Submitter {
   /** Those that are admitted together are answered together, so one slow call delays only a few. */
   private static final int MOST_TOGETHER = 64;
 
+  private static final long STABLE_BITS = (1L << (4 * InternalCall.STABLE_ID_CHARS)) - 1;
+
   private final Environment environment;
   private final Admission admission;
+  private final long secretKey;
   private List<Submission> calls = new ArrayList<>();
   private List<Consumer<Reply>> callbacks = new ArrayList<>();
   private boolean isClosed;
@@ -26,7 +31,8 @@ final class Submitter {
   /** Secret, so that no client can take one of these IDs first. */
   private final SplittableRandom random;
 
-  Submitter(Environment environment, Admission admission) {
+  Submitter(Environment environment, Admission admission, long secretKey) {
+    this.secretKey = secretKey;
     this.environment = environment;
     this.admission = admission;
     random = new SplittableRandom(environment.effects.secretRandom());
@@ -34,9 +40,9 @@ final class Submitter {
 
   /** The ID is dated, so its record expires like a client's. The reply may be null. */
   void submit(InternalCall call, long nowMillis, Consumer<Reply> callback) {
-    String id =
-        DatedIds.of(
-            nowMillis, new UUID(random.nextLong(), random.nextLong() >>> 2 | Long.MIN_VALUE));
+    long high = random.nextLong();
+    long low = (random.nextLong() >>> 2 | Long.MIN_VALUE) & ~STABLE_BITS;
+    String id = DatedIds.of(nowMillis, new UUID(high, low | (hashOfSubject(call) & STABLE_BITS)));
     calls.add(new Submission.Call(id, call.toBytes()));
     callbacks.add(callback);
     if (calls.size() == MOST_TOGETHER) {
@@ -60,6 +66,14 @@ final class Submitter {
   /** What has been admitted may still run, but nobody hears of it. */
   void close() {
     isClosed = true;
+  }
+
+  /** The same for every try of one entity's wake, or of the answer to one effect. */
+  private long hashOfSubject(InternalCall call) {
+    String effectId = call instanceof InternalCall.Answer answer ? answer.effectId() : "";
+    byte[] subject =
+        new ByteWriter().writeString(call.entity()).writeString(effectId).toByteArray();
+    return SipHash.of(~secretKey, secretKey, subject);
   }
 
   private void answer(List<Consumer<Reply>> waiting, Reply[] replies) {

@@ -46,7 +46,7 @@ public final class QuarantineKeeper {
   }
 
   public void release(String requestId) {
-    record(latest.without(requestId));
+    record(latest.without(requestId, channel.roster().generation()));
   }
 
   /** Runs the action once every change so far has counted, and has been announced. */

@@ -18,6 +18,8 @@ public enum Counter {
   PACKET_BYTES_SENT,
   /** Retries that were answered with the stored reply. */
   DUPLICATE_REQUESTS,
+  /** Retries and look-ups that waited behind a request which was then struck itself. */
+  DUPLICATES_OF_DEFERRED_IDS,
   /** Transactions that conflicted with nobody, so that their run as continuations was final. */
   UNCONTENDED_TRANSACTIONS,
   /** Runs of a whole transaction in a huddle on this worker. */

@@ -1,0 +1,58 @@
+package baton.simulator.batch;
+
+import baton.engine.schedule.metrics.Counter;
+import baton.engine.schedule.plan.Strike;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Counts the scheduler's rare events that no snapshot held yet when a crash came. A campaign proves
+ * little about one of them unless recovery has had to deal with it.
+ */
+public final class CrashExposure {
+  private static final List<Counter> WATCHED =
+      Stream.concat(
+              Stream.of(Strike.values()).map(Strike::counter),
+              Stream.of(
+                  Counter.KEPT_COPIES_REVOKED,
+                  Counter.REHEARSALS,
+                  Counter.OVERDUE_REQUESTS,
+                  Counter.DUPLICATES_OF_DEFERRED_IDS))
+          .toList();
+
+  private final Map<Counter, Long> safe = new EnumMap<>(Counter.class);
+
+  /** The counter's name in a campaign's findings. */
+  public static String nameOf(Counter counter) {
+    return counter.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** The name for those of its events that met a crash. */
+  public static String exposedNameOf(Counter counter) {
+    return "crashes_met_by_" + nameOf(counter);
+  }
+
+  public static List<Counter> watched() {
+    return WATCHED;
+  }
+
+  /** All events so far may be in a snapshot, or belong to an earlier generation. */
+  public void secured(ToLongFunction<Counter> totals) {
+    WATCHED.forEach(counter -> safe.put(counter, totals.applyAsLong(counter)));
+  }
+
+  /** Adds one for each kind of event that has happened since. */
+  public void crashed(ToLongFunction<Counter> totals, ObjLongConsumer<String> findings) {
+    for (Counter counter : WATCHED) {
+      if (totals.applyAsLong(counter) > safe.getOrDefault(counter, 0L)) {
+        findings.accept(exposedNameOf(counter), 1);
+      }
+    }
+    secured(totals);
+  }
+}
