@@ -6,6 +6,7 @@ import baton.engine.schedule.metrics.SchedulerCounters.HotKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +30,11 @@ final class Survey {
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  record Report(double visitsPerSecond, List<HotKey> hottest) {}
+  /** Of the workflows that a worker has deferred most. */
+  private static final int MOST_WORKFLOWS = 32;
+
+  /** {@code deferrals} are totals by workflow, since that worker's process began. */
+  record Report(double visitsPerSecond, List<HotKey> hottest, Map<String, Long> deferrals) {}
 
   private record Heard(long nanos, long visits, Report report) {}
 
@@ -87,12 +92,21 @@ final class Survey {
   private static byte[] answer(Status now) {
     ByteWriter out = new ByteWriter().writeLong(ANSWER);
     out.writeUnsigned(now.counters().getOrDefault("visits", 0L));
+    out.writeUnsigned(Math.min(MOST_WORKFLOWS, now.deferralsByWorkflow().size()));
+    now.deferralsByWorkflow().entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MOST_WORKFLOWS)
+        .forEach(each -> out.writeString(each.getKey()).writeUnsigned(each.getValue()));
     now.hottestKeys().forEach(key -> out.writeString(key.name()).writeInt(key.transactionCount()));
     return out.toByteArray();
   }
 
   private void note(String address, ByteReader in) {
     long visits = in.readUnsigned();
+    Map<String, Long> deferrals = new HashMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      deferrals.put(in.readString(), in.readUnsigned());
+    }
     List<HotKey> hottest = new ArrayList<>();
     while (in.hasMore()) {
       hottest.add(new HotKey(in.readString(), in.readInt()));
@@ -103,7 +117,8 @@ final class Survey {
     if (isRecent(before) && visits >= before.visits) {
       // An idle worker still remembers the keys of its last busy batch.
       List<HotKey> current = visits == before.visits ? List.of() : hottest;
-      report = new Report((visits - before.visits) * 1e9 / (now - before.nanos), current);
+      report =
+          new Report((visits - before.visits) * 1e9 / (now - before.nanos), current, deferrals);
     }
     heardByAddress.put(address, new Heard(now, visits, report));
   }

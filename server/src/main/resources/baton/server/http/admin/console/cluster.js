@@ -1,17 +1,18 @@
-// The workers, the hottest objects, and what has happened to the cluster.
+// The workers, the hottest objects, the dearest workflows, and what has happened to the cluster.
 
 import {byId, formatCount, html} from './dom.js';
 import {inspect} from './lookups.js';
 
 const HOTTEST_SHOWN = 6;
 const HOTTEST_POLLS = 5;
-const TROUBLE = /suspected|broken|evicted|deposed|outnumbered|trouble|bad|wiped/;
+const TROUBLE = /suspected|broken|evicted|deposed|outnumbered|trouble|bad|wiped|failed|quarantined/;
 
 let recentHottest = [];
 
 export function showCluster(status) {
   showWorkers(status);
   showHottest(status.members);
+  showDeferrals(status.members);
   showEvents(status.events);
 }
 
@@ -46,6 +47,19 @@ function showHottest(members) {
     meter(key.transactionCount / keys[0].transactionCount, 'first'),
     html('td', {class: 'number'}, formatCount(key.transactionCount))));
   replaceRows('hottest', rows, 'No two transactions have shared an object lately.');
+}
+
+function showDeferrals(members) {
+  const totals = new Map();
+  for (const [workflow, count] of members.flatMap(member => Object.entries(member.report?.deferrals ?? {}))) {
+    totals.set(workflow, count + (totals.get(workflow) ?? 0));
+  }
+  const sorted = [...totals].sort((a, b) => b[1] - a[1]);
+  const rows = sorted.map(([workflow, count]) => html('tr', {},
+    html('td', {}, workflow),
+    meter(count / sorted[0][1], 'first'),
+    html('td', {class: 'number'}, formatCount(count))));
+  replaceRows('deferrals', rows, 'Every request has fitted its first batch.');
 }
 
 function showEvents(events) {
