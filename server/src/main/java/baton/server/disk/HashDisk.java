@@ -148,7 +148,7 @@ public final class HashDisk implements Disk, Closeable {
   public void compactAll() throws InterruptedException {
     long end;
     synchronized (this) {
-      commit(segments::beginFile);
+      guard(segments::beginFile);
       end = segments.end();
     }
     while (compactAStepTowards(end)) {
@@ -192,13 +192,17 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private synchronized void commit(Writing writing) {
+    long endBefore = segments.end();
+    guard(writing);
+    guard(() -> compact(STEP_BYTES + COMPACTED_FOR_A_WRITTEN_BYTE * (segments.end() - endBefore)));
+  }
+
+  private synchronized void guard(Writing writing) {
     if (failure != null) {
       throw failure; // A later write must not outlive one that failed.
     }
     try {
-      long endBefore = segments.end();
       writing.run();
-      compact(STEP_BYTES + COMPACTED_FOR_A_WRITTEN_BYTE * (segments.end() - endBefore));
     } catch (IOException problem) {
       failure = problem instanceof Damage ? folder.damaged(problem) : folder.unusable(problem);
       throw failure;
@@ -222,7 +226,7 @@ public final class HashDisk implements Disk, Closeable {
             Math.min(end, segments.start() + STEP_BYTES),
             running == null ? end : running.neededFrom());
     if (segments.start() < limit) {
-      commit(() -> compactUpTo(limit));
+      guard(() -> compactUpTo(limit));
     }
     return segments.start() < end;
   }

@@ -60,6 +60,23 @@ class HashDiskTest {
   }
 
   @Test
+  void compactingAllKeepsWhatIsLiveAndNoFileFromBefore() throws Exception {
+    for (int run = 0; run < 6; run++) {
+      try (HashDisk disk = HashDisk.open(folder, run % 2 * 1_000_000, FILE_BITS)) {
+        assertThat(contents(disk)).isEqualTo(model);
+        for (int step = 0; step < 5 * run; step++) {
+          act(disk, 100);
+        }
+        List<Path> before = files();
+        disk.compactAll();
+
+        assertThat(files()).doesNotContainAnyElementsOf(before);
+        assertThat(contents(disk)).isEqualTo(model);
+      }
+    }
+  }
+
+  @Test
   void addressesMayPassWhatASlotCanHold() throws IOException {
     long start = (1L << Slot.ADDRESS_BITS) - (12L << FILE_BITS);
     new Bounds(start, start).writeTo(folder);
