@@ -8,12 +8,14 @@ import baton.cli.data.ExportCommand;
 import baton.cli.data.RestoreCommand;
 import baton.cli.log.LogCommand;
 import baton.cli.project.NewCommand;
+import baton.cli.remote.AnswerCommand;
 import baton.cli.remote.CallCommand;
 import baton.cli.remote.DeployCommand;
 import baton.cli.remote.FeedCommand;
 import baton.cli.remote.InspectCommand;
 import baton.cli.remote.LeaveCommand;
 import baton.cli.remote.ListCommand;
+import baton.cli.remote.PendingCommand;
 import baton.cli.remote.PurgeCommand;
 import baton.cli.remote.QuarantineCommand;
 import baton.cli.worker.DevCommand;
@@ -55,6 +57,8 @@ import picocli.CommandLine.ScopeType;
       LogCommand.class,
       CallCommand.class,
       InspectCommand.class,
+      PendingCommand.class,
+      AnswerCommand.class,
       ListCommand.class,
       FeedCommand.class,
       ExportCommand.class,

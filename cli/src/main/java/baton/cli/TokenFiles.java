@@ -11,6 +11,8 @@ public final class TokenFiles {
   public static final String ADMIN_VARIABLE = "BATON_ADMIN_TOKEN";
   public static final String MONITOR_VARIABLE = "BATON_MONITOR_TOKEN";
 
+  public static final String EFFECT_VARIABLE = "BATON_EFFECT_SECRET";
+
   private TokenFiles() {}
 
   /** The tokens in the file, or in the variable if the file is null. */

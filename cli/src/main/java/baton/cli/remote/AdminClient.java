@@ -58,6 +58,10 @@ final class AdminClient {
     return new ObjectMapper().readTree(send("POST", path, body)).path("message").asText();
   }
 
+  String post(String path, byte[] body) throws InterruptedException {
+    return send("POST", path, body);
+  }
+
   String get(String path) throws InterruptedException {
     return send("GET", path, new byte[0]);
   }

@@ -20,16 +20,16 @@ public final class InspectCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    String path = "/v1/admin/entities/" + pathOf(entity);
+    spec.commandLine().getOut().println(new AdminClient(destination).get(path));
+    return 0;
+  }
+
+  static String pathOf(String entity) {
     String[] classAndKey = entity.split("/", 2);
     if (classAndKey.length < 2) {
       throw new Mistake("Name the entity as Class/key.");
     }
-    String path =
-        "/v1/admin/entities/"
-            + AdminClient.encode(classAndKey[0])
-            + "/"
-            + AdminClient.encode(classAndKey[1]);
-    spec.commandLine().getOut().println(new AdminClient(destination).get(path));
-    return 0;
+    return AdminClient.encode(classAndKey[0]) + "/" + AdminClient.encode(classAndKey[1]);
   }
 }

@@ -8,6 +8,7 @@ import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.port.Settings;
 import baton.server.disk.HashDisk;
+import baton.server.effects.Webhooks;
 import baton.server.filelog.FileLog;
 import baton.server.files.FolderLock;
 import baton.server.http.HttpSettings;
@@ -46,10 +47,12 @@ public final class DevCommand implements Callable<Integer> {
 
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
+  @Mixin EffectOptions effects = new EffectOptions();
 
   @Override
   public Integer call() throws Exception {
     HttpSettings httpSettings = http.settings();
+    Webhooks webhooks = effects.webhooks();
     Settings settings = tuning.applyTo(Sizes.settings());
     Address address = HttpOptions.addressOf(httpSettings);
     Flags.requireFreePorts(address, 1);
@@ -65,7 +68,12 @@ public final class DevCommand implements Callable<Integer> {
           RunningWorker.alone(
               "dev",
               new RunningWorker.Parts(
-                  settings, code, log, disk, new MappedVisitNotes(folder.resolve("visits"))));
+                  settings,
+                  code,
+                  log,
+                  disk,
+                  new MappedVisitNotes(folder.resolve("visits")),
+                  webhooks));
       // The data may be that of an earlier version, whose code must not answer any new call.
       CompletableFuture<DeployResult> first = deploy(worker, code);
       CompletableFuture.anyOf(first, worker.end().exceptionally(reportedBelow -> null)).get();

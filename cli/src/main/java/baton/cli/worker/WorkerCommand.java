@@ -7,6 +7,7 @@ import baton.cli.compile.CompiledApplication;
 import baton.cli.log.TopicOptions;
 import baton.engine.cluster.port.Settings;
 import baton.server.disk.HashDisk;
+import baton.server.effects.Webhooks;
 import baton.server.files.FolderLock;
 import baton.server.http.HttpServer;
 import baton.server.http.HttpSettings;
@@ -91,6 +92,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
+  @Mixin EffectOptions effects = new EffectOptions();
 
   @Option(
       names = "--expect-workers",
@@ -124,6 +126,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     HttpSettings httpSettings = http.settings();
+    Webhooks webhooks = effects.webhooks();
     Optional<PeerTls> tls = loadPeerTls();
     Settings settings = tuning.applyTo(Sizes.settings());
     settings.expectedWorkers = expectedWorkers;
@@ -151,7 +154,12 @@ public final class WorkerCommand implements Callable<Integer> {
               zone,
               identity,
               new RunningWorker.Parts(
-                  settings, code, log, disk, new MappedVisitNotes(folder.resolve("visits"))));
+                  settings,
+                  code,
+                  log,
+                  disk,
+                  new MappedVisitNotes(folder.resolve("visits")),
+                  webhooks));
       HttpServer server = Serving.overHttp(worker, httpSettings);
       times.ended("connecting");
       LOG.info("{}", times);

@@ -3,6 +3,7 @@ package baton.server.http;
 import baton.server.http.admin.AdminRoutes;
 import baton.server.http.admin.ConsoleFiles;
 import baton.server.http.admin.FeedRoutes;
+import baton.server.http.admin.PendingRoutes;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.calls.HttpMetrics;
@@ -31,6 +32,7 @@ final class Router {
   private final HttpMetrics metrics;
   private final CallRoutes calls;
   private final AdminRoutes admin;
+  private final PendingRoutes pending;
   private final FeedRoutes feed;
 
   Router(HttpSettings settings, Backend backend, MemoryBudget budget, HttpMetrics metrics) {
@@ -40,6 +42,7 @@ final class Router {
     this.backend = backend;
     this.metrics = metrics;
     calls = new CallRoutes(backend, metrics);
+    pending = new PendingRoutes(backend, calls);
     admin = new AdminRoutes(backend, metrics, calls);
     feed = new FeedRoutes(backend, calls, metrics.registry());
   }
@@ -78,6 +81,11 @@ final class Router {
       return new Route(Audience.OPERATORS, AdminRoutes.MAX_JAR_BYTES, admin::deploy);
     } else if (matches(path, "v1", "admin", "purge")) {
       return new Route(Audience.OPERATORS, 0, admin::purge);
+    } else if (matches(path, "v1", "admin", "effects", "*", "*", "*")) {
+      return new Route(
+          Audience.OPERATORS,
+          PendingRoutes.MAX_ANSWER_BYTES,
+          exchange -> pending.answer(exchange, path.get(3), path.get(4), path.get(5)));
     } else if (matches(path, "v1", "admin", "leave")) {
       return new Route(Audience.OPERATORS, 0, admin::leave);
     } else if (matches(path, "v1", "admin", "quarantine", "*", "release")) {
@@ -107,6 +115,8 @@ final class Router {
       return page(Audience.OPERATORS, admin::status);
     } else if (matches(path, "v1", "admin", "quarantine")) {
       return page(Audience.OPERATORS, admin::quarantine);
+    } else if (matches(path, "v1", "admin", "pending")) {
+      return new Route(Audience.OPERATORS, 0, pending::list);
     } else if (matches(path, "v1", "admin", "application")) {
       return page(Audience.OPERATORS, admin::application);
     } else if (matches(path, "v1", "admin", "entities", "*", "*")) {

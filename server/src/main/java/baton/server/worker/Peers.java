@@ -10,6 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 
 /**
  * The two ways to other workers. Every frame goes between the engine threads. A ping also goes to
@@ -25,21 +26,25 @@ final class Peers {
   private final Switchboard frames;
   private final Switchboard pulse;
   private final Survey survey;
+  private final PendingSurvey pendingSurvey;
 
   Peers(Engine engine, Member self, Identity identity) {
     this.engine = engine;
     this.self = self;
     frames = new Switchboard(engine.sockets(), identity, 0, new ToEngine());
     pulse = new Switchboard(pulseLoop, identity, 1, new Answering());
-    survey =
-        new Survey(
-            engine::status,
-            self,
-            (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame)));
+    BiConsumer<String, byte[]> aside =
+        (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame));
+    survey = new Survey(engine::status, self, aside);
+    pendingSurvey = new PendingSurvey(engine, self, aside);
   }
 
   Survey survey() {
     return survey;
+  }
+
+  PendingSurvey pendingSurvey() {
+    return pendingSurvey;
   }
 
   void listen() {
@@ -84,7 +89,7 @@ final class Peers {
   private final class Answering extends ToEngine {
     @Override
     public void received(String fromAddress, byte[] frame) {
-      if (survey.receive(fromAddress, frame)) {
+      if (survey.receive(fromAddress, frame) || pendingSurvey.receive(fromAddress, frame)) {
         return;
       }
       byte[] answer = Pulse.answer(self, frame);

@@ -6,9 +6,11 @@ import baton.engine.cluster.port.Effects;
 import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.Pace;
+import baton.engine.cluster.port.Receivers;
 import baton.engine.cluster.port.VisitNotes;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.rehearsal.Rehearser;
+import baton.server.effects.Webhooks;
 import baton.steps.Program;
 import baton.steps.RequestLog;
 import baton.steps.RunnerThread;
@@ -38,9 +40,15 @@ final class ProcessEffects implements Effects {
   private final Map<Rehearser.Lane, Executor> lanes = new EnumMap<>(Rehearser.Lane.class);
   private final Releases releases;
   private final VisitNotes notes;
+  private final Receivers receivers;
 
   ProcessEffects(
-      Engine engine, BiConsumer<String, byte[]> sender, Releases releases, VisitNotes notes) {
+      Engine engine,
+      BiConsumer<String, byte[]> sender,
+      Releases releases,
+      VisitNotes notes,
+      Webhooks webhooks) {
+    receivers = webhooks.answeringOn(callback -> engine.post(_ -> callback.run()));
     this.notes = notes;
     this.releases = releases;
     this.engine = engine;
@@ -130,6 +138,11 @@ final class ProcessEffects implements Effects {
   @Override
   public long secretRandom() {
     return random.nextLong();
+  }
+
+  @Override
+  public Receivers receivers() {
+    return receivers;
   }
 
   @Override

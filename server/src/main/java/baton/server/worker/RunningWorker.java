@@ -9,6 +9,7 @@ import baton.engine.cluster.port.Programs;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.wire.Frame;
 import baton.server.disk.HashDisk;
+import baton.server.effects.Webhooks;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
@@ -28,21 +29,32 @@ public final class RunningWorker {
    * @param code the compiled application, or null. Only an empty log takes it.
    */
   public record Parts(
-      Settings settings, byte[] code, PurgeableLog log, HashDisk disk, MappedVisitNotes notes) {}
+      Settings settings,
+      byte[] code,
+      PurgeableLog log,
+      HashDisk disk,
+      MappedVisitNotes notes,
+      Webhooks webhooks) {}
 
   private final Engine engine;
   private final Backend backend;
   private final CompletableFuture<Void> end;
 
   private RunningWorker(
-      Engine engine, Member self, Parts parts, BiConsumer<String, byte[]> sender, Survey survey) {
+      Engine engine,
+      Member self,
+      Parts parts,
+      BiConsumer<String, byte[]> sender,
+      Survey survey,
+      PendingSurvey pending) {
     this.engine = engine;
     Programs programs = new LoadedPrograms();
     Releases releases = new Releases(parts.log(), programs);
-    ProcessEffects effects = new ProcessEffects(engine, sender, releases, parts.notes());
+    ProcessEffects effects =
+        new ProcessEffects(engine, sender, releases, parts.notes(), parts.webhooks());
     end = engine.end().thenRun(parts.notes()::discard);
     Admin admin =
-        new WorkerAdmin(engine, self, survey, effects.events(), parts.log(), parts.disk());
+        new WorkerAdmin(engine, self, survey, pending, effects.events(), parts.log(), parts.disk());
     backend = new WorkerBackend(engine, releases, admin);
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);
@@ -62,7 +74,8 @@ public final class RunningWorker {
         new Member(name, identity.address().toString(), zone, new SecureRandom().nextLong());
     Peers peers = new Peers(engine, self, identity);
     peers.listen();
-    return new RunningWorker(engine, self, parts, peers::send, peers.survey());
+    return new RunningWorker(
+        engine, self, parts, peers::send, peers.survey(), peers.pendingSurvey());
   }
 
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
@@ -74,7 +87,8 @@ public final class RunningWorker {
         self,
         parts,
         (address, _) -> engine.post(worker -> worker.refused(address)),
-        new Survey(engine::status, self, (_, _) -> {}));
+        new Survey(engine::status, self, (_, _) -> {}),
+        new PendingSurvey(engine, self, (_, _) -> {}));
   }
 
   public Backend backend() {

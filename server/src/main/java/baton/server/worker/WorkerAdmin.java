@@ -34,6 +34,7 @@ final class WorkerAdmin implements Admin {
   private final Engine engine;
   private final Member self;
   private final Survey survey;
+  private final PendingSurvey pending;
   private final RecentEvents events;
   private final WorkerMetrics metrics;
   private final LogReader logReader;
@@ -43,6 +44,7 @@ final class WorkerAdmin implements Admin {
       Engine engine,
       Member self,
       Survey survey,
+      PendingSurvey pending,
       RecentEvents events,
       PurgeableLog log,
       HashDisk disk) {
@@ -51,6 +53,7 @@ final class WorkerAdmin implements Admin {
     this.engine = engine;
     this.self = self;
     this.survey = survey;
+    this.pending = pending;
     this.events = events;
     metrics = new WorkerMetrics(engine, self);
   }
@@ -93,6 +96,14 @@ final class WorkerAdmin implements Admin {
   @Override
   public LogReader logReader() {
     return logReader;
+  }
+
+  @Override
+  public CompletableFuture<Pending> pending(int limit) {
+    Status status = engine.status();
+    return status == null || status.members().isEmpty()
+        ? CompletableFuture.failedFuture(new Refused(self.name() + " is not serving"))
+        : pending.ask(status.members(), limit);
   }
 
   @Override

@@ -206,6 +206,11 @@ class EchoBackend implements Backend, Admin, Program {
   }
 
   @Override
+  public CompletableFuture<Pending> pending(int limit) {
+    return CompletableFuture.completedFuture(new Pending(List.of(), List.of()));
+  }
+
+  @Override
   public CompletableFuture<String> leave() {
     return CompletableFuture.failedFuture(new Refused("An echo never changes."));
   }

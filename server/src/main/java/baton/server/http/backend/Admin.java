@@ -1,6 +1,7 @@
 package baton.server.http.backend;
 
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.pending.Overdue;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.server.archive.LogReader;
@@ -21,6 +22,18 @@ public interface Admin {
       super(reason);
     }
   }
+
+  /**
+   * The oldest late timers and unanswered effects.
+   *
+   * @param silentWorkers those whose entities are missing from it, since they did not answer
+   */
+  record Pending(List<Overdue> oldest, List<String> silentWorkers) {
+    public static final int MOST = 1_000;
+  }
+
+  /** Asks every worker. It completes within seconds, and fails if this worker is in no cluster. */
+  CompletableFuture<Pending> pending(int limit);
 
   /** A recent picture of the cluster, made of values that Jackson can write. */
   Map<String, Object> status();

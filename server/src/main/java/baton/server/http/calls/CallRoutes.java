@@ -138,7 +138,8 @@ public final class CallRoutes {
     hand(exchange, submissions, parcel -> exchange.respond(responder.apply(parcel)));
   }
 
-  private void hand(Exchange exchange, List<Submission> submissions, Consumer<Parcel> next) {
+  /** The next step runs on the connection's thread, and must respond or submit again. */
+  public void hand(Exchange exchange, List<Submission> submissions, Consumer<Parcel> next) {
     Parcel parcel =
         new Parcel(
             exchange.client, submissions, all -> exchange.continueLater(() -> next.accept(all)));

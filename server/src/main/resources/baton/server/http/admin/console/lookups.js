@@ -1,4 +1,4 @@
-// The two forms: an object by its name, and a request by its ID.
+// The forms: an object by its name, a request by its ID, and the timers and effects that are pending.
 
 import {get, indent} from './api.js';
 import {byId, html} from './dom.js';
@@ -28,6 +28,11 @@ objectForm.onsubmit = async event => {
 requestForm.onsubmit = async event => {
   event.preventDefault();
   show(byId('reply'), await get('v1', 'requests', requestForm.elements.requestId.value));
+};
+
+byId('pending').onsubmit = async event => {
+  event.preventDefault();
+  show(byId('overdue'), await get('v1', 'admin', 'pending'));
 };
 
 function show(output, {status, body, text}) {

@@ -1,0 +1,97 @@
+"""A cluster on this host, and a client that asks until it is answered."""
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+HOME = Path(__file__).resolve().parents[2]
+KESTREL = HOME / "examples/kestrel/src/main/java"
+
+
+def baton(*arguments):
+    return subprocess.run([HOME / "bin/baton", *map(str, arguments)], check=True, capture_output=True, text=True).stdout
+
+
+class Cluster:
+    def __init__(self, application, port, workers, megabytes, worker_flags=()):
+        self.folder = Path(tempfile.mkdtemp(prefix="baton-pending-"))
+        self.ports = [port + i for i in range(workers)]
+        self.up_arguments = ["cluster", "up", application, "--dir", self.folder, "--port", port, "--workers", workers,
+                             "--worker-memory", megabytes, "--", *worker_flags]
+
+    def __enter__(self):
+        self.up()
+        return self
+
+    def __exit__(self, kind, *_):
+        baton("cluster", "down", "--dir", self.folder)
+        if kind is None:
+            shutil.rmtree(self.folder)
+        else:
+            print("the nodes' files are in", self.folder)
+
+    def up(self):
+        """Starts whichever nodes are down, and waits until all serve."""
+        baton(*self.up_arguments)
+
+    def nodes(self, role=None):
+        return [node for node in json.loads((self.folder / "cluster.json").read_text())["nodes"] if role in (None, node["role"])]
+
+    def kill(self, nodes):
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        time.sleep(0.5)
+
+    def get(self, port, path):
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}{path}", timeout=20) as response:
+            return json.load(response)
+
+    def counter(self, name):
+        return sum(self.get(port, "/v1/admin/status")["counters"].get(name, 0) for port in self.ports)
+
+    def pending(self):
+        """The oldest pending work, or a placeholder while some worker cannot say."""
+        answer = self.get(self.ports[0], "/v1/admin/pending")
+        return answer["pending"] or answer["silentWorkers"]
+
+    def insist(self, calls, ports=None):
+        """Returns a committed or aborted reply for each call, in order."""
+        replies = {}
+        while left := [call for call in calls if call["id"] not in replies]:
+            connection = http.client.HTTPConnection("127.0.0.1", random.choice(ports or self.ports), timeout=10)
+            try:
+                connection.request("POST", "/v1/batch", json.dumps(left), {"Content-Type": "application/json"})
+                response = connection.getresponse()
+                for reply in json.load(response) if response.status == 200 else []:
+                    assert reply["status"] in ("committed", "aborted", "retry"), reply
+                    if reply["status"] != "retry":
+                        replies[reply["id"]] = reply
+            except (OSError, http.client.HTTPException, ValueError):
+                pass
+            finally:
+                connection.close()
+            if len(replies) < len(calls):
+                time.sleep(0.02)
+        return [replies[call["id"]] for call in calls]
+
+    def ask(self, calls):
+        return [reply for start in range(0, len(calls), 500) for reply in self.insist(calls[start:start + 500])]
+
+
+def call(name, *arguments, key=None):
+    class_name, method = name.split(".")
+    request = {"id": os.urandom(12).hex(), "class": class_name, "method": method, "args": arguments}
+    return request if key is None else {**request, "key": key}
+
+
+def open_events(cluster, count, sections):
+    cluster.ask([call("Setup.event", f"e{event}", sections) for event in range(count)])
+    cluster.ask([call("Setup.sections", f"e{event}", first, min(sections, first + 20))
+                 for event in range(count) for first in range(0, sections, 20)])

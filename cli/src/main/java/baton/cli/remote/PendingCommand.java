@@ -1,0 +1,43 @@
+package baton.cli.remote;
+
+import baton.cli.Mistake;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code baton pending}. */
+@Command(
+    name = "pending",
+    description = "Prints the oldest late timers and unanswered effects, with their last errors.")
+public final class PendingCommand implements Callable<Integer> {
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "At most this many, up to 1000. Default: 100.")
+  int limit = 100;
+
+  @Mixin Destination destination = new Destination();
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode answer =
+        new ObjectMapper()
+            .readTree(new AdminClient(destination).get("/v1/admin/pending?limit=" + limit));
+    answer.path("pending").forEach(spec.commandLine().getOut()::println);
+    if (!answer.path("silentWorkers").isEmpty()) {
+      throw new Mistake(
+          "The list lacks the entities of "
+              + answer.path("silentWorkers")
+              + ", which gave no answer.");
+    }
+    return 0;
+  }
+}

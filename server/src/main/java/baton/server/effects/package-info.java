@@ -1,0 +1,2 @@
+/** Posts effects to their receivers over HTTP. */
+package baton.server.effects;
