@@ -112,4 +112,18 @@ class AdmissionTest {
   private void admit(int count) {
     admission.admit(nextClient++, Collections.nCopies(count, new Submission.Lookup("id")), _ -> {});
   }
+
+  @Test
+  void wakesTakeHalfOfABatchWhileAClientWaitsAndAllOfItOtherwise() {
+    Submission wake = new Submission.Lookup("wake");
+    admission.admit(Admission.INTERNAL_CLIENT, Collections.nCopies(1_000, wake), _ -> {});
+    admit(200);
+
+    assertThat(admission.take(300))
+        .filteredOn(request -> request.submission().equals(wake))
+        .hasSize(150);
+    assertThat(admission.take(600))
+        .filteredOn(request -> request.submission().equals(wake))
+        .hasSize(550);
+  }
 }

@@ -1,0 +1,162 @@
+package baton.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.compiler.application.ApplicationReader;
+import baton.steps.PendingEffect;
+import baton.steps.Program;
+import baton.testkit.compiled.CompiledTestkit;
+import baton.testkit.compiled.Mode;
+import baton.testkit.plain.PlainApplication;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Timers, effects and deletion mean the same uncompiled and in every mode of compiled code. */
+class PendingTest {
+  private static final String SOURCE =
+      """
+      import baton.*;
+      import java.util.*;
+
+      interface Asks<T> extends Effect<List<T>> {}
+      record Word(String text) {}
+      record Ask(Job of, int number) implements Asks<Word> {
+        public void onAnswer(List<Word> words) { of.hear(words.get(0).text()); }
+      }
+      class Diary extends Entity {
+        final List<Object> lines = new ArrayList<>();
+        Diary(String key) { super(key); }
+        void write(Object line) { lines.add(line); }
+        @Workflow public List<Object> read() { return List.copyOf(lines); }
+      }
+      abstract class Sleeper extends Entity implements Timed {
+        Sleeper(String key) { super(key); wakeAt(Request.time().plusNanos(9_000_001)); }
+      }
+      public class Job extends Sleeper implements Sender, Deletable {
+        boolean fails;
+        Job(String key) { super(key); }
+        static Diary diary() { return Entity.get(Diary.class, "d"); }
+        void hear(String text) { diary().write(text + " in " + Request.id()); }
+        public void wake() { hear("woken"); if (fails) throw new IllegalStateException("no"); }
+        @Workflow public static void open() { new Diary("d"); new Job("j"); }
+        @Workflow public static void reopen() { new Job("j"); }
+        @Workflow public void fail(boolean on) { fails = on; }
+        @Workflow public void ask() { send(new Ask(this, 1)); send(new Ask(this, 2)); }
+        @Workflow public static void undone(Job job) {
+          ((Timed) job).cancelWake();
+          job.send(new Ask(job, 3));
+          throw new IllegalStateException("no");
+        }
+        @Workflow public static String end(Job job) {
+          job.delete();
+          try {
+            Entity.get(Job.class, "j").fail(true);
+            return "found";
+          } catch (NotFound gone) {
+            return "gone";
+          }
+        }
+        @Workflow public static void recreate(Job job) { job.delete(); new Job("j"); }
+        @Workflow public static void rearm(Job job) { job.delete(); job.wakeAt(Request.time()); }
+        @Workflow public static void callAgain(Job job) { job.delete(); job.fail(true); }
+        @Workflow public static void store(int depth) {
+          Job job = Entity.get(Job.class, "j");
+          diary().write(depth == 0 ? job : depth == 1 ? new Ask(job, 0) : new ArrayList<>(List.of(Optional.of(job))));
+        }
+      }
+      """;
+
+  private static final PlainApplication PLAIN =
+      new PlainApplication(ApplicationReader.fromSources(SOURCE));
+  private static final Program COMPILED = Testkit.compile(ApplicationReader.fromSources(SOURCE));
+
+  static Stream<Testkit> compiled() {
+    return Stream.of(Mode.values()).map(mode -> opened(new CompiledTestkit(COMPILED, mode)));
+  }
+
+  static Stream<Testkit> all() {
+    return Stream.concat(Stream.of(opened(PLAIN.newTestkit())), compiled());
+  }
+
+  private static Testkit opened(Testkit testkit) {
+    testkit.run(Call.of("Job", "open")).result();
+    return testkit;
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void aTimerWakesOnceNeverEarlyAndSurvivesAnAbort(Testkit testkit) {
+    assertThat(testkit.wake("Job/j", Instant.ofEpochMilli(9))).isEqualTo(Reply.GAP);
+    testkit.run(Call.on("Job", "j", "fail", true));
+    assertThat(testkit.wake("Job/j", Instant.ofEpochMilli(10)).errorMessage()).isEqualTo("no");
+    testkit.run(Call.on("Job", "j", "fail", false));
+    assertThat(testkit.wake("Job/j", Instant.ofEpochMilli(10)).committed()).isTrue();
+    assertThat(testkit.wake("Job/j", Instant.ofEpochMilli(11))).isEqualTo(Reply.GAP);
+    assertThat(testkit.wake("Job/none", Instant.ofEpochMilli(11))).isEqualTo(Reply.GAP);
+    assertThat(diary(testkit)).containsExactly("woken in §6");
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void oneAnswerCommitsAndUntilThenTheSenderCannotBeDeleted(Testkit testkit) {
+    testkit.run("ask", Instant.ofEpochMilli(5), Call.on("Job", "j", "ask"));
+    String id = "5-2-1-cdfb4bb7179722f2";
+    assertThat(testkit.pendingEffects("Job/j"))
+        .hasSize(2)
+        .endsWith(new PendingEffect(id, "Ask", "{\"of\":\"j\",\"number\":2}"));
+    assertThat(testkit.run(Call.of("Job", "end", "j")).errorType())
+        .isEqualTo("java.lang.IllegalStateException");
+    assertThat(testkit.answer("Job/j", id, "[]").errorType()).endsWith("IndexOutOfBoundsException");
+    assertThat(testkit.answer("Job/j", id, "[{\"text\":\"yes\"}]").committed()).isTrue();
+    assertThat(testkit.answer("Job/j", id, "[{\"text\":\"again\"}]")).isEqualTo(Reply.GAP);
+    assertThat(diary(testkit)).containsExactly("yes in §5");
+    assertThat(testkit.pendingEffects("Job/j")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void anAbortUndoesTimersEffectsAndDeletions(Testkit testkit) {
+    Map<String, String> before = testkit.state();
+    assertThat(before.get("Job/j")).endsWith("wakes at 10");
+    assertThat(testkit.run(Call.of("Job", "undone", "j")).errorMessage()).isEqualTo("no");
+    assertThat(testkit.run(Call.of("Job", "recreate", "j")).errorType())
+        .isEqualTo("baton.Unsupported");
+    assertThat(testkit.run(Call.of("Job", "rearm", "j")).errorType())
+        .isEqualTo("baton.Unsupported");
+    assertThat(testkit.state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void deletionCancelsTheTimerAndFreesTheKey(Testkit testkit) {
+    assertThat(testkit.run(Call.of("Job", "end", "j")).result().asText()).isEqualTo("gone");
+    assertThat(testkit.state()).containsOnlyKeys("Diary/d");
+    assertThat(testkit.wake("Job/j", Instant.ofEpochMilli(10))).isEqualTo(Reply.GAP);
+    assertThat(testkit.run(Call.of("Job", "reopen")).committed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("compiled")
+  void nothingCanDangle(Testkit testkit) {
+    assertThat(testkit.run(Call.of("Job", "callAgain", "j")).errorMessage())
+        .isEqualTo("Job/j was deleted earlier in this request");
+    for (int depth = 0; depth < 3; depth++) {
+      assertThat(testkit.run(Call.of("Job", "store", depth)).errorMessage())
+          .contains("reference to the Deletable Job/j");
+    }
+  }
+
+  private static List<String> diary(Testkit testkit) {
+    return testkit
+        .run(Call.on("Diary", "d", "read"))
+        .result()
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+}
