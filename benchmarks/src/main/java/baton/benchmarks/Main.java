@@ -7,6 +7,7 @@ import baton.benchmarks.compiler.HopsCommand;
 import baton.benchmarks.compiler.MeasureCommand;
 import baton.benchmarks.faults.FaultsCommand;
 import baton.benchmarks.mix.MixCommand;
+import baton.benchmarks.study.StudyCommand;
 import baton.benchmarks.survey.SurveyCommand;
 import baton.cli.Mistake;
 import baton.workloads.Profile;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       FaultsCommand.class,
       MixCommand.class,
+      StudyCommand.class,
       MeasureCommand.class,
       CodecsCommand.class,
       HopsCommand.class,

@@ -80,7 +80,7 @@ public final class Main {
 
       In a clone of the repository there are more.
       To see it work:  demo
-      To measure it:   bench, measure, hops, mix
+      To measure it:   bench, measure, hops, mix, study
       To test it:      faults, differ, simulate""";
 
   private Main() {}

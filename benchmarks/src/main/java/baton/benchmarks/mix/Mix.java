@@ -16,9 +16,9 @@ import java.util.List;
  *
  * @param count how many requests of load to generate
  */
-record Mix(Path folder, int count) {
+public record Mix(Path folder, int count) {
   /** Takes NAME or NAME:COUNT, where NAME is in {@code benchmarks/mixes} or is any folder. */
-  static Mix named(String text, int usualCount) {
+  public static Mix named(String text, int usualCount) {
     boolean hasCount = text.matches(".+:[1-9]\\d{0,8}");
     String name = hasCount ? text.substring(0, text.lastIndexOf(':')) : text;
     Path ours = Baton.home().resolve("benchmarks/mixes").resolve(name);
@@ -35,7 +35,7 @@ record Mix(Path folder, int count) {
     return folder.getFileName().toString();
   }
 
-  Path app() throws IOException {
+  public Path app() throws IOException {
     Path reference = folder.resolve("app.txt");
     if (!Files.exists(reference)) {
       return folder.resolve("app");
@@ -45,7 +45,8 @@ record Mix(Path folder, int count) {
   }
 
   /** Reads the requests from {@code cache}, which may be null, or else generates them. */
-  List<RequestLine> requests(long seed, Path cache) throws IOException, InterruptedException {
+  public List<RequestLine> requests(long seed, Path cache)
+      throws IOException, InterruptedException {
     if (cache != null) {
       return RequestLine.readAll(cached(seed, cache));
     }

@@ -1,0 +1,70 @@
+package baton.benchmarks.study;
+
+import baton.benchmarks.cluster.Baton;
+import baton.benchmarks.drive.RequestLine;
+import baton.benchmarks.mix.Mix;
+import baton.workloads.Call;
+import baton.workloads.Plan;
+import baton.workloads.Profile;
+import baton.workloads.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** A profile or a mix, as an application and its calls. */
+record Subject(Path application, List<List<Call>> setup, List<Call> load) {
+  private static final String MIX = "mix/";
+  private static final long SEED = 1;
+  private static final double SCALE = 0.0002;
+
+  /** The profiles, and then the mixes. */
+  static List<String> names() throws IOException {
+    try (Stream<Path> folders = Files.list(Baton.home().resolve("benchmarks/mixes"))) {
+      return Stream.concat(
+              Arrays.stream(Profile.values()).map(Profile::toString),
+              folders
+                  .filter(folder -> Files.exists(folder.resolve("gen.py")))
+                  .map(folder -> MIX + folder.getFileName())
+                  .sorted())
+          .toList();
+    }
+  }
+
+  static Subject named(String name, int count) throws IOException, InterruptedException {
+    return name.startsWith(MIX)
+        ? of(Mix.named(name.substring(MIX.length()), count))
+        : of(Profile.named(name), count);
+  }
+
+  private static Subject of(Profile profile, int count) {
+    Workload workload = profile.workload(Plan.of(SEED, SCALE, count));
+    return new Subject(
+        Baton.example(workload.application()),
+        workload.setup().stream().map(phase -> phase.calls().toList()).toList(),
+        LongStream.range(0, count).mapToObj(workload::request).toList());
+  }
+
+  /** What goes by the clock is left out, since there is none. */
+  private static Subject of(Mix mix) throws IOException, InterruptedException {
+    List<RequestLine> lines = mix.requests(SEED, null);
+    List<RequestLine> load =
+        lines.stream().filter(line -> line.isLoad() && !line.isTimed()).toList();
+    TreeMap<Integer, List<Call>> byPhase =
+        lines.stream()
+            .collect(
+                Collectors.groupingBy(
+                    RequestLine::phase,
+                    TreeMap::new,
+                    Collectors.mapping(RequestLine::call, Collectors.toList())));
+    return new Subject(
+        mix.app(),
+        List.copyOf(byPhase.headMap(load.getFirst().phase()).values()),
+        load.stream().map(RequestLine::call).toList());
+  }
+}

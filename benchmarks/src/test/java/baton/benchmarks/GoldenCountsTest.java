@@ -1,0 +1,22 @@
+package baton.benchmarks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.benchmarks.cluster.Baton;
+import baton.benchmarks.study.StudyCommand;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+
+class GoldenCountsTest {
+  @Test
+  void everyWorkloadTakesTheRoundsAndDeferralsThatAreOnFile() {
+    StringWriter table = new StringWriter();
+
+    assertThat(Main.commandLine().setOut(new PrintWriter(table)).execute("study")).isZero();
+
+    assertThat(Baton.home().resolve(StudyCommand.GOLDEN_FILE))
+        .as("If the change is meant, run bin/baton study --write")
+        .hasContent(table.toString());
+  }
+}
