@@ -100,10 +100,7 @@ final class Backlog {
     plainLane.setPaused(rehearsedBytes > tuning.budgetBytes);
     counts[Rank.REHEARSED.ordinal()] = rehearsedCount;
     int deferredCount =
-        Math.min(deferred.size(), Math.max(1, mostCount - mostCount / 4 - rehearsedCount));
-    for (int i = 0; i < deferredCount; i++) {
-      attempts.add(deferred.remove());
-    }
+        takeDeferred(Math.max(1, mostCount - mostCount / 4 - rehearsedCount), attempts);
     counts[Rank.DEFERRED.ordinal()] = deferredCount;
     List<Request> fresh = takeFresh.apply(Math.max(1, mostCount - rehearsedCount - deferredCount));
     fresh.forEach(request -> attempts.add(Attempt.first(request)));
@@ -178,6 +175,26 @@ final class Backlog {
       queueOf(attempt).add(attempt);
     }
     blocked.clear();
+  }
+
+  /** Returns how many it has added to the list. */
+  private int takeDeferred(int mostCount, List<Attempt> attempts) {
+    LargeCalls largeCalls = new LargeCalls();
+    List<Attempt> passedOver = new ArrayList<>();
+    int count = 0;
+    while (count < mostCount && !deferred.isEmpty()) {
+      Attempt next = deferred.remove();
+      int callBytes =
+          next.request().submission() instanceof Submission.Call call ? call.call().length : 0;
+      if (largeCalls.admit(callBytes)) {
+        attempts.add(next);
+        count++;
+      } else {
+        passedOver.add(next);
+      }
+    }
+    passedOver.reversed().forEach(deferred::addFirst);
+    return count;
   }
 
   private void retry(Attempt next, Strike strike, boolean wasRehearsed, Batch batch) {

@@ -80,6 +80,7 @@ final class BatchRun {
   private int roundCount;
   private long hoppingNanos;
   private long lapNanos;
+  private long orderedNanos;
 
   BatchRun(Surroundings surroundings, Workspace space, Tuning tuning, Batch batch, Piece piece) {
     this.surroundings = surroundings;
@@ -232,6 +233,7 @@ final class BatchRun {
     int firstWorker =
         Math.floorMod(HashCommon.murmurHash3(batch.firstPosition()), mail.workerCount());
     order = new Order(headers.stream().map(PieceHeader::counts).toArray(int[][]::new), firstWorker);
+    orderedNanos = lapNanos;
     surroundings.ordered(headers);
     Predicate<Slot> isReserved = surroundings::isReserved;
     outcomes = new Outcomes(mail, order, batch);
@@ -306,7 +308,16 @@ final class BatchRun {
     budget.stopClock();
     hoppingNanos += lap(timer);
     budget.noteUse(hoppingNanos, 2 * hopNanos());
-    mail.finishRound(reconnaissance.takeTally(hoppingNanos > 2 * hopNanos() ? OUT_OF_TIME : 0));
+    mail.finishRound(
+        reconnaissance.takeTally(
+            hoppingNanos > 2 * hopNanos() || hasWaitedTooLong() ? OUT_OF_TIME : 0));
+  }
+
+  /**
+   * Where rounds are slow, a few long chains must not hold up everybody else for all their hops.
+   */
+  private boolean hasWaitedTooLong() {
+    return order != null && lapNanos - orderedNanos > 4 * hopNanos();
   }
 
   private long hopNanos() {

@@ -29,7 +29,10 @@ public final class Tuning {
   @Range(min = 0, max = 100)
   public int hoppingPercent = 25;
 
-  /** How long a worker may spend on one batch's huddle, or on all its hops. One hop gets half. */
+  /**
+   * How long a worker may spend on one batch's huddle, or on all its hops. One hop gets half.
+   * Hopping also ends once it has taken twice this, waits included.
+   */
   @Range(min = 1, max = 600_000)
   public int budgetMillis = 150;
 

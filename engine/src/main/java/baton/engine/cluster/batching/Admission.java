@@ -5,6 +5,7 @@ import baton.engine.batch.Request;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
+import baton.engine.schedule.LargeCalls;
 import baton.engine.schedule.Settlement;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayDeque;
@@ -143,6 +144,8 @@ public final class Admission {
     List<List<Ticket.Line>> turns = new ArrayList<>();
     int count = 0;
     int internalRoom = Math.ceilDiv(mostCount, 2);
+    LargeCalls largeCalls = new LargeCalls();
+    Map<Long, ArrayDeque<Ticket.Line>> passedOver = new LinkedHashMap<>();
     for (long bytes = 0; !queues.isEmpty() && count < mostCount && bytes <= quotas.pieceBytes(); ) {
       Map.Entry<Long, ArrayDeque<Ticket.Line>> next = queues.pollFirstEntry();
       ArrayDeque<Ticket.Line> queue = next.getValue();
@@ -150,19 +153,19 @@ public final class Admission {
       boolean isRationed = next.getKey() == INTERNAL_CLIENT && !queues.isEmpty();
       int turnCount = isRationed ? Math.min(TURN_COUNT, internalRoom) : TURN_COUNT;
       List<Ticket.Line> turn = new ArrayList<>(Math.min(queue.size(), TURN_COUNT));
+      boolean isPassedOver = false;
       while (!queue.isEmpty()
           && turn.size() < turnCount
           && count < mostCount
           && bytes <= quotas.pieceBytes()) {
+        if (!largeCalls.admit(Ticket.bytesOf(queue.getFirst()))) {
+          isPassedOver = turn.isEmpty(); // One that had a turn goes behind those that had none.
+          break;
+        }
         Ticket.Line line = dequeue(queue);
         if (line.ticket().isFull()) {
           resolve(line, null);
-        } else if (!quarantinedIds.isEmpty()
-            && line.submission() instanceof Submission.Call call
-            && quarantinedIds.contains(
-                InternalCall.isInternal(call.call())
-                    ? InternalCall.stableName(call.requestId())
-                    : call.requestId())) {
+        } else if (!quarantinedIds.isEmpty() && isQuarantined(line.submission())) {
           environment.count("quarantined_calls_refused", 1);
           resolve(line, QUARANTINED);
         } else {
@@ -172,11 +175,12 @@ public final class Admission {
         }
       }
       if (!queue.isEmpty()) {
-        queues.put(next.getKey(), queue);
+        (isPassedOver ? passedOver : queues).put(next.getKey(), queue);
       }
       internalRoom -= isRationed ? turn.size() : 0;
       turns.add(turn);
     }
+    queues.putAll(passedOver);
     if (!queues.isEmpty()) {
       environment.count("pieces_capped", 1);
     }
@@ -215,6 +219,12 @@ public final class Admission {
       turns.forEach(turn -> requests.add(turn.get(depth)));
     }
     return requests;
+  }
+
+  private boolean isQuarantined(Submission submission) {
+    return submission instanceof Submission.Call(String id, byte[] call)
+        && quarantinedIds.contains(
+            InternalCall.isInternal(call) ? InternalCall.stableName(id) : id);
   }
 
   private void enqueue(Ticket ticket) {

@@ -80,6 +80,27 @@ class AdmissionTest {
   }
 
   @Test
+  void largeCallsGetIntoBatchesOneByOneWithTheirClientsInTurnAndSmallOnesPass() {
+    settings.maxHeldBytes = 1 << 30;
+    admission.generationBegan(1);
+    for (String client : List.of("a", "b")) {
+      admission.admit(
+          nextClient++,
+          Collections.nCopies(2, new Submission.Call(client, new byte[600_000])),
+          _ -> {});
+    }
+    admit(1);
+
+    List<List<String>> pieces = new ArrayList<>();
+    while (admission.queuedCount() > 0) {
+      pieces.add(admission.take(100).stream().map(each -> each.submission().name()).toList());
+    }
+
+    assertThat(pieces)
+        .containsExactly(List.of("a", "a look-up of id"), List.of("b"), List.of("a"), List.of("b"));
+  }
+
+  @Test
   void whatFoundNoRoomKeepsItsPlace() {
     admit(10);
     List<Request> taken = admission.take(4);
