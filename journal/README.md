@@ -53,6 +53,9 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Snapshots: deltas in the log, copies to the standbys](snapshots.md)
 - [Failover: quick, without throwing out the healthy](failover.md)
 - [Workers that are slow, or half cut off](slow-and-half-cut-workers.md)
+- [A worker that is 20 ms away](network-latency.md)
+- [Where the time of an outage goes](outages.md)
+- [Zones](zones.md)
 - [What the fault simulator found](simulator-findings.md)
 - [An independent check of the promises under faults](independent-check-faults.md)
 - [A second independent check, on the finished code](independent-check-final.md)

@@ -71,3 +71,14 @@ Each worker follows the median time that it works on a round, and bids it along 
 host gets a discount, since its code is compiled. A second gain is that a new hot event finds a warm host.
 On 36 machines the bids ranged from 0.7 to 1.8 ms. The quickest took the huddle and kept it for all 1,003 batches, at about 1.1 µs
 a request. That trial was not audited, and had no run without the change beside it.
+
+## Do detours pay?
+
+`benchmarks/faults/outages.py --faults stalls --rate 6000 --seconds 24` drops all packets between two of four workers for 0.4 s in every 2 s. One run each, on a busy host:
+
+| | p99 | longest stall |
+| --- | --- | --- |
+| with detours | 95 ms | 0.05 s |
+| `--worker-flag=--set=detourMillis=100000` | 623 ms | 0.60 s |
+
+They also carried the traffic through a lasting cut between two workers, until one was removed after 3.3 s, with a longest stall of 0.2 s. So they stay. What they cost when no path stalls was not measured.

@@ -2,6 +2,7 @@
 """Kills a worker while a mix runs flat out, and compares the replay with the first run.
 
 Both are in microseconds of a batch's time for each position, from the leader's counters.
+A run with only a few hundred positions to replay says nothing; repeat it with a larger --count.
 """
 import argparse
 import json
