@@ -8,4 +8,11 @@ import java.lang.annotation.Target;
 /** Lets clients call a public static method or a public entity method, as one transaction. */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
-public @interface Workflow {}
+public @interface Workflow {
+  /**
+   * Whether it changes nothing, and uses neither {@link Request#id} nor {@link Request#random}. A
+   * call of it is then not logged and stores no reply, and still sees everything that was
+   * acknowledged before it was sent.
+   */
+  boolean readOnly() default false;
+}

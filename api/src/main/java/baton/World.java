@@ -30,6 +30,10 @@ public final class World {
     }
   }
 
+  /** Why a read-only workflow was aborted. Every way of running gives the same words. */
+  public static final String PROBLEM_WITH_READ =
+      "a read-only workflow changed an entity, or used Request.id() or Request.random()";
+
   /** The last millisecond of the year 9999. A later timer would never be due either. */
   private static final Instant LATEST_DUE_TIME = Instant.parse("9999-12-31T23:59:59.999Z");
 
@@ -49,6 +53,7 @@ public final class World {
   private final Map<Entity, Integer> sendCounts = new HashMap<>();
   private final List<Runnable> undo = new ArrayList<>();
   private long position;
+  private boolean isReadOnly;
   private String requestId = "request";
   private Instant time = Instant.EPOCH;
   private RandomGenerator random = new Random(0);
@@ -75,6 +80,7 @@ public final class World {
   public void beginRequest(String requestId) {
     this.requestId = requestId;
     abort = null;
+    isReadOnly = false;
     position++;
     deleted.clear();
     sendCounts.clear();
@@ -91,6 +97,16 @@ public final class World {
   /** Gives the request in progress its place in the serial order, which effects' IDs include. */
   public void setPosition(long position) {
     this.position = position;
+  }
+
+  /** Makes {@link Request#id} and {@link Request#random} abort the request in progress. */
+  public void makeReadOnly() {
+    isReadOnly = true;
+  }
+
+  /** Whether the request in progress has anything for {@link #undoRequest} to take back. */
+  public boolean hasChanges() {
+    return !undo.isEmpty();
   }
 
   /** What {@link Request#id} answers in a wake or an answer. No client's ID is like it. */
@@ -311,7 +327,14 @@ public final class World {
     }
   }
 
+  private void refuseIfReadOnly() {
+    if (isReadOnly) {
+      throw aborting(new Unsupported(PROBLEM_WITH_READ));
+    }
+  }
+
   String requestId() {
+    refuseIfReadOnly();
     return requestId;
   }
 
@@ -320,6 +343,7 @@ public final class World {
   }
 
   RandomGenerator random() {
+    refuseIfReadOnly();
     return random;
   }
 }

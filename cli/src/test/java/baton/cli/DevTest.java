@@ -12,6 +12,10 @@ import baton.engine.state.DatedIds;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +104,58 @@ class DevTest {
     bank.callFirstVersion("c-", 3);
     Patience.until(() -> output().contains("request c-quote: "));
     assertThat(output()).containsOnlyOnce("quotes: ");
+  }
+
+  @Test
+  void aReadSeesWhatWasAcknowledgedAndStoresNothing() throws Exception {
+    Path application = Files.createDirectories(folder.resolve("app"));
+    Files.writeString(
+        application.resolve("Account.java"),
+        """
+      import baton.*;
+      public class Account extends Entity {
+        int balance;
+        Account(String key) { super(key); }
+        @Workflow public static void open(String key) { new Account(key); }
+        @Workflow public void add() { balance++; }
+        @Workflow(readOnly = true) public int balance() { return balance; }
+      }
+      """);
+    start(application);
+    String url = "http://127.0.0.1:" + port;
+    var none = JsonNodeFactory.instance.arrayNode();
+    try (BatonClient client = BatonClient.connect(url);
+        HttpClient http = HttpClient.newHttpClient()) {
+      var read = Call.named("Account", "a", "balance", none).withId("same");
+      assertThat(client.replyTo(read).json().at("/error/type").asText())
+          .isEqualTo("baton.NotFound");
+      client.call(Call.named("Account", null, "open", none.deepCopy().add("a")));
+      long position = client.replyTo(Call.named("Account", "a", "add", none)).position();
+      assertThat(client.call(read).asInt()).isOne();
+      assertThat(client.replyTo(read).asOf()).isGreaterThanOrEqualTo(position);
+      assertThat(
+              client.replyTo(Call.named("Account", "a", "add", none).withId("same")).isCommitted())
+          .isTrue();
+
+      assertThat(post(http, url + "/v1/call/Account/a/balance", "[]"))
+          .matches("200 \\{\"status\":\"read\",\"asOf\":\\d+,\"time\":\\d+,\"result\":2}");
+      assertThat(post(http, url + "/v1/call/Account/b/balance", "[]"))
+          .startsWith("422 {\"status\":\"read\"");
+      String entry = "{\"class\":\"Account\",\"key\":\"a\",\"method\":\"%s\",\"args\":[]}";
+      assertThat(
+              post(
+                  http,
+                  url + "/v1/batch",
+                  "[" + entry.formatted("balance") + "," + entry.formatted("add") + "]"))
+          .containsSubsequence("\"result\":2", "rejected");
+    }
+  }
+
+  private static String post(HttpClient http, String url, String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofString(body));
+    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return response.statusCode() + " " + response.body();
   }
 
   @Test

@@ -136,7 +136,7 @@ public final class Call<R> {
 
   @SuppressWarnings("unchecked") // The type came from the method that R came from.
   R resultOf(Reply reply) {
-    if (!reply.isCommitted()) {
+    if (!reply.hasResult()) {
       throw new Aborted(reply).asOriginal(application);
     }
     return (R) JsonForms.fromJson(reply.json().get("result"), resultType);

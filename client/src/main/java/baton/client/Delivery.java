@@ -41,7 +41,7 @@ final class Delivery {
     } else if (status.equals("expired") && id.equals(reply.path("id").asText())) {
       answer.completeExceptionally(
           new Expired(id, Instant.ofEpochMilli(reply.path("horizon").asLong())));
-    } else if (status.matches("committed|aborted") && id.equals(reply.path("id").asText())) {
+    } else if (status.matches("committed|aborted|read") && id.equals(reply.path("id").asText())) {
       answer.complete(new Reply(reply));
     }
     return answer.isDone();

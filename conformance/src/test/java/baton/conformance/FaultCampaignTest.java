@@ -46,6 +46,13 @@ class FaultCampaignTest {
   }
 
   @Test
+  void readsAreFreshAndEqualTheSerialRunUnderEveryFault() {
+    Findings<String> report = new FaultCampaign().withReads().run(Seeds.first(30));
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.totals()).containsKey("reads_checked");
+  }
+
+  @Test
   void everyTimerWakesAndEveryEffectIsAnsweredUnderEveryFault() {
     Findings<String> report = new FaultCampaign().withPending().run(Seeds.first(100));
     assertThat(report.failures()).isEmpty();

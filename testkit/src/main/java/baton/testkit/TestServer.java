@@ -69,6 +69,10 @@ public final class TestServer implements AutoCloseable {
             entry.path("method").asText(),
             entry.has("args") ? entry.get("args").toString() : "[]");
     try {
+      if (testkit.isRead(call)) {
+        ObjectNode reply = run(id, call).put("status", "read");
+        return reply.set("asOf", reply.remove("position"));
+      }
       Answered first = answered.computeIfAbsent(id, _ -> new Answered(call, run(id, call)));
       return first.call.equals(call)
           ? first.reply

@@ -115,6 +115,9 @@ public abstract class Testkit {
    */
   public abstract SortedMap<String, String> state();
 
+  /** Whether the call is of a read-only workflow. */
+  public abstract boolean isRead(Call call);
+
   /** Runs a transaction at the next position, under the default limits and a fixed seed. */
   public final Reply run(String requestId, Instant time, Call call) {
     return run(requestId, nextFacts(time), call);

@@ -39,6 +39,10 @@ public final class Wire {
     return "aborted".equals(reply.path("status").textValue());
   }
 
+  public static boolean isRead(JsonNode reply) {
+    return "read".equals(reply.path("status").textValue());
+  }
+
   public static boolean isRetry(JsonNode reply) {
     return "retry".equals(reply.path("status").textValue());
   }

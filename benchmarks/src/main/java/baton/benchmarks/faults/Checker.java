@@ -39,9 +39,17 @@ public final class Checker {
   }
 
   public List<Violation> check(List<Observation> history) {
-    List<Observation> serial = new ArrayList<>(oneForEachId(history));
+    List<Observation> serial =
+        new ArrayList<>(oneForEachId(history.stream().filter(seen -> !seen.isRead()).toList()));
     serial.sort(Comparator.comparingLong(Observation::position));
     checkPositionsAndTimes(serial);
+    history.stream().filter(Observation::isRead).forEach(serial::add);
+    // A read follows the request at its position. Among reads as of one position, any order is
+    // right.
+    serial.sort(
+        Comparator.comparingLong(Observation::position)
+            .thenComparing(Observation::isRead)
+            .thenComparingLong(Observation::sentNanos));
     checkRealTimeOrder(serial);
     replay(serial);
     return violations;
@@ -107,7 +115,8 @@ public final class Checker {
   /** An effect that was lost, repeated, unseen or half-applied shows in some later reply. */
   private void replay(List<Observation> serial) {
     for (Observation seen : serial) {
-      boolean committed = Wire.isCommitted(seen.reply());
+      boolean committed =
+          seen.isRead() ? seen.reply().has("result") : Wire.isCommitted(seen.reply());
       var outcome = seen.reply().get(committed ? "result" : "error");
       if (!committed && outcome.deepCopy() instanceof ObjectNode error) {
         outcome = error.without("trace"); // Only `baton dev` adds one.

@@ -29,8 +29,19 @@ public record Observation(Call request, long sentNanos, long answeredNanos, Json
     return request.id();
   }
 
+  /** For a read, the one that it is as of. */
   long position() {
-    return reply.get("position").longValue();
+    return reply.get(isRead() ? "asOf" : "position").longValue();
+  }
+
+  /** Whether the reply is that of a read, with all that it must have. */
+  boolean isRead() {
+    return Wire.isRead(reply)
+        && id().equals(reply.path("id").textValue())
+        && reply.path("asOf").isIntegralNumber()
+        && reply.path("time").isIntegralNumber()
+        && !reply.has("position")
+        && reply.has("result") != reply.path("error").has("type");
   }
 
   long timeMillis() {

@@ -45,7 +45,7 @@ final class Sender {
     static final long NEVER = Long.MAX_VALUE;
 
     boolean isAnswered() {
-      return Wire.isCommitted(reply) || Wire.isAborted(reply);
+      return Wire.isCommitted(reply) || Wire.isAborted(reply) || Wire.isRead(reply);
     }
   }
 

@@ -80,12 +80,12 @@ public final class CallCommand implements Callable<Integer> {
     } catch (InDoubt e) {
       throw new Mistake("There was " + e.getMessage() + "; it is safe to repeat with --id.", e);
     }
-    if (printsWholeReply || reply.isCommitted()) {
+    if (printsWholeReply || reply.hasResult()) {
       spec.commandLine()
           .getOut()
           .println(printsWholeReply ? reply.json() : reply.json().get("result"));
     }
-    if (!reply.isCommitted()) {
+    if (!reply.hasResult()) {
       throw new Mistake(describe(reply.json().get("error")));
     }
     return 0;

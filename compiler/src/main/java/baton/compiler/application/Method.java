@@ -29,6 +29,17 @@ public record Method(ClassNode owner, MethodNode node) {
         && node.visibleAnnotations.stream().anyMatch(a -> a.desc.equals("Lbaton/Workflow;"));
   }
 
+  /** It is the annotation's only element. */
+  public boolean isReadOnlyWorkflow() {
+    return isWorkflow()
+        && node.visibleAnnotations.stream()
+            .anyMatch(
+                a ->
+                    a.desc.equals("Lbaton/Workflow;")
+                        && a.values != null
+                        && a.values.contains(true));
+  }
+
   /** The name that a developer would use, such as {@code Cart.add}. */
   @Override
   public String toString() {

@@ -42,6 +42,7 @@ public final class Checks {
     reach = Pruner.prune(application, discoveries);
     findings = new Findings(application, reach, diagnostics, aborts);
     new WorkflowCheck(application, findings).run();
+    new ReadOnlyCheck(application, findings).run();
     new EntityCheck(application, findings).run();
     Initialisers initialisers = new Initialisers(application.hierarchy());
     InitialiserWrites writes = new InitialiserWrites(application, initialisers, reach, findings);

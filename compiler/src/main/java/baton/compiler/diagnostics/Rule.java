@@ -79,7 +79,11 @@ public enum Rule {
   DELETABLE_REFERENCE(
       "B020",
       "The reference would be left dangling when that entity is deleted.",
-      "Store its key, and look it up with Entity.find.");
+      "Store its key, and look it up with Entity.find."),
+  READ_ONLY(
+      "B021",
+      "A read is not logged, so it can change nothing, and has no ID and no random numbers.",
+      "Remove readOnly, or move this into another workflow.");
 
   private final String code;
   private final String why;

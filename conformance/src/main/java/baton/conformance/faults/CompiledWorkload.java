@@ -4,6 +4,7 @@ import baton.conformance.schedule.BothForms;
 import baton.conformance.schedule.Scenario;
 import baton.conformance.schedule.Scenario.Request;
 import baton.conformance.schedule.Scenarios;
+import baton.conformance.schedule.SerialRun;
 import baton.engine.batch.Reply;
 import baton.engine.batch.Submission;
 import baton.engine.state.StateKey;
@@ -30,7 +31,8 @@ final class CompiledWorkload implements Workload {
   enum Traffic {
     USUAL,
     PENDING,
-    RACES
+    RACES,
+    READS
   }
 
   private static final String MARK_KEYS = "ab";
@@ -39,6 +41,7 @@ final class CompiledWorkload implements Workload {
   private final List<BothForms> releases;
   private final List<Request> requests = new ArrayList<>();
   private final List<Submission.Call> calls;
+  private final List<Call> reads = new ArrayList<>();
 
   CompiledWorkload(long seed, Traffic traffic) {
     isAuction = traffic == Traffic.PENDING;
@@ -49,14 +52,20 @@ final class CompiledWorkload implements Workload {
           case USUAL -> isOnSale ? Releases.TICKETS : Releases.TANGLE;
           case PENDING -> Releases.AUCTION;
           case RACES -> Releases.RACES;
+          case READS -> Releases.CENSUS;
         };
     Scenario scenario =
         switch (traffic) {
           case USUAL -> isOnSale ? Scenarios.tickets(random) : Scenarios.tangle(random);
           case PENDING -> Scenarios.auction(random);
           case RACES -> Scenarios.races(random);
+          case READS -> Scenarios.census(random);
         };
     for (Request request : scenario.requests()) {
+      if (releases.getFirst().submission(request.id(), request.call()).isRead()) {
+        reads.add(request.call());
+        continue;
+      }
       requests.add(request);
       if (random.nextInt(6) == 0) {
         String key = "" + MARK_KEYS.charAt(random.nextInt(MARK_KEYS.length()));
@@ -83,6 +92,11 @@ final class CompiledWorkload implements Workload {
   @Override
   public String answerTo(PendingEffect effect, int number) {
     return Scenarios.answerTo(effect, number);
+  }
+
+  @Override
+  public List<Submission.Call> reads() {
+    return reads.stream().map(read -> releases.getFirst().submission("read", read)).toList();
   }
 
   @Override
@@ -141,6 +155,11 @@ final class CompiledWorkload implements Workload {
       return reply ->
           reply.status() == status
               && expected.agreesWith(baton.testkit.Reply.of(expected.committed(), reply.body()));
+    }
+
+    @Override
+    public boolean isRightRead(int readIndex, Facts facts, Reply reply) {
+      return SerialRun.isRightRead(oracle.run("read", facts, reads.get(readIndex)), reply);
     }
 
     @Override

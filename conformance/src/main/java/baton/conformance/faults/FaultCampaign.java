@@ -41,6 +41,14 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(names = "--reads", description = "Runs an application with read-only workflows.")
+  private boolean reads;
+
+  public FaultCampaign withReads() {
+    reads = true;
+    return this;
+  }
+
   public FaultCampaign withPending() {
     pending = true;
     return this;
@@ -48,7 +56,9 @@ public final class FaultCampaign implements Callable<Integer> {
 
   public Findings<String> run(Seeds chosen) {
     Consumer<String> tracer = trace ? System.out::println : null;
-    Traffic traffic = pending ? Traffic.PENDING : races ? Traffic.RACES : Traffic.USUAL;
+    Traffic traffic =
+        pending ? Traffic.PENDING : races ? Traffic.RACES : reads ? Traffic.READS : Traffic.USUAL;
+
     return chosen.run(
         seed ->
             new FaultSimulation(seed, new CompiledWorkload(seed, traffic), workerCount, tracer)
@@ -60,7 +70,7 @@ public final class FaultCampaign implements Callable<Integer> {
     return run(seeds)
         .print(
             "bin/baton simulate faults"
-                + (pending ? " --pending" : races ? " --races" : "")
+                + (pending ? " --pending" : races ? " --races" : reads ? " --reads" : "")
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

@@ -23,6 +23,8 @@ final class Releases {
 
   static final List<BothForms> RACES = of(List.of(Resources.text("schedule/Races.java")));
 
+  static final List<BothForms> CENSUS = of(List.of(Resources.text("schedule/Census.java")));
+
   private Releases() {}
 
   private static List<BothForms> of(List<String> sources) {

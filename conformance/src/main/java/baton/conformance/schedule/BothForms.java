@@ -70,7 +70,9 @@ public record BothForms(PlainApplication plain, Program program) {
         program
             .catalogue()
             .encode(call.className(), call.key(), call.method(), call.argumentsJson());
-    return new Submission.Call(requestId, bytes);
+    return program.catalogue().isRead(bytes)
+        ? Submission.Call.read(bytes)
+        : new Submission.Call(requestId, bytes);
   }
 
   /** The stored entities, in the form that the uncompiled run gives its own. */

@@ -47,6 +47,11 @@ public final class Scenarios {
     static final BothForms FORMS = BothForms.resource("schedule/Races.java");
   }
 
+  /** Loaded when first needed. */
+  private static final class Censuses {
+    static final BothForms FORMS = BothForms.resource("schedule/Census.java");
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -165,6 +170,30 @@ public final class Scenarios {
     return effect.name().equals("Bill")
         ? "{\"paid\":%b,\"token\":\"%d\"}".formatted(token % 3 != 0, token)
         : "null";
+  }
+
+  /** Writers and reads of every shape, which meet most often at the first town. */
+  public static Scenario census(SplittableRandom random) {
+    int towns = 1 + random.nextInt(random.nextBoolean() ? 5 : 80);
+    List<Call> calls = new ArrayList<>();
+    IntStream.range(0, towns).forEach(town -> calls.add(Call.of("Census", "found", town)));
+    for (int left = 10 + random.nextInt(200); left > 0; left--) {
+      int town = random.nextInt(3) == 0 ? 0 : random.nextInt(towns);
+      int other = random.nextInt(towns);
+      calls.add(
+          switch (random.nextInt(18)) {
+            case 0, 1, 2 -> Call.on("Town", "t" + town, "people");
+            case 3 -> Call.of("Census", "count", town, town + random.nextInt(12));
+            case 4 -> Call.of("Census", "follow", town, random.nextInt(12));
+            case 5 -> Call.of("Census", "forecast", town, 1 << random.nextInt(20));
+            case 6 -> Call.on("Town", "t" + town, "compare", other);
+            case 7 -> Call.on("Town", "t" + town, "survey", towns);
+            case 8 -> Call.of("Census", "cheat", town, random.nextInt(19), random.nextInt(4) == 0);
+            case 9 -> Call.of("Census", "found", towns + random.nextInt(8));
+            default -> Call.of("Census", "move", other, town, random.nextInt(40));
+          });
+    }
+    return numbered("census", Censuses.FORMS, calls);
   }
 
   public static Scenario gallery(SplittableRandom random) {

@@ -26,6 +26,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
       description = "Run an application with timers, effects and deletions.")
   private boolean hasPending;
 
+  @Option(names = "--reads", description = "Run an application with read-only workflows.")
+  private boolean hasReads;
+
   @Option(
       names = "--races",
       description =
@@ -51,6 +54,18 @@ public final class ScheduleCampaign implements Callable<Integer> {
         seed -> SeededRun.runHarshly(Scenarios.races(new SplittableRandom(~seed)), seed, trace));
   }
 
+  public static Findings<String> runWithReads(Seeds seeds, Consumer<String> trace) {
+    return seeds.run(
+        seed -> {
+          Scenario scenario = Scenarios.census(new SplittableRandom(~seed));
+          return switch (Math.floorMod(seed, 3)) {
+            case 0 -> SeededRun.run(scenario, seed, trace);
+            case 1 -> SeededRun.runSteadily(scenario, seed, trace);
+            default -> SeededRun.runHarshly(scenario, seed, trace);
+          };
+        });
+  }
+
   public static Findings<String> run(Seeds seeds, Consumer<String> trace) {
     return seeds.run(seed -> SeededRun.run(Scenarios.of(seed), seed, trace));
   }
@@ -62,7 +77,10 @@ public final class ScheduleCampaign implements Callable<Integer> {
             + (hasRaces ? " --races" : isSteady ? " --steady" : "")
             + " --seed";
     Consumer<String> trace = isTracing ? System.out::println : null;
-    if (hasPending) {
+    if (hasReads) {
+      return runWithReads(seeds, trace)
+          .print("bin/baton simulate schedule --reads --seed", seeds + ", no mismatch");
+    } else if (hasPending) {
       return runWithPending(seeds, trace)
           .print("bin/baton simulate schedule --pending --seed", seeds + ", no mismatch");
     }

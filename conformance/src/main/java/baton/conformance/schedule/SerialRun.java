@@ -12,7 +12,11 @@ import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import baton.testkit.Testkit;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 
 /** What a log must give: the uncompiled classes, one request at a time, once for each ID. */
 public final class SerialRun {
@@ -73,7 +78,10 @@ public final class SerialRun {
     require(batch.firstPosition() == position, "a batch does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
     timeMillis = batch.timeMillis();
+    Deque<BatchSimulator.Answer> reads = readsInOrder(result);
     for (BatchPart.LoggedCall logged : result.logged().callsInOrder()) {
+      require(!logged.call().isRead(), "a read was logged");
+      checkReadsBefore(logged.position(), reads, batch);
       String id = logged.call().requestId();
       Call call = sent.get(new Sent(logged.call()));
       boolean isInternal = InternalCall.isInternal(logged.call().call());
@@ -93,8 +101,42 @@ public final class SerialRun {
       expected.put(id, new Expected(call, logged.position(), timeMillis, outcome));
     }
     position = result.logged().endPosition();
-    result.answers().forEach(this::check);
+    checkReadsBefore(position, reads, batch);
+    require(reads.isEmpty(), "a read is as of a position beyond its batch");
+    result.answers().stream().filter(answer -> !answer.submission().isRead()).forEach(this::check);
     checkPositions(result);
+  }
+
+  private static Deque<BatchSimulator.Answer> readsInOrder(BatchSimulator.Result result) {
+    return result.answers().stream()
+        .filter(answer -> answer.submission().isRead())
+        .sorted(Comparator.comparingLong(answer -> answer.reply().position()))
+        .collect(Collectors.toCollection(ArrayDeque::new));
+  }
+
+  /** All that was acknowledged before a read was sent lies in earlier batches. */
+  private void checkReadsBefore(long end, Deque<BatchSimulator.Answer> reads, Batch batch) {
+    while (!reads.isEmpty() && reads.peek().reply().position() < end) {
+      BatchSimulator.Answer answer = reads.remove();
+      Reply reply = answer.reply();
+      Call call = sent.get(new Sent((Submission.Call) answer.submission()));
+      require(reply.position() >= batch.firstPosition() - 1, call + " is as of an earlier batch");
+      require(reply.timeMillis() == batch.timeMillis(), call + " has a wrong time");
+      baton.testkit.Reply wanted = oracle.run("read", batch.factsAt(reply.position()), call);
+      require(
+          isRightRead(wanted, reply),
+          "%s as of %d should give %s, but gave %s"
+              .formatted(
+                  call,
+                  reply.position(),
+                  wanted,
+                  new String(reply.body(), StandardCharsets.UTF_8)));
+    }
+  }
+
+  public static boolean isRightRead(baton.testkit.Reply wanted, Reply actual) {
+    return actual.status() == (wanted.committed() ? Reply.Status.READ : Reply.Status.READ_FAILED)
+        && wanted.agreesWith(baton.testkit.Reply.of(wanted.committed(), actual.body()));
   }
 
   /**

@@ -43,6 +43,14 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  void readsEqualTheSerialRunAndLeaveNoTrace() {
+    Findings<String> report = ScheduleCampaign.runWithReads(Seeds.first(80), null);
+    assertThat(report.failures()).isEmpty();
+    assertThat(List.of(Counter.UNCONTENDED_TRANSACTIONS, Counter.REHEARSALS, Counter.COPIES))
+        .allMatch(counter -> report.totals().get(nameOf(counter)) > 0);
+  }
+
+  @Test
   void wakesAnswersAndDeletionsEqualTheSerialRun() {
     Findings<String> report = ScheduleCampaign.runWithPending(Seeds.first(150), null);
     assertThat(report.failures()).isEmpty();

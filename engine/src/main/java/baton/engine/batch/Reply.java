@@ -21,7 +21,17 @@ public record Reply(Status status, long position, long timeMillis, byte[] body) 
     /** The request ID is new and has no date, which this cluster does not allow. */
     UNDATED,
     /** The request has crashed workers, and is not run until an operator releases it. */
-    QUARANTINED
+    QUARANTINED,
+    /** A read has its result. The position is the one that it is as of, and is not its own. */
+    READ,
+    /** The same, with an error. */
+    READ_FAILED
+  }
+
+  /** The same outcome, as the answer to a read. */
+  public Reply asRead() {
+    return new Reply(
+        status == Status.COMMITTED ? Status.READ : Status.READ_FAILED, position, timeMillis, body);
   }
 
   /** Whether a wake or an answer found nothing to do. It has no record. */

@@ -3,7 +3,17 @@ package baton.engine.batch;
 /** Something that a client asks, and that takes a place in a batch. */
 public sealed interface Submission {
   /** Runs a workflow. Equal targets, methods and argument values give equal {@code call} bytes. */
-  record Call(String requestId, byte[] call) implements Submission {}
+  record Call(String requestId, byte[] call) implements Submission {
+    /** A call of a read-only workflow. It has no ID, and is never logged. */
+    public static Call read(byte[] call) {
+      return new Call("", call);
+    }
+
+    @Override
+    public boolean isRead() {
+      return requestId.isEmpty();
+    }
+  }
 
   /** Asks for the stored reply of an earlier call. */
   record Lookup(String requestId) implements Submission {}
@@ -11,10 +21,14 @@ public sealed interface Submission {
   /** Asks for an entity's stored form, as the batch finds it. */
   record Inspect(String typeName, String key) implements Submission {}
 
+  default boolean isRead() {
+    return false;
+  }
+
   /** What it is about, for a trace. */
   default String name() {
     return switch (this) {
-      case Call call -> call.requestId();
+      case Call call -> call.isRead() ? "a read" : call.requestId();
       case Lookup lookup -> "a look-up of " + lookup.requestId();
       case Inspect(String typeName, String key) -> "an inspection of " + typeName + "/" + key;
     };

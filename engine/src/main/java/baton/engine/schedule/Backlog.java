@@ -12,8 +12,11 @@ import baton.steps.Program;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * This worker's requests that were struck and have no answer yet. It decides what each tries next,
@@ -101,14 +104,44 @@ final class Backlog {
     counts[Rank.REHEARSED.ordinal()] = rehearsedCount;
     int deferredCount =
         takeDeferred(Math.max(1, mostCount - mostCount / 4 - rehearsedCount), attempts);
-    counts[Rank.DEFERRED.ordinal()] = deferredCount;
+    int firstRead = attempts.size() - deferredCount;
+    List<Attempt> reads = takeReads(attempts.subList(firstRead, attempts.size()));
+    counts[Rank.DEFERRED.ordinal()] = deferredCount - reads.size();
     List<Request> fresh = takeFresh.apply(Math.max(1, mostCount - rehearsedCount - deferredCount));
-    fresh.forEach(request -> attempts.add(Attempt.first(request)));
-    counts[Rank.FRESH.ordinal()] = fresh.size();
+    int requestCount = attempts.size() + reads.size() + fresh.size();
+    counts[Rank.FRESH.ordinal()] = sortFresh(fresh, reads, attempts);
+    counts[Rank.READ.ordinal()] = reads.size();
+    attempts.addAll(firstRead, reads);
     batchesWaited = overdue.isEmpty() ? 0 : batchesWaited + 1;
     boolean needsClockHeld =
         overdue.stream().limit(MOST_OVERDUE_AT_ONCE).anyMatch(it -> it.history().readsTime());
-    return new Piece(attempts, new PieceHeader(counts, batchesWaited, needsClockHeld, releases));
+    return new Piece(
+        attempts, requestCount, new PieceHeader(counts, batchesWaited, needsClockHeld, releases));
+  }
+
+  private static List<Attempt> takeReads(List<Attempt> attempts) {
+    Predicate<Attempt> isRead = attempt -> attempt.request().submission().isRead();
+    List<Attempt> reads = new ArrayList<>(attempts.stream().filter(isRead).toList());
+    attempts.removeIf(isRead);
+    return reads;
+  }
+
+  /**
+   * Adds one attempt for each distinct read, and one for each other request. Returns the number of
+   * the latter.
+   */
+  private static int sortFresh(List<Request> fresh, List<Attempt> reads, List<Attempt> others) {
+    int before = others.size();
+    Map<Object, SharedRead> distinct = new LinkedHashMap<>();
+    for (Request request : fresh) {
+      if (request.submission().isRead()) {
+        distinct.computeIfAbsent(SharedRead.keyOf(request), _ -> new SharedRead()).add(request);
+      } else {
+        others.add(Attempt.first(request));
+      }
+    }
+    distinct.values().forEach(shared -> reads.add(Attempt.first(shared)));
+    return others.size() - before;
   }
 
   /**
@@ -130,7 +163,8 @@ final class Backlog {
             attempt.rehearsed() != null,
             batch);
       } else if (attempt.isFresh()) {
-        returned.add(attempt.request()); // It waits its turn with its client's other requests.
+        // It waits its turn with its client's other requests.
+        SharedRead.forEachIn(attempt.request(), returned::add);
       } else {
         unreached.add(attempt.after(Strike.NO_ROOM, Footprint.EMPTY, nanos));
       }
@@ -251,7 +285,7 @@ final class Backlog {
 
   private void refuse(Attempt attempt) {
     counters.increment(Counter.OVERSIZED_REQUESTS);
-    oversized.add(attempt.request());
+    SharedRead.forEachIn(attempt.request(), oversized::add);
   }
 
   private static long bytesOf(Attempt attempt) {

@@ -174,7 +174,7 @@ final class BatchRun {
   }
 
   int pieceSize() {
-    return piece.size();
+    return piece.requestCount();
   }
 
   /**
@@ -195,7 +195,11 @@ final class BatchRun {
         plan,
         log,
         (attempt, reply) -> {
-          answers.add(new Settlement.Answer(attempt.request(), reply));
+          if (attempt.request() instanceof SharedRead shared) {
+            SharedRead.forEachIn(shared, read -> answers.add(new Settlement.Answer(read, reply)));
+          } else {
+            answers.add(new Settlement.Answer(attempt.request(), reply));
+          }
           if (attempt.history() instanceof Attempt.History history) {
             counters.noteDeferredAnswer(history.attempts() + 1, nanos - history.firstStruckNanos());
           }

@@ -78,6 +78,7 @@ final class Huddle implements StepExecutor.Scope {
   // The transaction in progress.
   private final List<Slot> touched = new ArrayList<>();
   private int transaction;
+  private boolean isRead;
   private boolean hasMissed;
 
   Huddle(
@@ -288,7 +289,8 @@ final class Huddle implements StepExecutor.Scope {
     if (slot == null || !slot.isReadableBy(transaction)) {
       return null;
     } else if (slot.lastUser() != transaction) {
-      if (slot.lastUser() == Slot.NOBODY) {
+      if (!isRead && !slot.isLogged()) {
+        slot.noteLogged();
         log.addKey(mail.self(), type.number(), key);
       }
       slot.use(transaction);
@@ -317,6 +319,7 @@ final class Huddle implements StepExecutor.Scope {
 
   private void begin(Call call) {
     transaction = call.transaction;
+    isRead = call.call.isRead();
     hasMissed = false;
     touched.clear();
   }
@@ -349,19 +352,14 @@ final class Huddle implements StepExecutor.Scope {
       }
       return;
     }
-    if (outcome instanceof Outcome.Aborted) {
+    boolean isUndone = isRead || outcome instanceof Outcome.Aborted;
+    if (isUndone) {
       undoRunning(journalMark, writeCount);
     }
     for (int i = writeCount; i < writes.size(); i++) {
       writes.get(i).keepWrites();
     }
-    finish(
-        call,
-        outcome,
-        journalMark,
-        outcome instanceof Outcome.Aborted ? journalMark : undo.mark(),
-        logMark,
-        writeCount);
+    finish(call, outcome, journalMark, isUndone ? journalMark : undo.mark(), logMark, writeCount);
   }
 
   private void undoRunning(int journalMark, int writeCount) {
@@ -372,9 +370,12 @@ final class Huddle implements StepExecutor.Scope {
   private void finish(
       Call call, Outcome outcome, int journalMark, int journalEnd, int logMark, int writeCount) {
     String requestId = call.call.requestId();
-    log.addCall(transaction, requestId, call.call.call());
+    if (!isRead) {
+      log.addCall(transaction, requestId, call.call.call());
+    }
     budget.send(order.originOf(transaction), Outcomes.bodyOf(outcome).length);
-    long digest = outcomes.send(transaction, mail.ownerOf(requestId), outcome);
+    long digest =
+        outcomes.send(transaction, isRead ? Ledger.NONE : mail.ownerOf(requestId), outcome);
     finished.add(new Finished(transaction, digest, journalMark, journalEnd, logMark, writeCount));
     mail.sendEarlyIfDue();
   }

@@ -33,6 +33,9 @@ import java.util.function.Function;
  * the earliest may run, and the others are deferred, since the earliest may yet be struck.
  */
 final class Ledger {
+  /** In place of the worker that keeps its ID, for a read, which has none. */
+  static final int NONE = Integer.MAX_VALUE;
+
   private enum Kind {
     CALL,
     LOOKUP,

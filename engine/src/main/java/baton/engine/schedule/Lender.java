@@ -132,12 +132,12 @@ final class Lender {
   }
 
   /**
-   * A rehearsed request is known only to read. If it comes before every writer, a copy will do, so
-   * that a report over many busy objects does not tie all their groups together.
+   * A read, or a rehearsed request, is known only to read. If it comes before every writer, a copy
+   * will do, so that a report over many busy objects does not tie all their groups together.
    */
   private int countEarlyReaders(Slot slot) {
     int count = 0;
-    while (!slot.isWriteClaim(count) && order.isAtLeast(slot.claimant(count), Rank.REHEARSED)) {
+    while (!slot.isWriteClaim(count) && order.isAtLeast(slot.claimant(count), Rank.READ)) {
       count++;
     }
     return count;
@@ -153,7 +153,7 @@ final class Lender {
     for (int i = 0; i < slot.claimCount(); i++) {
       int transaction = slot.claimant(i);
       int place = placeOf(transaction, plan);
-      if (place == STANDING) {
+      if (place == STANDING && !order.isRead(transaction)) {
         logForReplay(slot, order.originOf(transaction), log);
       }
       if (place != Slot.NOBODY && place != holder) {
@@ -161,8 +161,7 @@ final class Lender {
       }
       // What one request has missed, others are likely to miss too.
       isWorthKeeping |=
-          order.isAtLeast(transaction, Rank.DEFERRED)
-              && !order.isAtLeast(transaction, Rank.REHEARSED);
+          order.isAtLeast(transaction, Rank.DEFERRED) && !order.isAtLeast(transaction, Rank.READ);
     }
     if (holder == mail.self()) {
       slot.allow(Slot.NEVER, writableFrom);
@@ -199,10 +198,11 @@ final class Lender {
     return holder;
   }
 
-  private static int placeOf(int transaction, Plan plan) {
+  /** A read that stands ahead of all writers has had its turn, and is in the way of nobody. */
+  private int placeOf(int transaction, Plan plan) {
     return plan.isHuddled(transaction)
         ? plan.hostOf(transaction)
-        : plan.stands(transaction) ? STANDING : Slot.NOBODY;
+        : plan.stands(transaction) && !order.isLeadingRead(transaction) ? STANDING : Slot.NOBODY;
   }
 
   /** An object for which there is no room is withheld, and those who need it will miss it. */

@@ -47,10 +47,14 @@ final class Outcomes {
     boolean hasCommitted = outcome instanceof Outcome.Committed;
     byte[] body = bodyOf(outcome);
     Piece.sendResult(mail, order, transaction, hasCommitted, body);
-    Ledger.sendOutcome(mail, ledger, transaction, hasCommitted, body);
+
     if (!outcome.log().lines().isEmpty()) {
       logs.put(transaction, outcome.log());
     }
+    if (ledger == Ledger.NONE) {
+      return 0; // A replay does not run reads.
+    }
+    Ledger.sendOutcome(mail, ledger, transaction, hasCommitted, body);
     long own = digestOf(batch.firstPosition() + transaction, outcome);
     digest += own;
     return own;

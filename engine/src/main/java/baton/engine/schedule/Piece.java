@@ -26,11 +26,13 @@ final class Piece {
   private static final int OBJECTS_IN_A_TRANSACTION = 4;
 
   private final List<Attempt> attempts;
+  private final int requestCount;
   private final PieceHeader header;
   private final Reply[] replies;
   private final Struck[] strikes;
 
-  Piece(List<Attempt> attempts, PieceHeader header) {
+  Piece(List<Attempt> attempts, int requestCount, PieceHeader header) {
+    this.requestCount = requestCount;
     this.attempts = attempts;
     this.header = header;
     replies = new Reply[attempts.size()];
@@ -39,6 +41,11 @@ final class Piece {
 
   int size() {
     return attempts.size();
+  }
+
+  /** More than its size if reads share a run. */
+  int requestCount() {
+    return requestCount;
   }
 
   PieceHeader header() {
@@ -56,12 +63,16 @@ final class Piece {
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
       int tag = Order.tagOf(mail.self(), index, mail.workerCount());
-      int ledger = Ledger.sendQuestion(mail, tag, attempt.request().submission(), fingerprintKey);
+      Submission submission = attempt.request().submission();
+      int ledger =
+          submission.isRead()
+              ? Ledger.NONE
+              : Ledger.sendQuestion(mail, tag, submission, fingerprintKey);
       if (attempt.rehearsed() != null) {
         for (RehearsalResult.Access access : attempt.rehearsed().accesses()) {
           Lender.sendClaim(mail, tag, access.type().number(), access.key(), access.after() != null);
         }
-      } else if (attempt.request().submission() instanceof Submission.Call call) {
+      } else if (submission instanceof Submission.Call call) {
         Footprint.claim(attempt.footprint(), tag, mail);
         reconnaissance.start(tag, ledger, call, Footprint.isChain(attempt.footprint()));
       }
@@ -143,6 +154,8 @@ final class Piece {
       } else if (replies[index] == null) {
         throw new IllegalStateException(
             "transaction " + transaction + " " + plan.describe(transaction) + ", but has no reply");
+      } else if (attempt.request().submission().isRead()) {
+        answered.accept(attempt, replies[index].asRead());
       } else {
         answered.accept(attempt, replies[index]);
         if (plan.stands(transaction)) {

@@ -57,7 +57,12 @@ final class Reconnaissance implements StepExecutor.Scope {
       Slot target,
       byte[] message) {}
 
-  private record Ending(int tag, int ledger, Outcome outcome) {}
+  private record Ending(int tag, int ledger, Outcome outcome) {
+    /** A read is undone like an abort, so that nothing unlogged can stay. */
+    boolean keepsWrites() {
+      return outcome instanceof Outcome.Committed && ledger != Ledger.NONE;
+    }
+  }
 
   private record Dropout(int tag, Strike strike) {}
 
@@ -180,9 +185,7 @@ final class Reconnaissance implements StepExecutor.Scope {
   }
 
   void report(Report report, Order order) {
-    endings.forEach(
-        ending ->
-            report.ended(order.numberOf(ending.tag), ending.outcome instanceof Outcome.Committed));
+    endings.forEach(ending -> report.ended(order.numberOf(ending.tag), ending.keepsWrites()));
     dropouts.forEach(dropout -> report.struck(order.numberOf(dropout.tag), dropout.strike));
     discard();
   }
@@ -216,7 +219,10 @@ final class Reconnaissance implements StepExecutor.Scope {
       int transaction = order.numberOf(ending.tag);
       if (overruled.contains(transaction)) {
         outcomes.takeBack(
-            transaction, Outcomes.digestOf(batch.firstPosition() + transaction, ending.outcome));
+            transaction,
+            ending.ledger == Ledger.NONE
+                ? 0
+                : Outcomes.digestOf(batch.firstPosition() + transaction, ending.outcome));
       }
     }
   }
@@ -266,8 +272,14 @@ final class Reconnaissance implements StepExecutor.Scope {
       slot.setChanged(true); // It is a stand-in.
     } else {
       claim(slot, true);
+      slot.noteWritten();
       writes.add(new Write(hop.transaction, slot, fromMark, toMark));
     }
+  }
+
+  @Override
+  public void returnedTo(Slot slot) {
+    cannotStand |= hop != null && hop.ledger == Ledger.NONE && slot.wasWritten();
   }
 
   @Override
@@ -278,7 +290,8 @@ final class Reconnaissance implements StepExecutor.Scope {
 
   private void claim(Slot slot, boolean isWrite) {
     slot.claim(hop.transaction, isWrite);
-    cannotStand |= slot.isContended();
+    // Writers come after a read, so it matters only whether one of them has been here already.
+    cannotStand |= hop.ledger == Ledger.NONE && !isWrite ? slot.wasWritten() : slot.isContended();
   }
 
   private void visit(Hop next, Order order) {

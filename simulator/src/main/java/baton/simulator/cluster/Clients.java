@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Sends the workload, retries until answered, asks again later, and checks each reply as it comes.
@@ -40,6 +41,7 @@ final class Clients {
   private final Timeline timeline;
   private final Truth truth;
   private final List<Submission.Call> calls;
+  private final List<Submission.Call> reads;
   private final Map<String, Reply> firstReplies = new HashMap<>();
   private final List<Question> sent = new ArrayList<>();
   private long highestAnsweredPosition = -1;
@@ -49,6 +51,7 @@ final class Clients {
     this.cluster = cluster;
     this.truth = truth;
     this.calls = calls;
+    reads = truth.reads();
     timeline = cluster.timeline;
   }
 
@@ -59,9 +62,14 @@ final class Clients {
     for (int from = 0, to; from < calls.size(); from = to) {
       to = Math.min(calls.size(), from + 1 + timeline.random.nextInt(mostInGroup));
       at = timeline.chance(0.6) ? at : micros * from / calls.size();
+      // Each burst takes its share of the reads along, so that they meet in a batch.
+      Stream<Submission.Call> alongside =
+          reads
+              .subList(reads.size() * from / calls.size(), reads.size() * to / calls.size())
+              .stream();
       askAfter(
           at,
-          calls.subList(from, to).stream()
+          Stream.concat(calls.subList(from, to).stream(), alongside)
               .map(call -> new Question(call, call.requestId(), false))
               .toList());
     }
@@ -150,6 +158,14 @@ final class Clients {
   private void check(Question question, Reply reply) {
     String id = question.requestId;
     timeline.count("replies_checked", 1);
+    if (question.submission.isRead()) {
+      require(
+          reply.position() >= question.mustFollowPosition,
+          "a read is as of a position before one that was answered before it was sent");
+      truth.noteRead(reads.indexOf(question.submission), reply);
+      highestAnsweredPosition = Math.max(highestAnsweredPosition, reply.position());
+      return;
+    }
     if (question.isConflict) {
       require(
           reply.status() == Reply.Status.CONFLICT,
@@ -185,6 +201,7 @@ final class Clients {
   private void maybeAskAgain(Question answered) {
     if (!(answered.submission instanceof Submission.Call call)
         || answered.wasAnswered
+        || call.isRead()
         || !timeline.chance(0.2)) {
       return;
     }

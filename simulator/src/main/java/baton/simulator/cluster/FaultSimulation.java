@@ -86,6 +86,7 @@ public final class FaultSimulation {
       }
     }
     recover();
+    truth.checkReads();
     cluster.machines.forEach(Machine::stop);
     return timeline.tally;
   }

@@ -18,6 +18,7 @@ import baton.engine.cluster.port.Log;
 import baton.steps.Facts;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.InternalCall;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -42,7 +44,15 @@ final class Truth {
   /** Told of each roster, which is logged with each snapshot and each new generation. */
   Runnable rosterObserver = () -> {};
 
+  private record Read(int index, Reply reply) {}
+
   private final Timeline timeline;
+  private final List<Read> reads = new ArrayList<>();
+  private final TreeMap<Long, Batch> batches = new TreeMap<>();
+
+  /** By position, what was run on the reference, so that another can be taken to any point. */
+  private final TreeMap<Long, Consumer<Workload.Reference>> history = new TreeMap<>();
+
   private final SimulatedLog log;
   private final Workload workload;
   private final Map<String, Integer> callIndexes = new HashMap<>();
@@ -78,6 +88,10 @@ final class Truth {
     return verdicts.keySet();
   }
 
+  List<Submission.Call> reads() {
+    return workload.reads();
+  }
+
   Workload.Reference reference() {
     return reference;
   }
@@ -109,6 +123,31 @@ final class Truth {
 
   boolean isAllInSnapshot() {
     return snapshot != null && snapshot.position() == position;
+  }
+
+  /** The reference has moved on by now, so the result waits for {@link #checkReads}. */
+  void noteRead(int readIndex, Reply reply) {
+    require(reply.position() < position, "a read is as of a position that does not count");
+    reads.add(new Read(readIndex, reply));
+  }
+
+  /** Each must equal the serial run through the position that it is as of. */
+  void checkReads() {
+    Workload.Reference again = workload.newReference();
+    long next = 0;
+    reads.sort(Comparator.comparingLong(read -> read.reply.position()));
+    for (Read read : reads) {
+      long asOf = read.reply.position();
+      history.subMap(next, asOf + 1).values().forEach(call -> call.accept(again));
+      next = asOf + 1;
+      Facts facts = batches.floorEntry(asOf).getValue().factsAt(asOf);
+      require(
+          read.reply.timeMillis() == facts.timeMillis(), "a read has another time than its batch");
+      require(
+          again.isRightRead(read.index, facts, read.reply),
+          "read " + read.index + " differs from the serial run through " + asOf);
+      timeline.count("reads_checked", 1);
+    }
   }
 
   private void landed(ControlRecord record, long offset) {
@@ -152,6 +191,7 @@ final class Truth {
 
   private void take(Manifest manifest) {
     Batch batch = manifest.batch();
+    batches.put(batch.firstPosition(), batch);
     require(batch.firstPosition() == position, "a manifest does not follow the last");
     require(batch.timeMillis() >= timeMillis, "time went back");
     timeMillis = batch.timeMillis();
@@ -172,6 +212,7 @@ final class Truth {
   }
 
   private void run(Submission.Call call, Facts facts) {
+    require(!call.isRead(), "a read was logged");
     require(!verdicts.containsKey(call.requestId()), "a request ID has taken effect twice");
     if (InternalCall.isInternal(call.call())) {
       runInternal(call.requestId(), InternalCall.decode(call.call()), facts);
@@ -181,6 +222,8 @@ final class Truth {
     require(
         Arrays.equals(call.call(), workload.calls().get(index).call()),
         "a request is not what its client sent");
+    int code = release;
+    history.put(facts.position(), other -> other.run(index, code, facts));
     verdicts.put(call.requestId(), new Verdict(facts, reference.run(index, release, facts)));
   }
 
@@ -189,6 +232,7 @@ final class Truth {
     require(
         !(call instanceof InternalCall.Answer answer) || receiver.hasGiven(answer),
         "no receiver gave " + call);
+    history.put(facts.position(), other -> other.run(requestId, call, facts));
     if (reference.run(requestId, call, facts)) {
       verdicts.put(requestId, new Verdict(facts, _ -> false));
     }

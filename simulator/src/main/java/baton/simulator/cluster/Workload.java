@@ -24,6 +24,11 @@ public interface Workload {
     return "";
   }
 
+  /** Calls of read-only workflows, to send among the others. */
+  default List<Submission.Call> reads() {
+    return List.of();
+  }
+
   /** Starts from no entities. */
   Reference newReference();
 
@@ -45,6 +50,11 @@ public interface Workload {
     /** Whether it has no timer and no pending effect. */
     default boolean awaitsNothing() {
       return true;
+    }
+
+    /** Whether the read at that index gives this reply now. */
+    default boolean isRightRead(int readIndex, Facts facts, Reply reply) {
+      throw new AssertionError("this application has no reads");
     }
 
     /** Throws unless these are exactly its entities. */

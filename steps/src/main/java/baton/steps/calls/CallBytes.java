@@ -61,6 +61,17 @@ public final class CallBytes {
     }
   }
 
+  /** A read has no ID, so one that crashes a worker is known by its workflow. */
+  public static String nameOfRead(byte[] call) {
+    ByteReader in = new ByteReader(call);
+    in.skip(1);
+    return nameOfRead(in.readString());
+  }
+
+  static String nameOfRead(String signature) {
+    return "read-" + signature.substring(0, signature.indexOf('/')).replace('#', '.');
+  }
+
   private static ByteReader atArguments(byte[] call) {
     ByteReader in = new ByteReader(call);
     boolean hasTarget = (in.readByte() & HAS_TARGET) != 0;

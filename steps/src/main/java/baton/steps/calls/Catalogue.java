@@ -42,6 +42,7 @@ public final class Catalogue {
   private static final Endpoint[] NONE = {};
 
   private final List<Endpoint> workflows = new ArrayList<>();
+  private boolean hasReads;
   private final Map<String, Endpoint> bySignature = new HashMap<>();
   private final Map<Name, List<Endpoint>> byName = new HashMap<>();
   private final Map<Name, Endpoint> internal = new HashMap<>();
@@ -92,6 +93,7 @@ public final class Catalogue {
       Endpoint endpoint = new Endpoint(workflows.size(), owner, method, shapes);
       workflows.add(endpoint);
       bySignature.put(endpoint.signature, endpoint);
+      hasReads |= endpoint.isReadOnly();
       int first = endpoint.encodedSignature[0] & 0xFF;
       byFirstByte[first] = Arrays.copyOf(byFirstByte[first], byFirstByte[first].length + 1);
       byFirstByte[first][byFirstByte[first].length - 1] = endpoint;
@@ -225,6 +227,11 @@ public final class Catalogue {
       throws IOException {
     List<Endpoint> overloads = overloads(className, key, methodName);
     return overloads.size() == 1 ? ArgumentEncoder.encode(overloads.getFirst(), key, parser) : null;
+  }
+
+  /** Whether a call that this catalogue has encoded is of a read-only workflow. */
+  public boolean isRead(byte[] call) {
+    return hasReads && open(call).endpoint().isReadOnly();
   }
 
   /** The refusal for text that a parser could not read. */

@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.Workflow;
 import baton.steps.EntityType;
 import baton.steps.bytes.ByteWriter;
 import java.lang.reflect.Constructor;
@@ -23,6 +24,8 @@ public final class Endpoint {
   private final EntityType targetType;
   private final Shape result;
   private final boolean isInternal;
+  private final boolean isReadOnly;
+  private final String nameOfRead;
   private volatile Boolean runsConstructors;
 
   final Member[] parameters;
@@ -38,7 +41,10 @@ public final class Endpoint {
     this.owner = owner;
     this.method = method;
     isInternal = HiddenMembers.isWorkflow(method.getName());
+    isReadOnly =
+        method.getAnnotation(Workflow.class) instanceof Workflow marked && marked.readOnly();
     signature = signature(owner, method);
+    nameOfRead = CallBytes.nameOfRead(signature);
     encodedSignature = new ByteWriter().writeString(signature).toByteArray();
     targetType = isStatic() ? null : shapes.entityClass(owner.getSimpleName()).type();
     result = shapes.resolve(method.getGenericReturnType(), shapes.of(owner));
@@ -76,6 +82,15 @@ public final class Endpoint {
   /** Whether it serves an {@link InternalCall}, and so is hidden from clients. */
   public boolean isInternal() {
     return isInternal;
+  }
+
+  /** See {@link CallBytes#nameOfRead(byte[])}. */
+  public String nameOfRead() {
+    return nameOfRead;
+  }
+
+  public boolean isReadOnly() {
+    return isReadOnly;
   }
 
   /** Null if the workflow is static. */

@@ -125,7 +125,12 @@ public final class ArrayWrites {
     journal.record(new Range(array, copy), start, count, null);
   }
 
-  private record Range(Object array, Object copy) implements Restorable {
+  private record Range(Object array, Object copy) implements Part {
+    @Override
+    public Object batonWhole() {
+      return array;
+    }
+
     @Override
     public void batonRestore(int start, long count, Object unused) {
       System.arraycopy(copy, 0, array, start, (int) count);

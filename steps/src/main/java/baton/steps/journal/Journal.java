@@ -8,6 +8,10 @@ import baton.steps.Context;
 import baton.steps.Undo;
 import baton.steps.meter.Meter;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -46,6 +50,10 @@ public final class Journal implements Undo {
   private int[] slots = new int[INITIAL_CAPACITY];
   private long[] numbers = new long[INITIAL_CAPACITY];
   private Object[] references = new Object[INITIAL_CAPACITY];
+
+  /** The entries that change how something is held, and not what it holds. */
+  private final BitSet invisible = new BitSet();
+
   private int size;
   private int epochStart;
   private long clearCount;
@@ -169,6 +177,22 @@ public final class Journal implements Undo {
     }
   }
 
+  /** Says that the entries since that mark change nothing that an application can see. */
+  public void markInvisible(int fromMark) {
+    invisible.set(fromMark, size);
+  }
+
+  /** By identity, the objects, arrays and cells that have been written since that mark. */
+  public Set<Object> targetsSince(int fromMark) {
+    Set<Object> written = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int entry = fromMark; entry < size; entry++) {
+      if (!invisible.get(entry)) {
+        written.add(targets[entry] instanceof Part part ? part.batonWhole() : targets[entry]);
+      }
+    }
+    return written;
+  }
+
   boolean isBusy() {
     return size - epochStart > MANY_ENTRIES;
   }
@@ -211,6 +235,7 @@ public final class Journal implements Undo {
     Arrays.fill(references, 0, size, null);
     size = 0;
     clearCount++;
+    invisible.clear();
     removals.clear();
     if (targets.length > LARGEST_IDLE_CAPACITY) {
       resize(LARGEST_IDLE_CAPACITY);

@@ -56,6 +56,7 @@ final class Entry extends Frame implements OpenCall.Resolver {
     staysHere = call.length > MAX_TRAVELLING_CALL_BYTES;
     call = null;
     execution.transaction.endpoint = open.endpoint().number();
+    execution.readOnly.watch(open.endpoint());
     execution.announceVisit();
     try {
       arguments = open.arguments(this);

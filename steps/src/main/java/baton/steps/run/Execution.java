@@ -36,6 +36,7 @@ public final class Execution extends Context {
   final Host host;
   final Transaction transaction = new Transaction();
   final Unchecked unchecked = new Unchecked();
+  final ReadOnlyGuard readOnly = new ReadOnlyGuard(this);
 
   /** The cell of the entity whose code is running. Null for a static workflow or after a hop. */
   Cell cell;
@@ -86,7 +87,10 @@ public final class Execution extends Context {
   }
 
   void announceVisit() {
-    String id = transaction.requestId;
+    String id =
+        transaction.requestId.isEmpty()
+            ? program.endpoint(transaction.endpoint).nameOfRead()
+            : transaction.requestId;
     boolean isInternal = program.endpoint(transaction.endpoint).isInternal();
     host.visiting(
         isInternal ? InternalCall.stableName(id) : id, program.nameOf(transaction.endpoint));
@@ -94,6 +98,7 @@ public final class Execution extends Context {
 
   void beginVisit(Facts facts) {
     values.beginVisit(facts);
+    readOnly.beginVisit();
     localInputs = 0;
     depth = 0;
     suspended = false;
@@ -213,7 +218,7 @@ public final class Execution extends Context {
 
   /** Makes that cell current if it is on this worker, and otherwise notes it as the target. */
   boolean moveTo(EntityType type, String key, boolean creates) {
-    values.leave(sender());
+    checkOnLeaving();
     try {
       if (arriveAt(creates ? host.enterToCreate(type, key) : host.enter(type, key))) {
         return true;
@@ -241,9 +246,16 @@ public final class Execution extends Context {
     return entered != null;
   }
 
+  /** Control is about to leave the current entity, or the workflow. */
+  void checkOnLeaving() {
+    Entity current = sender();
+    readOnly.leave(current);
+    values.leave(current);
+  }
+
   /** Ends a call into another entity. */
   public void leave(Cell caller) {
-    values.leave(sender());
+    checkOnLeaving();
     reenter(caller);
   }
 

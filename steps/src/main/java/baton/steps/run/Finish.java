@@ -19,7 +19,7 @@ final class Finish extends Frame {
   public Object resume() {
     Execution execution = Execution.current();
     Throwable thrown = execution.thrown;
-    execution.values.leave(execution.sender());
+    execution.checkOnLeaving();
     if (thrown != null) {
       return aborted(execution, thrown);
     }
@@ -34,7 +34,7 @@ final class Finish extends Frame {
       // On a fiber, writing may pause half way while other transactions finish.
       byte[] scratch = execution.fiber == null ? execution.jsonScratch : new byte[160];
       byte[] json = endpoint.resultJson(execution.answer, maxBytes, scratch);
-      execution.values.leave(execution.sender()); // An accessor may have stored something.
+      execution.checkOnLeaving(); // An accessor may have stored something.
       return new Outcome.Committed(json);
     } catch (ResultTooLarge tooLarge) {
       throw execution.meter.limitExceeded(tooLarge.getMessage());

@@ -1,6 +1,7 @@
 package baton.steps.run;
 
 import baton.World;
+import baton.steps.Context;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,7 @@ public final class Requests {
 
     @Override
     public long nextLong() {
+      refuseInARead();
       return transaction().nextRandom();
     }
   }
@@ -20,6 +22,7 @@ public final class Requests {
   private Requests() {}
 
   public static String id() {
+    refuseInARead();
     Transaction transaction = transaction();
     String id = Objects.requireNonNull(transaction.requestId, "no request runs");
     return Execution.current().program.endpoint(transaction.endpoint).isInternal()
@@ -34,6 +37,7 @@ public final class Requests {
   }
 
   public static RandomGenerator random() {
+    refuseInARead();
     return Generator.INSTANCE;
   }
 
@@ -41,5 +45,11 @@ public final class Requests {
     Execution execution = Execution.current();
     execution.localInputs++;
     return execution.transaction;
+  }
+
+  private static void refuseInARead() {
+    if (Context.current() instanceof Execution execution) {
+      execution.readOnly.refuseIfReading();
+    }
   }
 }

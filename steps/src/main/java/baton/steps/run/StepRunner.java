@@ -65,6 +65,7 @@ final class StepRunner implements Runner {
     Context outer = beginVisit(facts, ((ParkedFrames) parking).originals);
     try {
       messages.receive(facts, message, rest);
+      execution.readOnly.watch(execution.program.endpoint(execution.transaction.endpoint));
       allocatedBeforeVisit = execution.meter.allocatedBytes();
       if (rest.top != null) {
         enterTarget();

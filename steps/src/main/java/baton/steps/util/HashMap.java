@@ -185,9 +185,12 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   private void rehash() {
     int[] hashes = new Keys<>(this).stream().mapToInt(TableKeys::hashOf).toArray();
     Integer oldBuild = staleBuild;
-    Journal.current().record((Restorable) (_, _, _) -> staleBuild = oldBuild, 0, 0, null);
+    Journal journal = Journal.current();
+    int mark = journal.mark();
+    journal.record((Restorable) (_, _, _) -> staleBuild = oldBuild, 0, 0, null);
     staleBuild = null;
     table.rehash(hashes);
+    journal.markInvisible(mark);
   }
 
   @Override

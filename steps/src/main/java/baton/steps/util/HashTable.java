@@ -2,7 +2,7 @@ package baton.steps.util;
 
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
-import baton.steps.journal.Restorable;
+import baton.steps.journal.Part;
 import baton.steps.journal.Tracked;
 import java.security.SecureRandom;
 import java.util.function.Predicate;
@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * the table's size or history. Only the first of them is in a bucket, so adding, removing and
  * decoding take no longer when many keys collide.
  */
-final class HashTable<K, V> implements Restorable {
+final class HashTable<K, V> implements Part {
   /** No one can see which bucket a key is in, so it is secret: no client can aim keys at one. */
   private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;
 
@@ -144,6 +144,11 @@ final class HashTable<K, V> implements Restorable {
       places[i].link.hash = hashes[i];
       append(places[i].link);
     }
+  }
+
+  @Override
+  public Object batonWhole() {
+    return owner;
   }
 
   boolean allMatch(Predicate<Link<K, V>> test) {

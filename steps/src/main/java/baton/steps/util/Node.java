@@ -7,6 +7,7 @@ import baton.steps.jdk.Hashes;
 import baton.steps.journal.Barriers;
 import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
+import baton.steps.journal.Part;
 import baton.steps.journal.Tracked;
 import baton.steps.values.Identity;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.Map;
  * A map's entry. One that passes to another entity is frozen, and its copy belongs to no map. One
  * that is still part of its map cannot be stored apart from it.
  */
-public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
+public class Node<K, V> implements Map.Entry<K, V>, Tracked, Part, Coded {
   K key;
   V value;
 
@@ -36,6 +37,11 @@ public class Node<K, V> implements Map.Entry<K, V>, Tracked, Coded {
   /** Null for a pair that stands alone, rather than the live entry of a map. */
   public final Object owner() {
     return owner;
+  }
+
+  @Override
+  public final Object batonWhole() {
+    return owner == null ? this : owner;
   }
 
   @Override

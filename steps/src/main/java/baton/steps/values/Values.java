@@ -18,6 +18,7 @@ import baton.steps.journal.Journal;
 import baton.steps.journal.Marks;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Everything that one runner does with values: passing them between entities, writing them into
@@ -200,6 +201,25 @@ public final class Values {
         .forStorage()
         .writeState(entity);
     return stateBytes.toByteArray();
+  }
+
+  /** Whether any of those objects is part of the entity's state. It walks all of that. */
+  public boolean holdsAny(Entity entity, Set<Object> objects) {
+    Set<Object> met = Showings.newIdentitySet();
+    Walk walk =
+        new Walk() {
+          @Override
+          public boolean meet(Object value, Object holder) {
+            return met.add(value);
+          }
+
+          @Override
+          public boolean tolerate(Object value) {
+            return true;
+          }
+        };
+    stateWriter.begin(stateBytes.clear(), walk, Long.MAX_VALUE).writeState(entity);
+    return objects.stream().anyMatch(met::contains);
   }
 
   /** Fills in a shell. It journals nothing and runs none of the application's code. */

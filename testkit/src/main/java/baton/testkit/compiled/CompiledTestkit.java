@@ -6,6 +6,7 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.Program;
 import baton.steps.RunnerThread;
+import baton.steps.calls.Catalogue;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
@@ -62,6 +63,13 @@ public final class CompiledTestkit extends Testkit {
                 HiddenState.effectsOf(cluster.worker(0).decode(name, cluster.stored().get(name)))
                     .stream())
         .toList();
+  }
+
+  @Override
+  public boolean isRead(Call call) {
+    Catalogue catalogue = program.catalogue();
+    return catalogue.isRead(
+        catalogue.encode(call.className(), call.key(), call.method(), call.argumentsJson()));
   }
 
   private Reply run(Transaction transaction) {

@@ -1,6 +1,8 @@
 package baton.testkit.plain;
 
 import baton.Entity;
+import baton.Unsupported;
+import baton.Workflow;
 import baton.World;
 import baton.steps.Facts;
 import baton.steps.PendingEffect;
@@ -42,7 +44,7 @@ final class PlainTestkit extends Testkit {
         facts.random(requestId),
         facts,
         workflow.getDeclaringClass(),
-        () -> invoke(workflow, call));
+        () -> isRead(call) ? read(workflow, call) : invoke(workflow, call));
   }
 
   @Override
@@ -139,6 +141,19 @@ final class PlainTestkit extends Testkit {
     } catch (Throwable thrown) {
       return Reply.aborted(thrown.getClass().getName(), thrown.getMessage());
     }
+  }
+
+  @Override
+  public boolean isRead(Call call) {
+    return application.workflow(call).getAnnotation(Workflow.class).readOnly();
+  }
+
+  private Reply read(Method workflow, Call call) {
+    world.makeReadOnly();
+    Reply reply = invoke(workflow, call);
+    return Rollback.restoreAndCompare() || world.hasChanges()
+        ? Reply.aborted(Unsupported.class.getName(), World.PROBLEM_WITH_READ)
+        : reply;
   }
 
   private Reply invoke(Method workflow, Call call) {

@@ -2,6 +2,7 @@ package baton.testkit.plain;
 
 import baton.Entity;
 import baton.testkit.state.Fields;
+import baton.testkit.state.StateText;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -32,6 +33,7 @@ public final class Rollback implements AutoCloseable {
   private static final ThreadLocal<Rollback> CURRENT = new ThreadLocal<>();
 
   private final Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<Entity> entities = new ArrayList<>();
   private final Deque<Object> toSave = new ArrayDeque<>();
   private final List<Runnable> objectRestorers = new ArrayList<>();
   private final List<Runnable> containerRestorers = new ArrayList<>();
@@ -48,11 +50,21 @@ public final class Rollback implements AutoCloseable {
   public static void using(Entity entity) {
     Rollback current = CURRENT.get();
     if (current != null && entity != null && current.saved.add(entity)) {
+      current.entities.add(entity);
       current.saveFields(entity);
       while (!current.toSave.isEmpty()) {
         current.save(current.toSave.pop());
       }
     }
+  }
+
+  /** Undoes the running transaction, and returns whether that made any difference to an entity. */
+  static boolean restoreAndCompare() {
+    Rollback current = CURRENT.get();
+    current.close();
+    List<String> after = current.entities.stream().map(StateText::of).toList();
+    current.restore();
+    return !after.equals(current.entities.stream().map(StateText::of).toList());
   }
 
   /** Containers come last, and inner ones first, because refilling them hashes and compares. */

@@ -7,6 +7,7 @@ import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
 import baton.engine.schedule.LargeCalls;
 import baton.engine.schedule.Settlement;
+import baton.steps.calls.CallBytes;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -211,6 +212,15 @@ public final class Admission {
     environment.count("submissions_answered", answers.size());
   }
 
+  private static String nameInQuarantine(Submission.Call call) {
+    if (call.isRead()) {
+      return CallBytes.nameOfRead(call.call());
+    }
+    return InternalCall.isInternal(call.call())
+        ? InternalCall.stableName(call.requestId())
+        : call.requestId();
+  }
+
   private static List<Request> interleave(List<List<Ticket.Line>> turns, int count) {
     List<Request> requests = new ArrayList<>(count);
     for (int index = 0; requests.size() < count; index++) {
@@ -222,9 +232,8 @@ public final class Admission {
   }
 
   private boolean isQuarantined(Submission submission) {
-    return submission instanceof Submission.Call(String id, byte[] call)
-        && quarantinedIds.contains(
-            InternalCall.isInternal(call) ? InternalCall.stableName(id) : id);
+    return submission instanceof Submission.Call call
+        && quarantinedIds.contains(nameInQuarantine(call));
   }
 
   private void enqueue(Ticket ticket) {

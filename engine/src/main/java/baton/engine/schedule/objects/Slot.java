@@ -42,6 +42,7 @@ public final class Slot extends Cell {
   private int lastVisitor = NOBODY;
   private int visitorCount;
   private boolean hasWriteClaim;
+  private boolean wasWritten;
   private boolean isLent;
   private int keeper = NOBODY;
 
@@ -51,6 +52,7 @@ public final class Slot extends Cell {
   private int readableBelow;
   private int writableFrom;
   private int lastUser = NOBODY;
+  private boolean isLogged;
   private boolean isChanged;
 
   /** For a kept copy, the last batch that used it. */
@@ -255,6 +257,15 @@ public final class Slot extends Cell {
     return visitorCount;
   }
 
+  public void noteWritten() {
+    wasWritten = true;
+  }
+
+  /** Whether a continuation of this batch has changed it, and not only claimed it. */
+  public boolean wasWritten() {
+    return wasWritten;
+  }
+
   public void noteLent() {
     isLent = true;
   }
@@ -302,6 +313,15 @@ public final class Slot extends Cell {
     return lastUser;
   }
 
+  /** Whether the huddle has logged its key for a replay, which a read does not. */
+  public boolean isLogged() {
+    return isLogged;
+  }
+
+  public void noteLogged() {
+    isLogged = true;
+  }
+
   public void use(int transaction) {
     lastUser = transaction;
     visitorCount += claimCount == 0 ? 1 : 0;
@@ -343,10 +363,12 @@ public final class Slot extends Cell {
     lastVisitor = NOBODY;
     visitorCount = 0;
     hasWriteClaim = false;
+    wasWritten = false;
     forgetDeletion();
     isLent = false;
     forgetAccessRule();
     lastUser = NOBODY;
+    isLogged = false;
     isChanged = false;
     ownerIndex = NOBODY;
   }

@@ -25,6 +25,9 @@ public final class StepExecutor {
     /** The entries of the journal between the two marks are changes to that slot. */
     void wrote(Slot slot, int fromMark, int toMark);
 
+    /** The transaction goes on in a slot that it entered before, maybe in an earlier visit. */
+    default void returnedTo(Slot slot) {}
+
     /** See {@link Host#position}. */
     default long position(Facts facts) {
       return facts.position();
@@ -187,6 +190,9 @@ public final class StepExecutor {
     @Override
     public void reenter(Cell cell) {
       switchTo((Slot) cell);
+      if (cell != null) {
+        scope.returnedTo((Slot) cell);
+      }
     }
 
     private Slot entered(Slot slot) {

@@ -92,9 +92,21 @@ public final class Order {
 
   /**
    * Whether the batch's budgets spare it. Rehearsed requests have bounds of their own, and sparing
-   * the first means that every batch makes progress.
+   * the first, and the first after the reads, means that every batch makes progress with both.
    */
   public boolean isExemptFromBudgets(int transaction) {
-    return transaction == 0 || isAtLeast(transaction, Rank.REHEARSED);
+    return transaction == 0
+        || isAtLeast(transaction, Rank.REHEARSED)
+        || (transaction == rankEnds[Rank.READ.ordinal()] && isRead(transaction - 1));
+  }
+
+  /** Whether it has the rank of reads. One that was rehearsed has not. */
+  public boolean isRead(int transaction) {
+    return isAtLeast(transaction, Rank.READ) && !isAtLeast(transaction, Rank.REHEARSED);
+  }
+
+  /** Whether it is a read that comes before everything that may write. */
+  public boolean isLeadingRead(int transaction) {
+    return isAtLeast(transaction, Rank.READ) && !isAtLeast(0, Rank.REHEARSED);
   }
 }

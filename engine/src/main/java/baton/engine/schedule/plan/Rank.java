@@ -6,6 +6,10 @@ public enum Rank {
   OVERDUE,
   /** It was rehearsed, and brings a result that may still be right. */
   REHEARSED,
+  /**
+   * It only reads. Coming before nearly every writer, it needs no place in a busy object's huddle.
+   */
+  READ,
   /** It was struck from an earlier batch. */
   DEFERRED,
   FRESH

@@ -225,7 +225,7 @@ final class Rehearsal {
       for (Slot copy : touched) {
         byte[] before = copy.storedOrNull();
         byte[] after = null;
-        if (copy.isChanged() && hasCommitted) {
+        if (copy.isChanged() && hasCommitted && !call.isRead()) {
           copy.keepWrites();
           after = executor.encode(copy);
         } else if (copy.isChanged()) {

@@ -56,13 +56,24 @@ final class OpenApi {
         anyOf(overloads, each -> schemas.object(each.parameters(), each.parameters())));
 
     ObjectNode committed = operation.objectNode();
-    ObjectNode result = committed.putArray("allOf").add(Schemas.reference("Committed")).addObject();
+    ObjectNode result =
+        committed
+            .putArray("allOf")
+            .add(Schemas.reference(first.isReadOnly() ? "Read" : "Committed"))
+            .addObject();
     result
         .putObject("properties")
         .set("result", anyOf(overloads, each -> schemas.of(each.result())));
     ObjectNode responses = operation.putObject("responses");
-    setSchema(responses.putObject("200").put("description", "Durable and visible"), committed);
-    responses.putObject("422").put("$ref", "#/components/responses/aborted");
+    setSchema(
+        responses
+            .putObject("200")
+            .put(
+                "description", first.isReadOnly() ? "Read, and not logged" : "Durable and visible"),
+        committed);
+    responses
+        .putObject("422")
+        .put("$ref", "#/components/responses/" + (first.isReadOnly() ? "failedRead" : "aborted"));
     responses.putObject("4XX").put("$ref", "#/components/responses/rejected");
     responses.putObject("503").put("$ref", "#/components/responses/retry");
   }

@@ -1,6 +1,5 @@
 package baton.server.http.calls;
 
-import baton.engine.batch.Submission;
 import baton.server.http.exchange.Exchange;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
@@ -87,9 +86,9 @@ final class BatchReader {
       }
     }
     try {
-      return Entry.of(finish(draft));
+      return finish(draft);
     } catch (BadCall e) {
-      return Entry.misfit(draft.id, e);
+      return draft.id == null ? refuse(draft, Refusal.of(e)) : Entry.misfit(draft.id, e);
     } catch (Refusal e) {
       return refuse(draft, e);
     }
@@ -141,10 +140,10 @@ final class BatchReader {
     return (int) json.currentTokenLocation().getByteOffset();
   }
 
-  private Submission.Call finish(Draft draft) {
+  private Entry finish(Draft draft) {
     if (draft.fault != null) {
       throw draft.fault;
-    } else if (!RequestIds.isValid(draft.id)) {
+    } else if (draft.id != null && !RequestIds.isValid(draft.id)) {
       throw RequestIds.INVALID;
     } else if (draft.className == null || draft.method == null) {
       throw Refusal.malformed("an entry needs a 'class' and a 'method'");
@@ -152,7 +151,11 @@ final class BatchReader {
         || (draft.key != null && draft.key.length() > CallRoutes.MAX_CALL_BYTES)) {
       throw TOO_LARGE;
     }
-    return new Submission.Call(draft.id, draft.call != null ? draft.call : encode(draft));
+    byte[] call = draft.call != null ? draft.call : encode(draft);
+    if (draft.id == null && !catalogue.isRead(call)) {
+      throw RequestIds.INVALID;
+    }
+    return Entry.of(draft.id, call, catalogue);
   }
 
   private byte[] encode(Draft draft) {

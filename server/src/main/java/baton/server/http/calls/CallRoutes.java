@@ -38,7 +38,8 @@ public final class CallRoutes {
   }
 
   public void call(Exchange exchange, String className, String key, String method) {
-    if (exchange.id == null) {
+    boolean isNamed = exchange.id != null;
+    if (!isNamed) {
       exchange.id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
     }
     run(
@@ -47,7 +48,7 @@ public final class CallRoutes {
         (entries, replies) ->
             entries[0].call() == null
                 ? Response.refusing(exchange.id, entries[0].refusal())
-                : single(exchange.id, replies[0]));
+                : single(isNamed || !entries[0].call().isRead() ? exchange.id : null, replies[0]));
   }
 
   public void lookUp(Exchange exchange, String id) {
@@ -72,7 +73,7 @@ public final class CallRoutes {
       byte[] call =
           catalogue.encode(className, key, method, exchange.body(), 0, exchange.bodyLength());
       exchange.hold(call.length);
-      return Entry.of(new Submission.Call(exchange.id, call));
+      return Entry.of(exchange.id, call, catalogue);
     } catch (BadCall e) {
       return Entry.misfit(exchange.id, e);
     }
@@ -182,6 +183,8 @@ public final class CallRoutes {
   }
 
   private static int sizeOf(String id, Reply reply) {
-    return ReplyJson.ENVELOPE_BYTES + id.length() + (reply == null ? 0 : reply.body().length);
+    return ReplyJson.ENVELOPE_BYTES
+        + (id == null ? 0 : id.length())
+        + (reply == null ? 0 : reply.body().length);
   }
 }

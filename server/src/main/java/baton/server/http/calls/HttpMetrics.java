@@ -26,6 +26,7 @@ public final class HttpMetrics {
   private final PrometheusMeterRegistry registry;
   private final Counter committed;
   private final Counter aborted;
+  private final Counter read;
   private final Counter retried;
   private final Counter rejected;
   private final Timer waits;
@@ -34,6 +35,7 @@ public final class HttpMetrics {
     this.registry = registry;
     committed = calls("committed");
     aborted = calls("aborted");
+    read = calls("read");
     retried = calls("retry");
     rejected = calls("rejected");
     waits =
@@ -71,6 +73,7 @@ public final class HttpMetrics {
     add(aborted, counts[Reply.Status.ABORTED.ordinal()]);
     add(rejected, counts[Reply.Status.CONFLICT.ordinal()]);
     add(rejected, counts[Reply.Status.EXPIRED.ordinal()] + counts[Reply.Status.UNDATED.ordinal()]);
+    add(read, counts[Reply.Status.READ.ordinal()] + counts[Reply.Status.READ_FAILED.ordinal()]);
     add(retried, inDoubt + counts[Reply.Status.QUARANTINED.ordinal()]);
     waits.record(System.nanoTime() - arrivedNanos, TimeUnit.NANOSECONDS);
   }
@@ -102,11 +105,19 @@ public final class HttpMetrics {
   public Map<String, Object> summary() {
     ValueAtPercentile[] recent = waits.takeSnapshot().percentileValues();
     return Map.of(
-        "committed", (long) committed.count(),
-        "aborted", (long) aborted.count(),
-        "retry", (long) retried.count(),
-        "rejected", (long) rejected.count(),
-        "waitMedianMillis", recent[0].value(TimeUnit.MILLISECONDS),
-        "waitP99Millis", recent[1].value(TimeUnit.MILLISECONDS));
+        "committed",
+        (long) committed.count(),
+        "aborted",
+        (long) aborted.count(),
+        "read",
+        (long) read.count(),
+        "retry",
+        (long) retried.count(),
+        "rejected",
+        (long) rejected.count(),
+        "waitMedianMillis",
+        recent[0].value(TimeUnit.MILLISECONDS),
+        "waitP99Millis",
+        recent[1].value(TimeUnit.MILLISECONDS));
   }
 }

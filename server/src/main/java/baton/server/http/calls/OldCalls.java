@@ -117,7 +117,7 @@ final class OldCalls {
     for (Catalogue catalogue : catalogues) {
       List<Entry> again = reader.apply(catalogue);
       for (int index : taken) {
-        if (again.get(index).call() != null) {
+        if (again.get(index).call() != null && !again.get(index).call().isRead()) {
           rereadings.add(new Rereading(index, again.get(index).call()));
         }
       }

@@ -39,6 +39,8 @@ public final class ReplyJson {
     return switch (reply.status()) {
       case COMMITTED -> verdict(id, reply, true, out);
       case ABORTED -> verdict(id, reply, false, out);
+      case READ -> read(id, reply, true, out);
+      case READ_FAILED -> read(id, reply, false, out);
       case CONFLICT -> refusal(id, CONFLICT, out);
       case UNKNOWN -> refusal(id, UNKNOWN, out);
       case EXPIRED -> expiry(id, reply.timeMillis(), out);
@@ -64,6 +66,17 @@ public final class ReplyJson {
     out.ascii("{\"id\":").string(id).ascii(",\"status\":\"expired\"");
     out.ascii(",\"horizon\":").number(horizonMillis).ascii(",\"error\":").raw(EXPIRED).mark('}');
     return 410;
+  }
+
+  private static int read(String id, Reply reply, boolean hasResult, JsonWriter out) {
+    out.mark('{');
+    if (id != null) {
+      out.ascii("\"id\":").string(id).mark(',');
+    }
+    out.ascii("\"status\":\"read\",\"asOf\":").number(reply.position());
+    out.ascii(",\"time\":").number(reply.timeMillis());
+    out.ascii(hasResult ? ",\"result\":" : ",\"error\":").raw(reply.body()).mark('}');
+    return hasResult ? 200 : 422;
   }
 
   private static int verdict(String id, Reply reply, boolean isCommitted, JsonWriter out) {

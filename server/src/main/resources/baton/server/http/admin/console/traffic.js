@@ -33,7 +33,7 @@ function sample(before, after, elapsedSeconds, seconds) {
     const growth = after[group][name] - before[group][name];
     return growth >= 0 ? growth / elapsedSeconds : NaN;
   };
-  const hasWaits = rate('http', 'committed') + rate('http', 'aborted') > 0;
+  const hasWaits = rate('http', 'committed') + rate('http', 'aborted') + rate('http', 'read') > 0;
   return {
     seconds,
     rate: isSteady ? rate('gauges', 'position') : NaN,
