@@ -258,7 +258,7 @@ final class Huddle implements StepExecutor.Scope {
         hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key, creates && !hasMissed);
     if (slot == null) {
       hasMissed = true;
-      return runAhead.standIn(type, key, creates, executor);
+      return runAhead.standIn(type, key, creates, touched.size(), executor);
     }
     return slot;
   }

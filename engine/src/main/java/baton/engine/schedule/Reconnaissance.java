@@ -258,7 +258,7 @@ final class Reconnaissance implements StepExecutor.Scope {
       if (mail.ownerOf(key) != mail.self()
           || (cannotStand && mode != Mode.HOP && RunAhead.isUnknown(key))) {
         cannotStand |= mode != Mode.HOP;
-        return mode == Mode.HOP ? null : runAhead.standIn(type, key, creates, executor);
+        return mode == Mode.HOP ? null : runAhead.standIn(type, key, creates, 0, executor);
       }
       slot = owned.slot(type, key);
     }

@@ -108,7 +108,7 @@ final class Replay implements StepExecutor.Scope {
   public Slot enter(EntityType type, String key, boolean creates) {
     Slot copy = copies.find(type, key);
     hasMissed |= copy == null;
-    return copy == null ? space.runAhead().standIn(type, key, creates, executor) : copy;
+    return copy == null ? space.runAhead().standIn(type, key, creates, 0, executor) : copy;
   }
 
   @Override

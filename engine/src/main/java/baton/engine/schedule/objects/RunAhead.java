@@ -30,10 +30,19 @@ public final class RunAhead {
   /** For the references of an unknown object. Following those could go on for ever. */
   private static final String LAST_KEY = UNKNOWN_KEY + UNKNOWN;
 
+  /**
+   * A loop that searches for a key, free or taken, may never end among stand-ins. So a run may
+   * guess at this many objects, and at a few more for each real one that it has used.
+   */
+  private static final int FIRST_GUESSES = 256;
+
+  private static final int GUESSES_FOR_EACH_REAL_OBJECT = 4;
+
   private final byte[][][] samples;
   private final int[] sampleCounts;
   private final SlotTable standIns = new SlotTable();
   private int turn;
+  private int guessCount;
   private boolean hasMetChain;
 
   public RunAhead(int typeCount) {
@@ -55,8 +64,17 @@ public final class RunAhead {
     return !key.isEmpty() && key.charAt(0) == UNKNOWN;
   }
 
-  /** With no sample the object seems not to exist, which usually ends the run. */
-  public Slot standIn(EntityType type, String key, boolean creates, StepExecutor executor) {
+  /**
+   * With no sample, or after too many guesses, the object seems not to exist, which usually ends
+   * the run. {@code realCount} is the number of real objects that the run has used so far.
+   */
+  public Slot standIn(
+      EntityType type, String key, boolean creates, int realCount, StepExecutor executor) {
+    if (!creates
+        && standIns.find(type, key) == null
+        && ++guessCount > FIRST_GUESSES + GUESSES_FOR_EACH_REAL_OBJECT * realCount) {
+      return absent(type, key);
+    }
     Slot slot = standIns.findOrAdd(type, key, Slot::new);
     if (!slot.hasValue()) {
       int count = Math.min(sampleCounts[type.number()], SAMPLES_FOR_EACH_CLASS);
@@ -69,6 +87,12 @@ public final class RunAhead {
             executor.decodeStandIn(type, key, sample, isUnknown(key) ? LAST_KEY : UNKNOWN_KEY));
       }
     }
+    return slot;
+  }
+
+  private static Slot absent(EntityType type, String key) {
+    Slot slot = new Slot(type, key);
+    slot.standIn(null);
     return slot;
   }
 
@@ -94,6 +118,7 @@ public final class RunAhead {
       }
     }
     standIns.clear();
+    guessCount = 0;
     hasMetChain = false;
   }
 }

@@ -260,7 +260,7 @@ final class Rehearsal {
     public Slot enter(EntityType type, String key, boolean creates) {
       Slot copy = copies.find(type, key);
       return copy == null
-          ? runAhead.standIn(type, key, creates, guesser)
+          ? runAhead.standIn(type, key, creates, scratch.size(), guesser)
           : scratch.findOrAdd(type, key, (_, _) -> Slot.of(type, key, copy.storedOrNull()));
     }
 
