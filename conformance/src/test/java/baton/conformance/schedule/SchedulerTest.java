@@ -82,6 +82,12 @@ class SchedulerTest {
 
                 @Workflow public String number() { return new Relay("n" + ++count).key(); }
 
+                @Workflow public int firstFree(int from) {
+                  spin(300_000, false); // So that it is rehearsed.
+                  while (find(Relay.class, "r" + from).isPresent()) from++;
+                  return from;
+                }
+
                 static Relay first(List<String> keys) { return get(Relay.class, keys.get(0)); }
                 static List<String> rest(List<String> keys) {
                   return List.copyOf(keys.subList(1, keys.size()));
@@ -131,6 +137,19 @@ class SchedulerTest {
             IntStream.rangeClosed(1, 12).mapToObj(n -> "" + n).toList());
     assertThat(RELAYS.describe(cluster.snapshot())).containsOnlyKeys("Relay/r0", "Relay/r1");
     assertThat(total(Counter.HUDDLE_RUNS)).isPositive();
+  }
+
+  /** Every stand-in exists, so the search would go on to the limit, and claim each key. */
+  @Test
+  void aSearchForAFreeKeyClaimsOnlySoManyObjects() {
+    start(32);
+    open(1_000);
+    long bytesBefore = total(Counter.PACKET_BYTES_SENT);
+    List<Reply> replies =
+        run(IntStream.range(0, 10).mapToObj(_ -> fresh(Call.on("Relay", "r0", "firstFree", 990))));
+
+    assertThat(replies.stream().map(SchedulerTest::bodyOf)).hasSize(10).containsOnly("1000");
+    assertThat(total(Counter.PACKET_BYTES_SENT) - bytesBefore).isLessThan(10 * 30_000);
   }
 
   @Test

@@ -31,11 +31,14 @@ public final class RunAhead {
   private static final String LAST_KEY = UNKNOWN_KEY + UNKNOWN;
 
   /**
-   * A loop that searches for a key, free or taken, may never end among stand-ins. So a run may
-   * guess at this many objects, and at a few more for each real one that it has used.
+   * A loop that searches for a key, free or taken, may never end among stand-ins. So a run may guess
+   * at this many objects, and at one more for each call that it makes meanwhile.
    */
   private static final int FIRST_GUESSES = 256;
 
+  private static final int MOST_GUESSES = 4_096;
+
+  /** On top of those, so that a long loop still finds its keys in a few tries. */
   private static final int GUESSES_FOR_EACH_REAL_OBJECT = 4;
 
   private final byte[][][] samples;
@@ -43,6 +46,7 @@ public final class RunAhead {
   private final SlotTable standIns = new SlotTable();
   private int turn;
   private int guessCount;
+  private long callsAtFirstGuess;
   private boolean hasMetChain;
 
   public RunAhead(int typeCount) {
@@ -70,9 +74,7 @@ public final class RunAhead {
    */
   public Slot standIn(
       EntityType type, String key, boolean creates, int realCount, StepExecutor executor) {
-    if (!creates
-        && standIns.find(type, key) == null
-        && ++guessCount > FIRST_GUESSES + GUESSES_FOR_EACH_REAL_OBJECT * realCount) {
+    if (!creates && standIns.find(type, key) == null && !mayGuess(realCount, executor)) {
       return absent(type, key);
     }
     Slot slot = standIns.findOrAdd(type, key, Slot::new);
@@ -88,6 +90,14 @@ public final class RunAhead {
       }
     }
     return slot;
+  }
+
+  private boolean mayGuess(int realCount, StepExecutor executor) {
+    if (guessCount++ == 0) {
+      callsAtFirstGuess = executor.callCount();
+    }
+    long earned = FIRST_GUESSES + executor.callCount() - callsAtFirstGuess;
+    return guessCount <= Math.min(earned, MOST_GUESSES) + GUESSES_FOR_EACH_REAL_OBJECT * realCount;
   }
 
   private static Slot absent(EntityType type, String key) {
