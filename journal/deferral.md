@@ -47,6 +47,7 @@ bin/baton mix exchange --urls http://a:8080,http://b:8080,... --warmup 0.3 --no-
 | That fall: the one large huddle moved between two hosts, and lost its kept copies each time | Choose the host by all of a group's objects, and not by its busiest | `exchange` 67,219 | yes |
 | Every phase was twice as slow in a process's first seconds | `-XX:+AlwaysPreTouch` with a 4 GB heap | `exchange` 101,802, `checkout` 143,236 | no: it delays every start |
 | So the cost was the first touch of eden, about 4 s a gigabyte in these machines | Let the heap warmer touch eden too | `exchange` 79,064, `checkout` 118,327 | yes |
+| On 128 machines the audit, whose requests each read 20 objects and conflict with nobody, hopped for 83 rounds and 630 ms in each batch | After ten hops and 40 ms of waiting, run ahead unless following a chain | AUDITRATE | yes |
 | Hopping is wasted when nearly all requests conflict | `leastHops=1`, `hoppingPercent=100`, and polling | `exchange` 59,103 to 68,697 | no: within the noise, and uniform traffic needs the hops |
 | | `hoppingPercent=60` | `social` 24,389 to 29,903, but silent for 1.3 s | no |
 | Strikes for want of time | `budgetMillis=400` | `exchange` 67,219 to 60,328 | no |

@@ -312,6 +312,11 @@ final class BatchRun {
     budget.stopClock();
     hoppingNanos += lap(timer);
     budget.noteUse(hoppingNanos, 2 * hopNanos());
+    if (roundCount >= tuning.usualHops
+        && order != null
+        && lapNanos - orderedNanos - hoppingNanos > tuning.hopWaitMillis * 1_000_000L) {
+      reconnaissance.hopOnlyForChains();
+    }
     mail.finishRound(
         reconnaissance.takeTally(
             hoppingNanos > 2 * hopNanos() || hasWaitedTooLong() ? OUT_OF_TIME : 0));

@@ -90,6 +90,7 @@ final class Reconnaissance implements StepExecutor.Scope {
   private Runner.Parking spareParking;
   private int sentCount;
   private int hopefulCount;
+  private int chainCount;
 
   // The visit in progress. The hop is null during a start, which reaches no object.
   private Hop hop;
@@ -177,11 +178,17 @@ final class Reconnaissance implements StepExecutor.Scope {
    * hops: they may yet stand, or are known to follow a chain that running ahead cannot.
    */
   Tally takeTally(int flags) {
-    Tally tally = new Tally(sentCount, hopefulCount, flags, 0, 0);
+    Tally tally = new Tally(sentCount, hopefulCount + CHAIN_WEIGHT * chainCount, flags, 0, 0);
     counters.setContinuationsInFlight(sentCount);
     sentCount = 0;
     hopefulCount = 0;
+    chainCount = 0;
     return tally;
+  }
+
+  /** Leaves out of the next tally those that might stand, but can as well run ahead. */
+  void hopOnlyForChains() {
+    hopefulCount = 0;
   }
 
   void report(Report report, Order order) {
@@ -354,7 +361,8 @@ final class Reconnaissance implements StepExecutor.Scope {
 
   private ByteWriter beginHop(int worker, int tag, int ledger, byte[] message, boolean isChain) {
     sentCount++;
-    hopefulCount += isChain ? CHAIN_WEIGHT : cannotStand ? 0 : 1;
+    chainCount += isChain ? 1 : 0;
+    hopefulCount += isChain || cannotStand ? 0 : 1;
     budget.hold(message.length);
     counters.increment(Counter.CONTINUATIONS_SENT);
     counters.add(Counter.CONTINUATION_BYTES_SENT, message.length);

@@ -30,6 +30,16 @@ public final class Tuning {
   public int hoppingPercent = 25;
 
   /**
+   * After this many hops, a worker that has also waited {@link #hopWaitMillis} for the others asks
+   * for no more, except along chains. Where rounds are slow, a long loop is quicker in a huddle.
+   */
+  @Range(min = 1, max = 10_000)
+  public int usualHops = 10;
+
+  @Range(min = 0, max = 600_000)
+  public int hopWaitMillis = 40;
+
+  /**
    * How long a worker may spend on one batch's huddle, or on all its hops. One hop gets half.
    * Hopping also ends once it has taken twice this, waits included.
    */

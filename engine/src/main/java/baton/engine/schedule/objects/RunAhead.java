@@ -31,8 +31,8 @@ public final class RunAhead {
   private static final String LAST_KEY = UNKNOWN_KEY + UNKNOWN;
 
   /**
-   * A loop that searches for a key, free or taken, may never end among stand-ins. So a run may guess
-   * at this many objects, and at one more for each call that it makes meanwhile.
+   * A loop that searches for a key, free or taken, may never end among stand-ins. So a run may
+   * guess at this many objects, and at one more for each call that it makes meanwhile.
    */
   private static final int FIRST_GUESSES = 256;
 
