@@ -67,6 +67,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Settings: ranges, and the values that must agree](settings-that-must-agree.md)
 - [A retry after a deploy](retries-after-a-deploy.md)
 - [Deploys that lose nothing unasked](deploys-that-lose-nothing.md)
+- [Timers, effects and deletion](timers-and-effects.md)
 
 ## The ways in
 

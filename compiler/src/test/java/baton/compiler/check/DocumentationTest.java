@@ -2,6 +2,7 @@ package baton.compiler.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.compiler.diagnostics.Diagnostics;
 import baton.compiler.diagnostics.Rule;
@@ -46,6 +47,20 @@ class DocumentationTest {
           .as(members)
           .map(error -> error.rule().code() + " in " + error.location().text().strip())
           .isEqualTo(members.lines().flatMap(DocumentationTest::marks).toList());
+    }
+  }
+
+  @Test
+  void everyRecipeCompiles() throws IOException {
+    List<MatchResult> recipes =
+        EXAMPLE.matcher(Files.readString(PAGE.resolveSibling("recipes.md"))).results().toList();
+    assertThat(recipes).isNotEmpty();
+    for (MatchResult recipe : recipes) {
+      String source =
+          "import baton.*; import java.util.*; import java.time.*; class Recipe {"
+              + recipe.group(1)
+              + "}";
+      assertThat(Compiler.compile(ApplicationReader.fromSources(source))).isNotEmpty();
     }
   }
 

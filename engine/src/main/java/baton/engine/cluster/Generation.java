@@ -12,6 +12,7 @@ import baton.engine.cluster.membership.Succession;
 import baton.engine.cluster.port.Notice;
 import baton.engine.cluster.port.VisitNotes;
 import baton.engine.cluster.storage.HeldDelta;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
@@ -41,6 +42,7 @@ final class Generation implements Channel, Scheduler.Effects {
   private final Links links;
   private final Duties duties;
   private final Monitor monitor;
+  private final ClusterClock clock;
   private final long enteredAt;
 
   /** Null on every worker but the leader. */
@@ -61,6 +63,7 @@ final class Generation implements Channel, Scheduler.Effects {
         new Succession(environment, household.post(), jobs, household.standing(), roster, outcomes);
     links = new Links(environment, household.post(), roster, self, succession);
     duties = new Duties(household, jobs, this, this, snapshot);
+    clock = new ClusterClock(environment);
     monitor = new Monitor(environment, household.post(), jobs, this);
   }
 
@@ -77,12 +80,13 @@ final class Generation implements Channel, Scheduler.Effects {
     household.shelf().want(share().owned(), share().standby());
     household.shelf().follow(duties.latestSnapshot());
     succession.watch(links, tree);
+    monitor.report();
     duties.quarantine().start();
     duties.progressed();
   }
 
   void lead(Charter charter) {
-    leadership = new Leadership(household, jobs, this, charter);
+    leadership = new Leadership(household, jobs, this, charter, clock);
   }
 
   void close() {
@@ -136,7 +140,10 @@ final class Generation implements Channel, Scheduler.Effects {
       case Frame.Stranger(_, int worker) ->
           succession.broken(roster.member(worker).name() + " is not in this generation");
       case Frame.Suspect report -> asLeader(_ -> succession.told(report));
-      case Frame.Checkup checkup -> monitor.told(checkup.vitals());
+      case Frame.Checkup checkup -> {
+        monitor.told(checkup.vitals());
+        clock.heard(checkup.from(), checkup.wallMillis());
+      }
       case Frame.Copy copy -> household.shelf().hold(hold(copy));
       case Frame.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
       case Frame.Leave(_, int from) -> asLeader(leader -> leader.steward().leaving(from));

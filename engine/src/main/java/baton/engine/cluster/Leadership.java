@@ -11,6 +11,7 @@ import baton.engine.cluster.membership.Founding.Charter;
 import baton.engine.cluster.membership.Steward;
 import baton.engine.cluster.quarantine.QuarantineKeeper;
 import baton.engine.cluster.snapshot.Archivist;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
 import baton.engine.cluster.support.Jobs;
@@ -36,7 +37,7 @@ final class Leadership {
   private final long firstPosition;
   private boolean going;
 
-  Leadership(Household household, Jobs jobs, Channel channel, Charter charter) {
+  Leadership(Household household, Jobs jobs, Channel channel, Charter charter, ClusterClock clock) {
     environment = household.environment();
     post = household.post();
     this.channel = channel;
@@ -45,7 +46,7 @@ final class Leadership {
     Marks marks = new Marks(charter.snapshot());
     sequencer =
         new Sequencer(
-            environment, jobs, channel, chain, marks, charter.snapshot(), charter.history());
+            environment, jobs, channel, chain, marks, charter.snapshot(), charter.history(), clock);
     quarantine = new QuarantineKeeper(environment, channel, chain, charter.history().quarantine());
     archivist =
         new Archivist(

@@ -85,7 +85,7 @@ class DecoderFuzzTest {
         Stream.of(
             new Frame.Relayed(3, 2, 0, Frame.CODEC.encode(new Frame.Probe(3, 1, 500))),
             new Frame.Echo(3, 1, 500, 17),
-            new Frame.Checkup(3, List.of(vitals)));
+            new Frame.Checkup(3, 1, 1_700_000_000_000L, List.of(vitals)));
     fuzz(Stream.concat(numbered, others).map(Frame.CODEC::encode).toList(), Frame.CODEC::decode);
   }
 

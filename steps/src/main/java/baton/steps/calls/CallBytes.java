@@ -23,8 +23,12 @@ public final class CallBytes {
   static final int HAS_TARGET = 1;
   static final int HAS_SET_OR_MAP = 2;
 
-  /** The whole first byte of an {@link InternalCall}, which has a form of its own. */
-  static final int INTERNAL = 64;
+  /**
+   * Begins an {@link InternalCall}, which has a form of its own. The zero is where a client's call
+   * has the length of its signature. The rest tells it from the calls of programs that are written
+   * by hand.
+   */
+  static final byte[] INTERNAL = {64, 0, (byte) 0xA7, (byte) 0xFF};
 
   static final int END = 0;
   static final int NULL = 1;

@@ -2,6 +2,7 @@ package baton.steps.calls;
 
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import java.util.Arrays;
 
 /**
  * A transaction that a worker submits on an entity's behalf. It is logged like a client's call, and
@@ -40,8 +41,7 @@ public sealed interface InternalCall {
   }
 
   default byte[] toBytes() {
-    // The zero is where a client's call has the length of its workflow's name, so none can match.
-    ByteWriter out = new ByteWriter().writeByte(CallBytes.INTERNAL).writeByte(0);
+    ByteWriter out = new ByteWriter().writeRaw(CallBytes.INTERNAL, 0, CallBytes.INTERNAL.length);
     out.writeString(typeName()).writeString(key());
     if (this instanceof Answer answer) {
       out.writeString(answer.effectName).writeString(answer.effectId).writeString(answer.json);
@@ -50,12 +50,15 @@ public sealed interface InternalCall {
   }
 
   static boolean isInternal(byte[] call) {
-    return call.length > 1 && call[0] == CallBytes.INTERNAL && call[1] == 0;
+    byte[] prefix = CallBytes.INTERNAL;
+    return call.length > prefix.length
+        && call[0] == prefix[0]
+        && Arrays.equals(call, 0, prefix.length, prefix, 0, prefix.length);
   }
 
   static InternalCall decode(byte[] call) {
     ByteReader in = new ByteReader(call);
-    in.skip(2);
+    in.skip(CallBytes.INTERNAL.length);
     String typeName = in.readString();
     String key = in.readString();
     return in.hasMore()

@@ -11,6 +11,7 @@ import baton.engine.cluster.format.Filing;
 import baton.engine.cluster.layout.Tree;
 import baton.engine.cluster.port.Delay;
 import baton.engine.cluster.port.Notice;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.wire.Channel;
@@ -42,6 +43,7 @@ public final class Sequencer {
   }
 
   private final Environment environment;
+  private final ClusterClock clock;
   private final Jobs jobs;
   private final Channel channel;
   private final Chain chain;
@@ -78,7 +80,9 @@ public final class Sequencer {
       Chain chain,
       Marks marks,
       Snapshot snapshot,
-      History history) {
+      History history,
+      ClusterClock clock) {
+    this.clock = clock;
     this.environment = environment;
     this.jobs = jobs;
     this.channel = channel;
@@ -271,7 +275,7 @@ public final class Sequencer {
         && settled.position - snapshotPosition < environment.settings.maxUnsnapshotted) {
       environment.count("batches_opened", 1);
       leaveGap();
-      long timeMillis = environment.effects.wallMillis();
+      long timeMillis = clock.millis();
       long horizonMillis = horizon.advance(timeMillis, environment.realMillis());
       IdRules idRules = new IdRules(horizonMillis, environment.settings.datedIdsOnly);
       channel.send(Tree.LEADER, new Message.Open(++openedNumber, timeMillis, idRules));

@@ -74,11 +74,20 @@ public final class Monitor {
     if (turn.isDue(periodMillis) || closes) {
       int self = channel.self();
       subtree.put(self, new Vitals(self, speed, probe.reach(hasLogTrouble)));
-      if (self != Tree.LEADER) {
-        post.send(
-            channel.roster().member(channel.tree().parentOf(self)),
-            new Frame.Checkup(channel.roster().generation(), subtree()));
-      }
+      report();
+    }
+  }
+
+  /**
+   * Call it also as the generation starts, so that the leader has this clock for its first batch.
+   */
+  public void report() {
+    int self = channel.self();
+    if (self != Tree.LEADER) {
+      post.send(
+          channel.roster().member(channel.tree().parentOf(self)),
+          new Frame.Checkup(
+              channel.roster().generation(), self, environment.effects.wallMillis(), subtree()));
     }
   }
 

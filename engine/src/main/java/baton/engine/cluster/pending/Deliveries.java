@@ -65,6 +65,8 @@ final class Deliveries {
     final PriorityQueue<Delivery> retries =
         new PriorityQueue<>(Comparator.comparingLong(delivery -> delivery.retryAt));
     int postedCount;
+    int answeringCount;
+    long answeringBytes;
     long heldBytes;
     boolean hasOverflowed;
     boolean isTurnOfRetries;
@@ -78,6 +80,7 @@ final class Deliveries {
   private final Runner decoder;
   private final Map<String, EntityType> types = new HashMap<>();
   private final int[] owned;
+  private final int mostAnswering;
   private final LongSupplier clock;
 
   private final ArrayDeque<Sender> senders = new ArrayDeque<>();
@@ -99,7 +102,9 @@ final class Deliveries {
       Submitter submitter,
       Program program,
       int[] owned,
+      int mostAnswering,
       LongSupplier clock) {
+    this.mostAnswering = mostAnswering;
     this.environment = environment;
     this.index = index;
     this.submitter = submitter;
@@ -231,6 +236,8 @@ final class Deliveries {
 
   private void postWhatFits(Lane lane) {
     while (lane.postedCount < environment.settings.maxEffectsInFlight
+        && lane.answeringCount < mostAnswering
+        && lane.answeringBytes < MOST_BYTES_IN_A_LANE / 2
         && next(lane) instanceof Delivery delivery) {
       // An operator may have answered it since it last failed.
       if (delivery.failures > 0 && !effectsOf(delivery.sender).contains(delivery.effect)) {
@@ -258,6 +265,7 @@ final class Deliveries {
     if (isClosed) {
       return;
     }
+    lane.postedCount--;
     switch (response) {
       case Receivers.Failed(String reason) -> failed(lane, delivery, Backoff.shorten(reason));
       case Receivers.Accepted(String body) -> {
@@ -266,7 +274,11 @@ final class Deliveries {
               program
                   .catalogue()
                   .answer(delivery.sender.typeName(), delivery.sender.key(), delivery.effect, body);
-          submitter.submit(answer, clock.getAsLong(), reply -> answered(lane, delivery, reply));
+          lane.answeringCount++;
+          lane.answeringBytes += body.length();
+          submitter.submit(
+              answer, clock.getAsLong(), reply -> answered(lane, delivery, body.length(), reply));
+          postWhatFits(lane);
         } catch (BadCall misfit) {
           failed(
               lane, delivery, Backoff.shorten("the answer does not fit: " + misfit.getMessage()));
@@ -275,10 +287,11 @@ final class Deliveries {
     }
   }
 
-  private void answered(Lane lane, Delivery delivery, Reply reply) {
+  private void answered(Lane lane, Delivery delivery, int answerBytes, Reply reply) {
+    lane.answeringCount--;
+    lane.answeringBytes -= answerBytes;
     if (reply != null && (reply.isGap() || reply.status() == Reply.Status.COMMITTED)) {
       environment.count(reply.isGap() ? "answers_repeated" : "answers_committed", 1);
-      lane.postedCount--;
       release(lane, delivery);
       postWhatFits(lane);
     } else {
@@ -288,7 +301,6 @@ final class Deliveries {
 
   private void failed(Lane lane, Delivery delivery, String error) {
     environment.count("effects_failed", 1);
-    lane.postedCount--;
     if (lane.heldBytes > MOST_BYTES_IN_A_LANE / 2) {
       // Those that keep failing must leave room for the rest.
       release(lane, delivery);

@@ -19,7 +19,8 @@ import java.util.PriorityQueue;
 
 /** One worker's wakes and deliveries, from when a generation serves until it ends. */
 public final class Dispatcher implements PendingIndex.Observer {
-  private static final int MOST_WAKES_AT_ONCE = 1 << 14;
+  /** Wakes, or answers to one class of effect, that wait for their batches. */
+  private static final int MOST_AT_ONCE = 1 << 14;
 
   /** For this long after a batch, its time is a better guide than this machine's clock. */
   private static final long TRUST_IN_A_BATCH_MILLIS = 1_000;
@@ -53,16 +54,17 @@ public final class Dispatcher implements PendingIndex.Observer {
     settledPosition = agenda.settledPosition();
     settledAtMillis = environment.realMillis() - TRUST_IN_A_BATCH_MILLIS;
     submitter = new Submitter(environment, admission, scheduler.fingerprintKey());
-    wakes =
-        new Wakes(
+    int mostAtOnce = Math.min(MOST_AT_ONCE, admission.mostInternalCount());
+    wakes = new Wakes(environment, scheduler.pending(), submitter, owned, mostAtOnce);
+    deliveries =
+        new Deliveries(
             environment,
             scheduler.pending(),
             submitter,
+            program,
             owned,
-            Math.min(MOST_WAKES_AT_ONCE, admission.mostInternalCount()));
-    deliveries =
-        new Deliveries(
-            environment, scheduler.pending(), submitter, program, owned, this::nowMillis);
+            mostAtOnce,
+            this::nowMillis);
   }
 
   /**

@@ -42,7 +42,7 @@ public final class Settings {
   @Range(min = 0, max = 1 << 24)
   public int maxBatchSize;
 
-  /** The most effects of one class that a worker has posted, and has no answer to yet. */
+  /** The most effects of one class that a worker has posted, and has no response to yet. */
   @Range(min = 1, max = 1 << 14)
   public int maxEffectsInFlight = 256;
 

@@ -63,7 +63,8 @@ public sealed interface Frame {
       implements Inner {}
 
   /** The latest from the sender's whole subtree, for its parent. */
-  record Checkup(long generation, List<Vitals> vitals) implements Inner {}
+  record Checkup(long generation, int from, long wallMillis, List<Vitals> vitals)
+      implements Inner {}
 
   record Leave(long generation, int from) implements Inner {}
 
