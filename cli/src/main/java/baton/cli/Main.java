@@ -7,6 +7,7 @@ import baton.cli.data.BackupCommand;
 import baton.cli.data.ExportCommand;
 import baton.cli.data.RestoreCommand;
 import baton.cli.log.LogCommand;
+import baton.cli.output.JsonLogProvider;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.AnswerCommand;
 import baton.cli.remote.CallCommand;
@@ -89,6 +90,13 @@ public final class Main {
     // Applications may format with the default locale and zone, so every worker has the same ones.
     Locale.setDefault(Locale.US);
     TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+    String logFormat = System.getenv().getOrDefault("BATON_LOG_FORMAT", "");
+    if (logFormat.equals("json")) {
+      JsonLogProvider.install();
+    } else if (!logFormat.isEmpty() && !logFormat.equals("text")) {
+      System.err.println("BATON_LOG_FORMAT must be text or json.");
+      System.exit(MISUSED);
+    }
     // Programs read the JSON that commands print, and a shell with no locale would give them ASCII.
     PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(commandLine().setOut(out).execute(arguments));

@@ -21,7 +21,8 @@ final class GuardedBank implements AutoCloseable {
   final Terminal terminal;
   final String url;
 
-  GuardedBank(Path folder) throws IOException {
+  /** The variables, each NAME=VALUE, are for the worker alone. */
+  GuardedBank(Path folder, String... variables) throws IOException {
     for (Tutorial.Source source : sources()) {
       source.writeUnder(folder);
     }
@@ -31,7 +32,11 @@ final class GuardedBank implements AutoCloseable {
     terminal.run(
         "export BATON_CALL_TOKEN=%s BATON_ADMIN_TOKEN=%s".formatted(CALL_TOKEN, ADMIN_TOKEN));
     terminal.run("export BATON_URL=" + url);
-    terminal.run("baton dev src --dir data --listen 127.0.0.1 --port " + port + " >dev.log 2>&1 &");
+    terminal.run(
+        String.join(" ", variables)
+            + " baton dev src --dir data --listen 127.0.0.1 --port "
+            + port
+            + " >dev.log 2>&1 &");
   }
 
   /** Account and Bank. */
@@ -53,9 +58,13 @@ final class GuardedBank implements AutoCloseable {
   }
 
   String get(String path) throws IOException, InterruptedException {
-    ClientSettings operator = asCaller().withToken(ADMIN_TOKEN);
-    try (HttpClient http = operator.newHttpClient()) {
-      var request = operator.request(URI.create(url), path).build();
+    return getAs(ADMIN_TOKEN, path);
+  }
+
+  String getAs(String token, String path) throws IOException, InterruptedException {
+    ClientSettings settings = asCaller().withToken(token);
+    try (HttpClient http = settings.newHttpClient()) {
+      var request = settings.request(URI.create(url), path).build();
       return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
