@@ -68,10 +68,21 @@ class ConsoleTest {
     type("requestId", "never sent");
     await("#reply", "no request with this ID");
 
+    browser.findElement(By.name("workflow")).sendKeys("Bank.transfer");
+    browser.findElement(By.name("callId")).sendKeys("too/much");
+    browser.findElement(By.name("callToken")).sendKeys(GuardedBank.CALL_TOKEN);
+    type("arguments", "[\"bob\", \"ada\", 9007199254740993]");
+    await("#call-reply", "aborted.*bob has only 0");
+    await("#abort-groups", "Bank.transfer java.lang.IllegalStateException 1");
+    browser.executeScript("document.querySelector('#abort-groups button').click()");
+    await(
+        "#abort", "too/much.*\"bob\",\"ada\",9007199254740993.*Account.java:\\d+.*Bank.java:\\d+");
+    await("#versions", "version 1");
+
     // An outside asset would break the page's own policy, and so be logged here too.
     assertThat(browser.manage().logs().get("browser"))
         .map(LogEntry::getMessage)
-        .allMatch(message -> message.matches(".*/v1/.*status of 40[134].*"));
+        .allMatch(message -> message.matches(".*/v1/.*status of (40[134]|422).*"));
   }
 
   private void signIn() throws InterruptedException {

@@ -105,7 +105,9 @@ public final class HttpServer implements AutoCloseable {
       Router router = new Router(settings, backend, budget, new HttpMetrics(registry, budget));
       shared = new Connection.Shared(router, budget, table, parsers, settings.limits());
       tls = settings.tls().isPresent() ? load(settings.tls().get()) : null;
-      Gauge.builder("baton.http.connections", table::size).register(registry);
+      Gauge.builder("baton.http.connections", table::size)
+          .description("Open HTTP connections")
+          .register(registry);
       Gauge.builder("baton.http.buffered", table::heldBytes)
           .baseUnit("bytes")
           .description("Memory that waits for clients to send the rest of a request, or to read")

@@ -1,5 +1,6 @@
 package baton.server.http;
 
+import baton.server.http.admin.AbortRoutes;
 import baton.server.http.admin.AdminRoutes;
 import baton.server.http.admin.ConsoleFiles;
 import baton.server.http.admin.FeedRoutes;
@@ -32,6 +33,7 @@ final class Router {
   private final HttpMetrics metrics;
   private final CallRoutes calls;
   private final AdminRoutes admin;
+  private final AbortRoutes aborts;
   private final PendingRoutes pending;
   private final FeedRoutes feed;
 
@@ -44,6 +46,7 @@ final class Router {
     calls = new CallRoutes(backend, metrics);
     pending = new PendingRoutes(backend, calls);
     admin = new AdminRoutes(backend, metrics, calls);
+    aborts = new AbortRoutes(backend);
     feed = new FeedRoutes(backend, calls, metrics.registry());
   }
 
@@ -117,6 +120,16 @@ final class Router {
       return page(Audience.OPERATORS, admin::quarantine);
     } else if (matches(path, "v1", "admin", "pending")) {
       return new Route(Audience.OPERATORS, 0, pending::list);
+    } else if (matches(path, "v1", "admin", "aborts")) {
+      return new Route(Audience.OPERATORS, 0, aborts::overview);
+    } else if (matches(path, "v1", "admin", "aborts", "*", "*")) {
+      return new Route(
+          Audience.OPERATORS, 0, exchange -> aborts.requests(exchange, path.get(3), path.get(4)));
+    } else if (matches(path, "v1", "admin", "aborts", "*", "*", "*", "trace")) {
+      return new Route(
+          Audience.OPERATORS,
+          0,
+          exchange -> aborts.trace(exchange, path.get(3), path.get(4), path.get(5)));
     } else if (matches(path, "v1", "admin", "application")) {
       return page(Audience.OPERATORS, admin::application);
     } else if (matches(path, "v1", "admin", "entities", "*", "*")) {

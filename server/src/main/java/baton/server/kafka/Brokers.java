@@ -106,6 +106,11 @@ final class Brokers implements AutoCloseable {
     return new Roll(answered, latest.stream().map(Brokers::replicasOf).toList());
   }
 
+  /** The brokers that were up at the last roll call. */
+  List<Node> known() {
+    return nodes.stream().filter(node -> node.id() >= 0).toList();
+  }
+
   /**
    * Has each stream led by the first of its new order, which Kafka does only if that one is in
    * sync. Returns false if it is worth trying again.

@@ -25,6 +25,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
 
   private final KafkaSettings settings;
   private final Pathfinder pathfinder;
+  private final LogNodeWatch watch;
   private final BlockingDeque<Reader> idleReaders = new LinkedBlockingDeque<>(MAX_IDLE_READERS);
 
   // A broker serves one request of a connection at a time, fsync and replication included. So a
@@ -38,9 +39,14 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   public KafkaLog(KafkaSettings settings) {
     this.settings = settings;
     pathfinder = new Pathfinder(settings);
+    watch = new LogNodeWatch(settings);
     control = new Appender(settings, Cargo.URGENT, pathfinder::alarm);
     input = new Appender(settings, Cargo.URGENT, pathfinder::alarm);
     bulk = new Appender(settings, Cargo.BULK, pathfinder::alarm);
+  }
+
+  public LogNodeWatch watch() {
+    return watch;
   }
 
   /** Loads Kafka's clients without naming the topic to a broker, which might then create it. */
@@ -160,6 +166,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
   @Override
   public synchronized void close() {
     pathfinder.close();
+    watch.close();
     List.of(control, input, bulk).forEach(Appender::close);
     idleReaders.forEach(Reader::close);
     if (admin != null) {

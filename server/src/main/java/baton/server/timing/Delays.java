@@ -37,6 +37,7 @@ public final class Delays {
   public void publish(MeterRegistry registry) {
     for (Delay delay : Delay.values()) {
       FunctionCounter.builder("baton.delay_millis", this, delays -> delays.totalMillis(delay))
+          .description("Milliseconds of long delays that held batches back, by where they were")
           .tag("in", nameOf(delay))
           .register(registry);
     }

@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.engine.cluster.Status;
 import baton.engine.cluster.Worker;
+import baton.engine.cluster.port.Member;
 import baton.engine.cluster.port.Pace;
 import baton.engine.cluster.port.Settings;
 import baton.server.net.Sockets;
@@ -12,6 +13,7 @@ import baton.server.timing.Watchdog;
 import baton.steps.RunnerThread;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -90,6 +92,10 @@ final class Engine {
   /** At most a tick old, and null before the first. */
   Status status() {
     return status;
+  }
+
+  List<Member> members() {
+    return status() instanceof Status now ? now.members() : List.of();
   }
 
   /** Completes when the worker has left, or with the reason why it cannot go on. */

@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.engine.cluster.port.Member;
 import baton.engine.cluster.wire.Pulse;
+import baton.server.aborts.ClusterAborts;
 import baton.server.net.Identity;
 import baton.server.net.Sockets;
 import baton.server.net.Switchboard;
@@ -26,6 +27,7 @@ final class Peers {
   private final Switchboard frames;
   private final Switchboard pulse;
   private final Survey survey;
+  private final ClusterAborts aborts;
   private final PendingSurvey pendingSurvey;
 
   Peers(Engine engine, Member self, Identity identity) {
@@ -37,6 +39,15 @@ final class Peers {
         (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame));
     survey = new Survey(engine::status, self, aside);
     pendingSurvey = new PendingSurvey(engine, self, aside);
+    aborts =
+        new ClusterAborts(
+            self,
+            engine::members,
+            (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame)));
+  }
+
+  ClusterAborts aborts() {
+    return aborts;
   }
 
   Survey survey() {
@@ -89,7 +100,9 @@ final class Peers {
   private final class Answering extends ToEngine {
     @Override
     public void received(String fromAddress, byte[] frame) {
-      if (survey.receive(fromAddress, frame) || pendingSurvey.receive(fromAddress, frame)) {
+      if (survey.receive(fromAddress, frame)
+          || aborts.receive(fromAddress, frame)
+          || pendingSurvey.receive(fromAddress, frame)) {
         return;
       }
       byte[] answer = Pulse.answer(self, frame);

@@ -47,6 +47,11 @@ final class Releases {
     return present == null ? null : present.program();
   }
 
+  /** Null until it is known. */
+  Code code() {
+    return present == null ? null : present.code();
+  }
+
   boolean hasEarlier() {
     return present != null && !present.code().ancestors().isEmpty();
   }

@@ -8,6 +8,8 @@ import baton.engine.cluster.port.Ports;
 import baton.engine.cluster.port.Programs;
 import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.wire.Frame;
+import baton.server.aborts.ClusterAborts;
+import baton.server.aborts.Tracer;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
 import baton.server.files.PurgeableLog;
@@ -45,6 +47,7 @@ public final class RunningWorker {
       Member self,
       Parts parts,
       BiConsumer<String, byte[]> sender,
+      ClusterAborts aborts,
       Survey survey,
       PendingSurvey pending) {
     this.engine = engine;
@@ -55,7 +58,9 @@ public final class RunningWorker {
     end = engine.end().thenRun(parts.notes()::discard);
     Admin admin =
         new WorkerAdmin(engine, self, survey, pending, effects.events(), parts.log(), parts.disk());
-    backend = new WorkerBackend(engine, releases, admin);
+    Tracer tracer =
+        new Tracer(new TracersCluster(engine, releases, parts.log()), parts.settings().limits);
+    backend = new WorkerBackend(engine, releases, admin, aborts, tracer);
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
@@ -75,7 +80,7 @@ public final class RunningWorker {
     Peers peers = new Peers(engine, self, identity);
     peers.listen();
     return new RunningWorker(
-        engine, self, parts, peers::send, peers.survey(), peers.pendingSurvey());
+        engine, self, parts, peers::send, peers.aborts(), peers.survey(), peers.pendingSurvey());
   }
 
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
@@ -87,6 +92,7 @@ public final class RunningWorker {
         self,
         parts,
         (address, _) -> engine.post(worker -> worker.refused(address)),
+        new ClusterAborts(self, engine::members, (_, _) -> {}),
         new Survey(engine::status, self, (_, _) -> {}),
         new PendingSurvey(engine, self, (_, _) -> {}));
   }

@@ -10,6 +10,8 @@ import baton.server.archive.LogReader;
 import baton.server.disk.HashDisk;
 import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.LogNodeWatch;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Carries an operator's requests to the engine thread, and tells what the worker knows. */
@@ -38,6 +41,7 @@ final class WorkerAdmin implements Admin {
   private final RecentEvents events;
   private final WorkerMetrics metrics;
   private final LogReader logReader;
+  private final Supplier<List<LogNodeWatch.LogNode>> logNodes;
   private final Purger purger;
 
   WorkerAdmin(
@@ -55,7 +59,8 @@ final class WorkerAdmin implements Admin {
     this.survey = survey;
     this.pending = pending;
     this.events = events;
-    metrics = new WorkerMetrics(engine, self);
+    logNodes = log instanceof KafkaLog kafka ? kafka.watch()::nodes : List::of;
+    metrics = new WorkerMetrics(engine, self, logNodes);
   }
 
   @Override
@@ -71,6 +76,7 @@ final class WorkerAdmin implements Admin {
         "generation", status.generation(),
         "codeHash", status.codeHash(),
         "members", members(status),
+        "logNodes", logNodes.get(),
         "counters", status.counters(),
         "gauges", status.gauges(),
         "events", events.list());

@@ -2,6 +2,10 @@ package baton.server.worker;
 
 import baton.engine.batch.Reply;
 import baton.engine.cluster.Status;
+import baton.engine.cluster.control.Code;
+import baton.server.aborts.AbortedRequest;
+import baton.server.aborts.ClusterAborts;
+import baton.server.aborts.Tracer;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
@@ -18,10 +22,15 @@ final class WorkerBackend implements Backend {
   private final Engine engine;
   private final Releases releases;
   private final Admin admin;
+  private final ClusterAborts aborts;
+  private final Tracer tracer;
   private final AtomicInteger inInbox = new AtomicInteger();
   private final StallDetector stalls = new StallDetector();
 
-  WorkerBackend(Engine engine, Releases releases, Admin admin) {
+  WorkerBackend(
+      Engine engine, Releases releases, Admin admin, ClusterAborts aborts, Tracer tracer) {
+    this.aborts = aborts;
+    this.tracer = tracer;
     this.admin = admin;
     this.engine = engine;
     this.releases = releases;
@@ -74,6 +83,21 @@ final class WorkerBackend implements Backend {
   @Override
   public Admin admin() {
     return admin;
+  }
+
+  @Override
+  public ClusterAborts aborts() {
+    return aborts;
+  }
+
+  @Override
+  public CompletableFuture<Tracer.Trace> trace(AbortedRequest request) {
+    return tracer.trace(request);
+  }
+
+  @Override
+  public List<Long> deployPositions() {
+    return releases.code().ancestors().stream().map(Code.Ancestor::endPosition).toList();
   }
 
   private void answer(Parcel parcel, Reply[] replies) {

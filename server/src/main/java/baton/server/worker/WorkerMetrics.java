@@ -2,6 +2,7 @@ package baton.server.worker;
 
 import baton.engine.cluster.Status;
 import baton.engine.cluster.port.Member;
+import baton.server.kafka.LogNodeWatch.LogNode;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,7 +14,9 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -26,9 +29,11 @@ final class WorkerMetrics {
   private final Engine engine;
   private final Member self;
   private final Set<String> registered = new HashSet<>();
+  private final Supplier<List<LogNode>> logNodes;
   private MultiGauge hottest;
 
-  WorkerMetrics(Engine engine, Member self) {
+  WorkerMetrics(Engine engine, Member self, Supplier<List<LogNode>> logNodes) {
+    this.logNodes = logNodes;
     this.engine = engine;
     this.self = self;
   }
@@ -46,6 +51,7 @@ final class WorkerMetrics {
       if (registered.add(name)) {
         FunctionCounter.builder(
                 "baton." + name, engine, each -> each.status().counters().getOrDefault(name, 0L))
+            .description(MetricHelp.of(name))
             .register(registry);
       }
     }
@@ -62,6 +68,14 @@ final class WorkerMetrics {
                 "Times that a request of this worker was struck from a batch, and tried again")
             .tag("workflow", workflow)
             .register(registry);
+      }
+    }
+    for (LogNode node : logNodes.get()) {
+      if (registered.add("log node " + node.id())) {
+        logNodeGauge("up", node.id(), each -> each.up() ? 1 : 0, registry);
+        logNodeGauge("streams", node.id(), LogNode::streams, registry);
+        logNodeGauge("streams_in_sync", node.id(), LogNode::streamsInSync, registry);
+        logNodeGauge("streams_led", node.id(), LogNode::streamsLed, registry);
       }
     }
     hottest.register(
@@ -91,9 +105,26 @@ final class WorkerMetrics {
     new JvmGcMetrics().bindTo(registry);
   }
 
+  /** It is NaN while nothing is known of that node. */
+  private void logNodeGauge(
+      String name, int id, ToDoubleFunction<LogNode> level, MeterRegistry registry) {
+    Gauge.builder(
+            "baton.log_node_" + name,
+            () ->
+                logNodes.get().stream()
+                    .filter(node -> node.id() == id)
+                    .mapToDouble(level)
+                    .findAny()
+                    .orElse(Double.NaN))
+        .description(MetricHelp.of("log_node_" + name))
+        .tag("node", Integer.toString(id))
+        .register(registry);
+  }
+
   private void gauge(String name, ToDoubleFunction<Status> level, MeterRegistry registry) {
     if (registered.add(name)) {
       Gauge.builder("baton." + name, engine, each -> level.applyAsDouble(each.status()))
+          .description(MetricHelp.of(name))
           .register(registry);
     }
   }

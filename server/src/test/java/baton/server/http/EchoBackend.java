@@ -7,7 +7,11 @@ import baton.engine.batch.Submission;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Member;
 import baton.engine.cluster.quarantine.ReleaseResult;
+import baton.server.aborts.AbortedRequest;
+import baton.server.aborts.ClusterAborts;
+import baton.server.aborts.Tracer;
 import baton.server.archive.LogReader;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
@@ -38,6 +42,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Stands in for a worker. It runs plain classes at once, or keeps parcels for the test to answer.
  */
 class EchoBackend implements Backend, Admin, Program {
+  private final ClusterAborts aborts =
+      new ClusterAborts(new Member("echo", "echo", "", 0), List::of, (_, _) -> {});
+
   static final class Door extends Entity {
     Door(String key) {
       super(key);
@@ -175,6 +182,21 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public ClusterAborts aborts() {
+    return aborts;
+  }
+
+  @Override
+  public CompletableFuture<Tracer.Trace> trace(AbortedRequest request) {
+    return CompletableFuture.completedFuture(Tracer.Trace.unavailable("Nothing runs here."));
+  }
+
+  @Override
+  public List<Long> deployPositions() {
+    return List.of();
   }
 
   @Override

@@ -154,16 +154,18 @@ public final class AdminRoutes {
         Map.of(
             "workflows",
                 program.catalogue().workflows().stream().map(AdminRoutes::describe).toList(),
+            "deployPositions", backend.deployPositions(),
             "entityClasses", program.entityTypes().stream().map(EntityType::name).toList(),
             "steps",
                 new RawValue(steps == null ? "{}" : new String(steps, StandardCharsets.UTF_8))));
   }
 
-  private static Map<String, String> describe(Endpoint workflow) {
+  private static Map<String, Object> describe(Endpoint workflow) {
     String method = "." + workflow.method().getName();
     return Map.of(
         "name", workflow.owner().getSimpleName() + method,
         "declaredAs", workflow.method().getDeclaringClass().getSimpleName() + method,
+        "isStatic", workflow.isStatic(),
         "signature", workflow.result() + " " + workflow);
   }
 

@@ -62,7 +62,9 @@ public final class FeedRoutes {
   public FeedRoutes(Backend backend, CallRoutes calls, MeterRegistry registry) {
     this.backend = backend;
     this.calls = calls;
-    Gauge.builder("baton.feed.readers", readers, Set::size).register(registry);
+    Gauge.builder("baton.feed.readers", readers, Set::size)
+        .description("Connections that read the feed")
+        .register(registry);
     Gauge.builder(
             "baton.feed.blocked_readers",
             readers,
@@ -76,6 +78,7 @@ public final class FeedRoutes {
         .description("The last mark sent to the reader that is furthest behind")
         .register(registry);
     FunctionCounter.builder("baton.feed.sent", sentBytes, LongAdder::sum)
+        .description("Bytes sent to readers of the feed")
         .baseUnit("bytes")
         .register(registry);
     FunctionCounter.builder("baton.feed.dropped_readers", droppedReaders, LongAdder::sum)

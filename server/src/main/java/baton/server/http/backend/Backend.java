@@ -1,5 +1,8 @@
 package baton.server.http.backend;
 
+import baton.server.aborts.AbortedRequest;
+import baton.server.aborts.ClusterAborts;
+import baton.server.aborts.Tracer;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.List;
@@ -26,4 +29,11 @@ public interface Backend {
   boolean submit(Parcel parcel);
 
   Admin admin();
+
+  ClusterAborts aborts();
+
+  CompletableFuture<Tracer.Trace> trace(AbortedRequest request);
+
+  /** The position at which each deploy took effect, the earliest first. */
+  List<Long> deployPositions();
 }

@@ -31,10 +31,12 @@ public final class CallRoutes {
 
   private final Backend backend;
   private final HttpMetrics metrics;
+  private final WorkflowMetrics workflows;
 
   public CallRoutes(Backend backend, HttpMetrics metrics) {
     this.backend = backend;
     this.metrics = metrics;
+    workflows = new WorkflowMetrics(metrics.registry(), backend.aborts().own());
   }
 
   public void call(Exchange exchange, String className, String key, String method) {
@@ -118,6 +120,7 @@ public final class CallRoutes {
         calls,
         parcel -> {
           metrics.answered(parcel, exchange.arrivedNanos());
+          workflows.answered(parcel, program);
           for (int i = 0, next = 0; i < entries.length; i++) {
             replies[i] = entries[i].call() == null ? null : parcel.reply(next++);
           }

@@ -12,12 +12,23 @@ export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const get = (...segments) => getWith({}, ...segments);
 
 /** Like get, with the parameters of a query. */
-export async function getWith(parameters, ...segments) {
-  const headers = hasToken() ? {Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`} : {};
+export function getWith(parameters, ...segments) {
+  const query = new URLSearchParams(parameters).toString();
+  return send(pathOf(segments) + (query && `?${query}`), {headers: bearer(sessionStorage.getItem(TOKEN))});
+}
+
+/** Calls need a token of their own, since an admin token cannot call. */
+export function post(token, requestId, body, ...segments) {
+  const headers = {...bearer(token), ...(requestId && {'Idempotency-Key': requestId})};
+  return send(pathOf(segments), {method: 'POST', headers, body});
+}
+
+const bearer = token => (token ? {Authorization: `Bearer ${token}`} : {});
+const pathOf = segments => '/' + segments.map(encodeURIComponent).join('/');
+
+async function send(path, options) {
   try {
-    const query = new URLSearchParams(parameters).toString();
-    const path = '/' + segments.map(encodeURIComponent).join('/') + (query && `?${query}`);
-    const response = await fetch(path, {headers, signal: AbortSignal.timeout(10_000)});
+    const response = await fetch(path, {...options, signal: AbortSignal.timeout(10_000)});
     const text = await response.text();
     return {status: response.status, body: JSON.parse(text), text};
   } catch {

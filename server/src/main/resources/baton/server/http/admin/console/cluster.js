@@ -11,6 +11,7 @@ let recentHottest = [];
 
 export function showCluster(status) {
   showWorkers(status);
+  showLogNodes(status.logNodes);
   showHottest(status.members);
   showDeferrals(status.members);
   showEvents(status.events);
@@ -29,6 +30,29 @@ function showWorkers({members, name}) {
     html('td', {class: 'number'}, formatCount(member.report?.visitsPerSecond))));
   byId('worker-count').textContent = members.length;
   byId('workers').replaceChildren(head, ...rows);
+}
+
+function showLogNodes(nodes) {
+  const head = html('tr', {}, html('th', {}, 'node'), html('th', {}),
+    html('th', {class: 'number'}, 'streams in sync'), html('th', {class: 'number'}, 'leads'));
+  const rows = nodes.map(node => html('tr', {},
+    html('td', {}, node.id, ' ', html('span', {class: 'quiet'}, node.address ?? '')),
+    html('td', {}, html('span', {class: `pill ${node.up ? 'good' : 'bad'}`}, node.up ? 'up' : 'no answer')),
+    html('td', {class: `number ${node.streamsInSync < node.streams ? 'bad' : ''}`},
+      `${node.streamsInSync} of ${node.streams}`),
+    html('td', {class: 'number'}, node.streamsLed)));
+  replaceRows('log-nodes', rows.length > 0 ? [head, ...rows] : [],
+    'None has answered. Under baton dev there are none, and the log is in local files.');
+}
+
+/** The log keeps the hash of the running version only. */
+export function showVersions(deployPositions, codeHash) {
+  const rows = [0, ...deployPositions].map((from, index) => html('tr', {},
+    html('td', {}, `version ${index + 1}`),
+    html('td', {class: 'quiet'}, `from position ${formatCount(from)}`),
+    html('td', {class: 'number'}, index < deployPositions.length ? ''
+      : html('span', {class: 'pill good', title: codeHash}, `running ${codeHash.slice(0, 10)}`))));
+  replaceRows('versions', rows.toReversed());
 }
 
 /** A report covers one batch, and a huddle moves objects about, so take each key's recent peak. */

@@ -1,7 +1,9 @@
 // Asks for the status once a second, and for the application whenever its code changes.
 
+import {pollAborts} from './aborts.js';
 import {get, hasToken, keepToken} from './api.js';
-import {showCluster} from './cluster.js';
+import {showCallable} from './call.js';
+import {showCluster, showVersions} from './cluster.js';
 import {byId} from './dom.js';
 import {showListableClasses} from './keys.js';
 import {showEntityClasses} from './lookups.js';
@@ -31,6 +33,7 @@ async function poll() {
     `${body.name} · generation ${body.generation} · code ${body.codeHash.slice(0, 10) || 'unknown'}`;
   showTraffic(body);
   showCluster(body);
+  pollAborts();
   if (body.ready && body.codeHash !== shownCode) await showApplication(body.codeHash);
 }
 
@@ -39,6 +42,8 @@ async function showApplication(codeHash) {
   if (status === 200) {
     shownCode = codeHash;
     showWorkflows(body);
+    showCallable(body.workflows);
+    showVersions(body.deployPositions, codeHash);
     showEntityClasses(body.entityClasses);
     showListableClasses(body.entityClasses);
   }

@@ -1,0 +1,47 @@
+package baton.server.aborts;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.Errors;
+
+/**
+ * One request that aborted, cut down to a bounded size.
+ *
+ * @param call empty if it was too large to keep
+ */
+public record AbortedRequest(
+    String id, long position, long timeMillis, byte[] call, byte[] errorJson) {
+  private static final int MOST_CALL_BYTES = 16 << 10;
+  private static final int MOST_ERROR_BYTES = 4 << 10;
+  private static final byte[] NOT_KEPT = {};
+
+  static AbortedRequest of(Submission.Call call, Reply reply) {
+    byte[] error = reply.body();
+    if (error.length > MOST_ERROR_BYTES) {
+      Failure shortened = Failure.parse(error);
+      error = Errors.json(shortened.type(), shortened.message());
+    }
+    byte[] kept = call.call().length > MOST_CALL_BYTES ? NOT_KEPT : call.call();
+    return new AbortedRequest(call.requestId(), reply.position(), reply.timeMillis(), kept, error);
+  }
+
+  public boolean hasCall() {
+    return call.length > 0;
+  }
+
+  public Failure failure() {
+    return Failure.parse(errorJson);
+  }
+
+  void writeTo(ByteWriter out) {
+    out.writeString(id).writeLong(position).writeLong(timeMillis);
+    out.writeBytes(call).writeBytes(errorJson);
+  }
+
+  static AbortedRequest readFrom(ByteReader in) {
+    return new AbortedRequest(
+        in.readString(), in.readLong(), in.readLong(), in.readBytes(), in.readBytes());
+  }
+}

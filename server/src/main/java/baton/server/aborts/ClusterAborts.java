@@ -1,0 +1,123 @@
+package baton.server.aborts;
+
+import baton.engine.cluster.port.Member;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Gathers the {@link RecentAborts} of every member, when an operator asks. For any thread. */
+public final class ClusterAborts {
+  /** These begin the two frames, and begin none of the engine's. */
+  private static final long QUESTION = 0x3F73_7472_6F62_61FFL;
+
+  private static final long ANSWER = 0x2173_7472_6F62_61FFL;
+
+  private static final long PATIENCE_MILLIS = 2_000;
+
+  /**
+   * What the members have answered.
+   *
+   * @param groups the latest first
+   * @param silentWorkers those whose aborts are missing, since they did not answer in time
+   */
+  public record Report(List<AbortGroup> groups, List<String> silentWorkers) {}
+
+  private record Question(long number, String address) {}
+
+  private final RecentAborts own = new RecentAborts();
+  private final Member self;
+  private final Supplier<List<Member>> members;
+  private final BiConsumer<String, byte[]> sender;
+  private final AtomicLong numbers = new AtomicLong();
+
+  /** Each belongs to an HTTP request, and those are bounded. */
+  private final Map<Question, CompletableFuture<List<AbortGroup>>> open = new ConcurrentHashMap<>();
+
+  /** Any thread may use the sender. */
+  public ClusterAborts(
+      Member self, Supplier<List<Member>> members, BiConsumer<String, byte[]> sender) {
+    this.self = self;
+    this.members = members;
+    this.sender = sender;
+  }
+
+  /** Where this worker's own aborts go. */
+  public RecentAborts own() {
+    return own;
+  }
+
+  public CompletableFuture<Report> ask(Selection selection) {
+    long number = numbers.incrementAndGet();
+    ByteWriter out = new ByteWriter().writeLong(QUESTION).writeLong(number);
+    byte[] frame =
+        out.writeString(selection.workflow()).writeString(selection.error()).toByteArray();
+    Map<String, CompletableFuture<List<AbortGroup>>> answersByName = new LinkedHashMap<>();
+    answersByName.put(self.name(), CompletableFuture.completedFuture(own.list(selection)));
+    for (Member member : members.get()) {
+      if (!member.address().equals(self.address())) {
+        answersByName.put(member.name(), expect(new Question(number, member.address())));
+        sender.accept(member.address(), frame);
+      }
+    }
+    // The last answer comes on the thread that answers pings, which must not do the merging.
+    return CompletableFuture.allOf(answersByName.values().toArray(CompletableFuture[]::new))
+        .thenApplyAsync(_ -> merge(answersByName));
+  }
+
+  /** Completes with null if no answer comes in time. */
+  private CompletableFuture<List<AbortGroup>> expect(Question question) {
+    CompletableFuture<List<AbortGroup>> answer = new CompletableFuture<>();
+    open.put(question, answer);
+    return answer
+        .completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> open.remove(question));
+  }
+
+  /** Returns false if the frame is neither a question about aborts nor an answer. */
+  public boolean receive(String fromAddress, byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    long kind = frame.length < 2 * Long.BYTES ? 0 : in.readLong();
+    if (kind == QUESTION) {
+      ByteWriter out = new ByteWriter().writeLong(ANSWER).writeLong(in.readLong());
+      own.list(new Selection(in.readString(), in.readString())).forEach(each -> each.writeTo(out));
+      sender.accept(fromAddress, out.toByteArray());
+    } else if (kind == ANSWER
+        && open.get(new Question(in.readLong(), fromAddress))
+            instanceof CompletableFuture<List<AbortGroup>> answer) {
+      List<AbortGroup> groups = new ArrayList<>();
+      while (in.hasMore()) {
+        groups.add(AbortGroup.readFrom(in));
+      }
+      answer.complete(groups);
+    }
+    return kind == QUESTION || kind == ANSWER;
+  }
+
+  private static Report merge(Map<String, CompletableFuture<List<AbortGroup>>> answersByName) {
+    Map<Selection, AbortGroup> merged = new HashMap<>();
+    List<String> silent = new ArrayList<>();
+    answersByName.forEach(
+        (name, answer) -> {
+          if (answer.join() == null) {
+            silent.add(name);
+            return;
+          }
+          for (AbortGroup group : answer.join()) {
+            merged.merge(new Selection(group.workflow(), group.error()), group, AbortGroup::plus);
+          }
+        });
+    Comparator<AbortGroup> latestFirst = Comparator.comparingLong(group -> -group.lastMillis());
+    return new Report(merged.values().stream().sorted(latestFirst).toList(), silent);
+  }
+}

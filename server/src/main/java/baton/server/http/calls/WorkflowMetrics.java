@@ -1,0 +1,62 @@
+package baton.server.http.calls;
+
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.server.aborts.RecentAborts;
+import baton.server.http.backend.Parcel;
+import baton.steps.Program;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Counts the answers of each workflow, and keeps its latest aborts. For network threads. */
+final class WorkflowMetrics {
+  private record Counters(Counter answers, Counter aborts) {}
+
+  private final MeterRegistry registry;
+  private final RecentAborts aborts;
+
+  /** Only deployed workflows get in, so clients cannot make it grow. */
+  private final Map<String, Counters> byWorkflow = new ConcurrentHashMap<>();
+
+  WorkflowMetrics(MeterRegistry registry, RecentAborts aborts) {
+    this.registry = registry;
+    this.aborts = aborts;
+  }
+
+  /** The parcel must hold only calls, which that program has read. */
+  void answered(Parcel parcel, Program program) {
+    for (int i = 0; i < parcel.submissions().size(); i++) {
+      Reply reply = parcel.reply(i);
+      boolean hasAborted = reply != null && reply.status() == Reply.Status.ABORTED;
+      if (hasAborted || (reply != null && reply.status() == Reply.Status.COMMITTED)) {
+        Submission.Call call = (Submission.Call) parcel.submissions().get(i);
+        String workflow = program.workflowOf(call.call());
+        Counters counters = countersOf(workflow);
+        counters.answers.increment();
+        if (hasAborted) {
+          counters.aborts.increment();
+          aborts.add(workflow, call, reply);
+        }
+      }
+    }
+  }
+
+  private Counters countersOf(String workflow) {
+    Counters known = byWorkflow.get(workflow);
+    return known != null ? known : byWorkflow.computeIfAbsent(workflow, this::register);
+  }
+
+  private Counters register(String workflow) {
+    return new Counters(
+        Counter.builder("baton.workflow.answers")
+            .description("Replies of this worker that say a call committed or aborted")
+            .tag("workflow", workflow)
+            .register(registry),
+        Counter.builder("baton.workflow.aborts")
+            .description("Replies of this worker that say a call aborted")
+            .tag("workflow", workflow)
+            .register(registry));
+  }
+}
