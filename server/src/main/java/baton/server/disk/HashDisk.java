@@ -30,6 +30,9 @@ public final class HashDisk implements Disk, Closeable {
   /** Of the records that compaction or a scan holds in memory at once. */
   private static final int STEP_BYTES = 128 << 10;
 
+  /** A step also ends at this size in memory, since a block may expand thousands of times. */
+  private static final int EXPANDED_STEP_BYTES = 4 << 20;
+
   /** Compaction gets through everything while the store grows by a quarter. */
   private static final int COMPACTED_FOR_A_WRITTEN_BYTE = 4;
 
@@ -165,16 +168,14 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private void rebuildTables() throws IOException {
-    List<Entry> found = new ArrayList<>();
+    Expansion found = new Expansion();
     try (Indexer indexer = new Indexer()) {
       segments.open(
           (address, record) -> {
-            entries.expand(address, record, found);
+            found.add(address, record);
             Erasure erasure = Entries.erasureIn(record);
-            boolean isFull = !found.isEmpty() && address - found.getFirst().address() >= STEP_BYTES;
-            if (erasure != null || isFull) {
-              List<Entry> step = List.copyOf(found);
-              found.clear();
+            if (erasure != null || found.isFull() || found.spanUpTo(address) >= STEP_BYTES) {
+              List<Entry> step = found.take();
               indexer.add(() -> index(step));
             }
             if (erasure != null) {
@@ -183,7 +184,7 @@ public final class HashDisk implements Disk, Closeable {
           });
       indexer.finish();
     }
-    index(found);
+    index(found.take());
   }
 
   private void index(List<Entry> appended) throws IOException {
@@ -237,11 +238,9 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private void compactUpTo(long address) throws IOException {
-    List<Entry> oldest = new ArrayList<>();
-    long next =
-        segments.visit(
-            segments.start(), address, (at, record) -> entries.expand(at, record, oldest));
-    List<Entry> latest = tables.latestAmong(oldest);
+    Expansion oldest = new Expansion();
+    long next = segments.visit(segments.start(), address, oldest::add, oldest::isFull);
+    List<Entry> latest = tables.latestAmong(oldest.take());
     List<Change> hot = new ArrayList<>();
     List<Change> cold = new ArrayList<>();
     for (Entry entry : latest) {
@@ -256,6 +255,35 @@ public final class HashDisk implements Disk, Closeable {
     segments.dropBefore(next);
     if (next % fileBytes == 0) {
       tables.forgetDroppedRecords();
+    }
+  }
+
+  /** The entries of the records of one step, with the blocks among them decompressed. */
+  private final class Expansion {
+    private List<Entry> found = new ArrayList<>();
+    private long sizeBytes;
+
+    void add(long address, Change record) {
+      int from = found.size();
+      entries.expand(address, record, found);
+      for (int i = from; i < found.size(); i++) {
+        sizeBytes += found.get(i).change().sizeBytes();
+      }
+    }
+
+    boolean isFull() {
+      return sizeBytes >= EXPANDED_STEP_BYTES;
+    }
+
+    long spanUpTo(long address) {
+      return found.isEmpty() ? 0 : address - found.getFirst().address();
+    }
+
+    List<Entry> take() {
+      List<Entry> taken = found;
+      found = new ArrayList<>();
+      sizeBytes = 0;
+      return taken;
     }
   }
 
@@ -308,12 +336,9 @@ public final class HashDisk implements Disk, Closeable {
           throw new IllegalStateException("a scan began before the one before it was over");
         }
         try {
-          List<Entry> found = new ArrayList<>();
-          next =
-              segments.visit(
-                  next,
-                  Math.min(end, next + STEP_BYTES),
-                  (address, record) -> entries.expand(address, record, found));
+          Expansion step = new Expansion();
+          next = segments.visit(next, Math.min(end, next + STEP_BYTES), step::add, step::isFull);
+          List<Entry> found = step.take();
           found.removeIf(entry -> !partitions.get(entry.change().partition()));
           return tables.latestAmong(found);
         } catch (IOException damage) {

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -111,11 +112,14 @@ final class Segments implements Closeable {
     return record;
   }
 
-  /** Visits the records that begin in that range, and returns where the next one does. */
-  long visit(long from, long to, Visitor visitor) throws IOException {
+  /**
+   * Visits the records that begin in that range until it has enough, and returns where the next one
+   * does.
+   */
+  long visit(long from, long to, Visitor visitor, BooleanSupplier hasEnough) throws IOException {
     fileAt(from).requestPages(positionOf(from), 2 * (to - from));
     long address = from;
-    while (address < to) {
+    while (address < to && !hasEnough.getAsBoolean()) {
       Change record = recordAt(address);
       if (isSeal(record)) {
         return nextFile(address);

@@ -60,6 +60,26 @@ class HashDiskTest {
   }
 
   @Test
+  void aStepOfAScanStaysSmallHoweverWellItsValuesWereCompressed() throws IOException {
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      for (int i = 0; i < 40; i++) {
+        writeCold(disk, List.of(new Change(key(0, i), new byte[1 << 20])));
+      }
+      BitSet all = new BitSet();
+      all.set(0, PARTITIONS);
+      Disk.Scan scan = disk.scan(all);
+      int total = 0;
+      for (boolean hasMore = true; hasMore; ) {
+        List<Change> step = new ArrayList<>();
+        hasMore = scan.advance(step::add);
+        assertThat(step.size()).isLessThanOrEqualTo(4);
+        total += step.size();
+      }
+      assertThat(total).isEqualTo(40);
+    }
+  }
+
+  @Test
   void compactingAllKeepsWhatIsLiveAndNoFileFromBefore() throws Exception {
     for (int run = 0; run < 6; run++) {
       try (HashDisk disk = HashDisk.open(folder, run % 2 * 1_000_000, FILE_BITS)) {

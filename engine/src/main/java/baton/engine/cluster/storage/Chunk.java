@@ -96,8 +96,8 @@ public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
   public static final class Packer {
     private final int fullBytes;
     private final List<Chunk> chunks = new ArrayList<>();
-    private final ByteWriter hot = new ByteWriter();
-    private final ByteWriter cold = new ByteWriter();
+    private ByteWriter hot = new ByteWriter();
+    private ByteWriter cold = new ByteWriter();
     private BitSet partitions = new BitSet();
 
     public Packer() {
@@ -149,8 +149,10 @@ public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
       }
       chunks.add(new Chunk(partitions, out.toByteArray(), plainBytes));
       partitions = new BitSet();
-      hot.clear();
-      cold.clear();
+      // A base has many packers, and each would keep the room that its largest change took.
+      boolean hasOutgrown = plainBytes > 2 * fullBytes;
+      hot = hasOutgrown ? new ByteWriter() : hot.clear();
+      cold = hasOutgrown ? new ByteWriter() : cold.clear();
     }
   }
 }
