@@ -59,10 +59,12 @@ The host's load was about 30 for the first two, and a test suite ran beside the 
 | hot-buyers | 29.2 | 10.4 | 18,596 |
 | exchange | 13.7 | 7.9 | 34,157 |
 | shop | 16.3 | **31.0** | 8,600 |
+| social | 25.7 | 21.4 | 11,142 |
+| festival | 10.7 | **18.7** | 1,666 |
 | social, six workers at 20,000 a second | 44 | 26 and 22 | about 10,000 |
 
 We left out runs that had under 1,000 positions to replay, where a fixed 30 to 40 ms is all that shows. The round in which the calls run is 60 to 80% of a replay.
-We did not find out why `shop` is slower.
+We did not find out why `shop` is slower, and `festival`'s sample is very small.
 
 - **Wrong guess: joining batches is slow,** because joined batches run on one worker. Joining only those of up to 256 positions gave
   15.9, 15.6 and 12.7 µs against 16.0 and 10.8 on `checkout`, and 33 against 26 and 22 on `social`. Nothing was changed.

@@ -17,6 +17,6 @@ With more than three log nodes, a zone could hold two of a record's three copies
 ## What was checked
 
 Two thirds of the seeds of `simulate faults` now have two or three zones, and the audit checks every standby's. The simulated log has no zones. `EvictionTest` loses a zone under load, and
-no survivor has to fetch a partition. On real processes, a zone with its log node was frozen three times and split off once. [Sales resumed after 2.1 to 4.6 s](outages.md).
+no survivor has to fetch a partition. On real processes, a zone with its log node was frozen three times and split off once. [Sales resumed after 2.1 to 4.6 s](outages.md), and every audit passed.
 
 Not measured: zones that are 2 ms apart, and more than three log nodes on real processes.
