@@ -40,75 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class FeedAndBackupTest {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final String SOURCE =
-      """
-      import baton.*;
-      import java.util.*;
-
-      public class Tally extends Entity {
-        private final List<Integer> seen = new ArrayList<>();
-        private String email = "";
-
-        Tally(String key) {
-          super(key);
-        }
-
-        @Workflow
-        public static int add(String key, int from, int count) {
-          return Entity.find(Tally.class, key).orElseGet(() -> new Tally(key)).take(from, count);
-        }
-
-        @Workflow
-        public static String echo(int length) {
-          return "VERSION".repeat(length);
-        }
-
-        @Workflow
-        public static void note(String key, String email) {
-          Entity.get(Tally.class, key).setEmail(email);
-        }
-
-        void setEmail(String next) {
-          email = next;
-        }
-
-        int take(int from, int count) {
-          for (int i = 0; i < count; i++) {
-            seen.add(from + i);
-          }
-          if (key().startsWith("k") && from % 7 == 3) {
-            throw new IllegalStateException("unlucky");
-          }
-          return seen.size();
-        }
-      }
-      """;
-
-  private static final String HOLD =
-      """
-      import baton.*;
-
-      public class Hold extends Entity implements Timed, Deletable {
-        Hold(String key, long millis) {
-          super(key);
-          wakeAt(Request.time().plusMillis(millis));
-        }
-
-        @Workflow
-        public static void open(String key, long millis) {
-          new Hold(key, millis);
-        }
-
-        @Workflow
-        public void hurry() {
-          wakeAt(Request.time());
-        }
-
-        public void wake() {
-          delete();
-        }
-      }
-      """;
 
   private record Add(String key, int from, int count, JsonNode reply) {
     long position() {
@@ -174,6 +105,7 @@ class FeedAndBackupTest {
     assertThat(get("/v1/admin/feed?shard=3/3").statusCode()).isEqualTo(400);
 
     showsAWakeAndTheDeletionThatItMakes(data);
+    showsAnAnswer();
     readsNothingAndHoldsNobodyUp();
   }
 
@@ -190,7 +122,7 @@ class FeedAndBackupTest {
     List<Long> batch =
         adds.subList(adds.size() - 30, adds.size()).stream().map(Add::position).sorted().toList();
     long middle = batch.get(15);
-    writeSource("two");
+    Tallies.writeSource(folder.resolve("app"), "two");
     Patience.until(() -> echo(1).equals("two"));
     addSome();
     assertThat(Long.parseLong(run("backup", "--log", data, "-o", backup).strip()))
@@ -301,6 +233,36 @@ class FeedAndBackupTest {
         .containsPattern(
             "\"wake\",\"entity\":\"Hold/gone\",\"id\":\"§(\\d+)\",\"status\":\"committed\",\"position\":\\1,")
         .contains("{\"kind\":\"change\",\"entity\":\"Hold/gone\",\"fields\":null}");
+  }
+
+  private void showsAnAnswer() throws Exception {
+    long paid =
+        call(List.of(
+                Map.of(
+                    "id", "pay", "class", "Hold", "key", "kept", "method", "pay", "args",
+                    List.of())))
+            .at("/0/position")
+            .asLong();
+    String effect =
+        parse(feed("--after", paid - 1, "--until", paid, "--only", "change"))
+            .getFirst()
+            .at("/fields/$effects/0/id")
+            .asText();
+    run("answer", "Hold/kept", effect, "\"thanks\"", "--url", url);
+
+    JsonNode line =
+        parse(feed("--after", paid, "--until", echoPosition(), "--only", "answer")).stream()
+            .filter(each -> each.has("answer"))
+            .findAny()
+            .orElseThrow();
+    assertThat(
+            Stream.of("kind", "entity", "effect", "answer", "status")
+                .map(name -> line.path(name).asText()))
+        .containsExactly("answer", "Hold/kept", effect, "thanks", "committed");
+  }
+
+  private long echoPosition() throws Exception {
+    return call(List.of(request("echo", 0))).at("/0/position").asLong();
   }
 
   private void readsNothingAndHoldsNobodyUp() throws Exception {
@@ -480,17 +442,17 @@ class FeedAndBackupTest {
     return out.toString();
   }
 
-  private Path writeSource(String version) throws IOException {
-    Path application = Files.createDirectories(folder.resolve("app"));
-    Files.writeString(application.resolve("Tally.java"), SOURCE.replace("VERSION", version));
-    Files.writeString(application.resolve("Hold.java"), HOLD);
-    return application;
-  }
-
   private void start(Path data, String version, int keepSeconds) throws Exception {
     Path output = Files.createTempFile(folder, "output", null);
     List<Object> arguments =
-        new ArrayList<>(List.of("dev", writeSource(version), "--dir", data, "--port", port));
+        new ArrayList<>(
+            List.of(
+                "dev",
+                Tallies.writeSource(folder.resolve("app"), version),
+                "--dir",
+                data,
+                "--port",
+                port));
     for (String setting :
         List.of(
             "keepFeedSeconds=" + keepSeconds,

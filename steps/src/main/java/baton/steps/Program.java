@@ -7,6 +7,11 @@ import java.util.function.Supplier;
 
 /** A compiled application, loaded and ready to run. Safe to share between threads. */
 public interface Program {
+  /** Turns stored forms into JSON, for one thread. Making one costs as much as several entities. */
+  interface StateWriter {
+    String json(EntityType type, String key, byte[] state);
+  }
+
   /** The concrete entity classes, each at the index of its number. */
   List<EntityType> entityTypes();
 
@@ -28,8 +33,8 @@ public interface Program {
   }
 
   /** Like {@link #stateJson}, but for programs to read, so long collections are not cut short. */
-  default String wholeStateJson(EntityType type, String key, byte[] state) {
-    return stateJson(type, key, state);
+  default StateWriter newStateWriter() {
+    return this::stateJson;
   }
 
   /**

@@ -12,11 +12,11 @@ import java.util.Map;
 
 /** Writes the lines of the feed and of an export, each one JSON object. */
 final class Lines {
-  private final Program program;
+  private final Program.StateWriter states;
   private final Map<String, EntityType> types = new HashMap<>();
 
   Lines(Program program) {
-    this.program = program;
+    states = program.newStateWriter();
     program.entityTypes().forEach(type -> types.put(type.name(), type));
   }
 
@@ -54,9 +54,7 @@ final class Lines {
   void change(StateKey entity, byte[] stored, JsonWriter out) {
     out.ascii("{\"kind\":\"change\",\"entity\":").string(entity.toString()).ascii(",\"fields\":");
     String fields =
-        stored == null
-            ? "null"
-            : program.wholeStateJson(types.get(entity.typeName()), entity.key(), stored);
+        stored == null ? "null" : states.json(types.get(entity.typeName()), entity.key(), stored);
     out.raw(fields.getBytes(StandardCharsets.UTF_8)).ascii("}\n");
   }
 }

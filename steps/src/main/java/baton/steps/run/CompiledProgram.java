@@ -165,13 +165,13 @@ final class CompiledProgram implements Program {
   @Override
   public String stateJson(EntityType type, String key, byte[] state) {
     StepRunner reader = new StepRunner(this, null);
-    return reader.json(reader.decode(type, key, state), StateJson.Length.SHORT);
+    return reader.json(type, key, state, StateJson.Length.SHORT);
   }
 
   @Override
-  public String wholeStateJson(EntityType type, String key, byte[] state) {
+  public StateWriter newStateWriter() {
     StepRunner reader = new StepRunner(this, null);
-    return reader.json(reader.decode(type, key, state), StateJson.Length.WHOLE);
+    return (type, key, state) -> reader.json(type, key, state, StateJson.Length.WHOLE);
   }
 
   @Override

@@ -7,6 +7,7 @@ import baton.steps.Context;
 import baton.steps.EntityType;
 import baton.steps.Facts;
 import baton.steps.Host;
+import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.Runner;
@@ -270,7 +271,12 @@ final class StepRunner implements Runner {
     return HiddenState.effectsOf(decode(type, key, state));
   }
 
-  String json(Entity entity, StateJson.Length length) {
+  /**
+   * Each entity has the limits to itself, since decoding it may run the application's hash codes.
+   */
+  String json(EntityType type, String key, byte[] state, StateJson.Length length) {
+    execution.meter.begin(Limits.DEFAULT);
+    Entity entity = decode(type, key, state);
     return asCurrent(() -> StateJson.of(entity, length));
   }
 

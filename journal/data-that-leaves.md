@@ -1,0 +1,67 @@
+# The feed, backups and erasure read the log
+
+**The problem.** Nothing could be listed or exported, and a backup meant stopping all three log nodes. The deltas in the log already hold every
+changed entity and every reply, so the aim was to read those, and to add nothing to a request.
+
+All numbers are from three workers and three log nodes on one 32-core host, whose load average from other work was 35 to 110. Times are therefore rough.
+
+## Finding old snapshots
+
+A reader needs each past snapshot's position, and a restore its whole record, but the control stream forgets those within seconds.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the control stream for `keepFeedSeconds` | Every failover reads all of it, small batches included. Not built. |
+| Work a mark out from the replies in a delta | Positions have gaps, so that is not where the snapshot was cut. Not built. |
+| **Put the previous snapshot in each delta's index** | Chosen. It replaced the list of earlier indexes, which a snapshot has anyway, so it needs no further append. |
+
+With `keepFeedSeconds`, the leader also copies each interval's manifests to the catalog, and each snapshot carries at most 18 checkpoints that say how
+far to trim. Kept in the leader's memory instead, they would be lost at each failover, and a cluster that failed over often would never trim.
+
+The default is zero, so that the main job writes and keeps what it did before. The price is that, by default, a backup restores only marks, deploys
+and its own last moments.
+
+## Restoring to the middle of a batch
+
+No call depends on a later one, so the calls up to a position replay as they first ran. But no run ever ended there, so there is no digest to check.
+That manifest says that its digest is unknown, and a replay does not join it to those before, whose digests are then still checked.
+
+A restored log has code but no roster. With the old roster, new workers would have called on the old cluster's addresses.
+
+**A wrong guess:** that a new cluster ID was harmless. Meanwhile it had also become the secret key of the calls' fingerprints, so a retry on a restored
+cluster was a conflict. The key is now a field of its own, and the test retries a call.
+
+## Erasing
+
+Old copies stayed in four places, and none of them went by time: the log until two more bases, Kafka's open segments, a store until half of it is
+waste, and the first file of `dev`'s log, which holds code and so is never deleted. `baton purge` forces the bases, begins new segments, blanks
+trimmed records in `dev`'s files, and compacts each store once through.
+
+For the segments, I first meant to lower `segment.ms` during a purge, which a crash would have left lowered. But every record has the time zero, so
+`segment.ms=1000` can stay for good: only a purge's record, which has the real time, begins a segment. After half a minute of load, each stream still had one.
+
+## Results
+
+| `benchmarks/leaving.py` | result |
+| --- | --- |
+| `sql` | Exported under 5,000 requests a second, and then the feed into PostgreSQL 15 across two kills of the leader. SQL and the audit both gave 316,431 orders, 1,265,724 seats, and 12,319,568,000 cents earned and spent. |
+| `restore` | Two backups, the first under load, with a deploy between them that pays promoters twice. Restored onto other ports to the deploy, and to the middle of a batch, each served in 10 to 11 s. Every wallet, seat and order that the audit reads then matched the serial run, in 53,391 and 53,290 replies. |
+| `erase` | 21 files held the email, and none after a purge of 14 s. Five still held someone else's, so the search does see into them. |
+| `waits --rate 10000 --seconds 25` | p99 was 180, 92 and 123 ms in the runs with backups throughout. It was 150, 112 and 138 ms in those between, which backups overlapped by 0, 39 and 9%. |
+| `waits --rate 20000 --scale 0.02 --seconds 15` | 216, 258 and 149 ms with backups throughout; 285, 137 and 133 ms between, overlapped by 0, 14 and 53%. |
+
+The medians give 0.9 and 1.6 times the p99 without a backup, but the host's noise is as large as either. **The target, at most 1.5 times at the full rate,
+has not been shown.** It needs a quiet host.
+
+By hand, under 8,000 requests a second, with nine readers that never read, and the leader killed 8 s into the run: a purge of over 1.4 million entities
+took 32 s, the audit passed, and the readers on a surviving worker showed as blocked and then as dropped. A second purge stopped, with a sentence, at a
+worker that had been killed. Listing 494,817 orders took 8 s.
+
+An export of 1.9 million entities in a 64 MB heap first took 63 s. Two thirds of the samples of a profile were in making a new runner for each entity. With
+one runner it takes 15 s, and writes the same files.
+
+## Not measured, or not covered
+
+- The feed's rate, and any state larger than memory.
+- The simulator keeps checkpoints in some seeds, but never purges, reads the feed or restores.
+- A worker that is down during a purge keeps its old files, and the command cannot tell unless it is listed.
