@@ -77,4 +77,5 @@ pages were written along the way and are not kept up to date, and many of their 
 - [The stored form of an entity](stored-form.md)
 - [How the Java client is typed](typed-client.md)
 - [One worker's console shows the whole cluster](console.md)
+- [Finding an abort's stack trace by running it again](seeing-it-run.md)
 - [The feed, backups and erasure read the log](data-that-leaves.md)

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,20 @@ class WatchingTest {
         .filteredOn(line -> line.startsWith("baton_calls_total"))
         .isNotEmpty()
         .allMatch(line -> line.contains("{status="));
+  }
+
+  /** There are no log nodes under baton dev. */
+  @Test
+  void exportsWhatTheAlertsUse() throws Exception {
+    String rules = Files.readString(Terminal.HOME.resolve("deploy/alerts.yaml"));
+    String scraped = bank.get("/metrics");
+    assertThat(
+            Pattern.compile("baton_(?!log_node)\\w+")
+                .matcher(rules)
+                .results()
+                .map(MatchResult::group))
+        .isNotEmpty()
+        .allMatch(name -> scraped.contains("# TYPE " + name + " "));
   }
 
   @Test

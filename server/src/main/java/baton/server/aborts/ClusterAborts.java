@@ -25,6 +25,9 @@ public final class ClusterAborts {
 
   private static final long PATIENCE_MILLIS = 2_000;
 
+  /** Stands among the silent workers while this one is no member, and so knows of no others. */
+  static final String UNKNOWN_MEMBERS = "the other workers";
+
   /**
    * What the members have answered.
    *
@@ -64,7 +67,11 @@ public final class ClusterAborts {
         out.writeString(selection.workflow()).writeString(selection.error()).toByteArray();
     Map<String, CompletableFuture<List<AbortGroup>>> answersByName = new LinkedHashMap<>();
     answersByName.put(self.name(), CompletableFuture.completedFuture(own.list(selection)));
-    for (Member member : members.get()) {
+    List<Member> present = members.get();
+    if (present.isEmpty()) {
+      answersByName.put(UNKNOWN_MEMBERS, CompletableFuture.completedFuture(null));
+    }
+    for (Member member : present) {
       if (!member.address().equals(self.address())) {
         answersByName.put(member.name(), expect(new Question(number, member.address())));
         sender.accept(member.address(), frame);

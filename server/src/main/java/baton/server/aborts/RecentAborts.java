@@ -34,7 +34,7 @@ public final class RecentAborts {
     group.count++;
     group.lastMillis = Math.max(group.lastMillis, request.timeMillis());
     for (AbortedRequest kept : group.newestFirst) {
-      if (kept.position() == request.position()) {
+      if (kept.position() == request.position() && kept.id().equals(request.id())) {
         return; // A retry.
       }
     }

@@ -39,11 +39,7 @@ final class Peers {
         (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame));
     survey = new Survey(engine::status, self, aside);
     pendingSurvey = new PendingSurvey(engine, self, aside);
-    aborts =
-        new ClusterAborts(
-            self,
-            engine::members,
-            (address, frame) -> pulseLoop.execute(() -> pulse.send(address, frame)));
+    aborts = new ClusterAborts(self, engine::members, aside);
   }
 
   ClusterAborts aborts() {

@@ -76,6 +76,13 @@ class ClusterAbortsTest {
     assertThat(report.groups()).hasSize(1);
   }
 
+  @Test
+  void admitsThatItKnowsNoOthersBetweenGenerations() {
+    ClusterAborts outsider = new ClusterAborts(member("c"), List::of, (_, _) -> {});
+    assertThat(outsider.ask(Selection.NONE).join().silentWorkers())
+        .containsExactly(ClusterAborts.UNKNOWN_MEMBERS);
+  }
+
   private List<AbortedRequest> requestsOf(String error) {
     return first.ask(new Selection("Shop.buy", error)).join().groups().stream()
         .flatMap(group -> group.requests().stream())

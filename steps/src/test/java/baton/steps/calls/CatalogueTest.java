@@ -42,6 +42,16 @@ class CatalogueTest {
           """)
   void valuesComeBackAsTheyWereSent(String method, String json) throws Exception {
     assertThat(run(null, method, "[" + json + "]")).isEqualTo(json);
+
+    byte[] call = SHOP.encode("Shop", null, method, "[" + json + "]");
+    assertThat(SHOP.encode("Shop", null, method, CallJson.of(call).arguments())).isEqualTo(call);
+  }
+
+  @Test
+  void aLoggedCallReadsAsJsonEvenWhereAMapHasNumbersForKeys() {
+    String sent = "[[\"SMALL\"],[\"b\",\"a\"],[],{\"9\":1.5,\"1\":2.0}]";
+    assertThat(CallJson.of(SHOP.encode("Shop", null, "containers", sent)))
+        .isEqualTo(new CallJson(null, sent));
   }
 
   @Test

@@ -1,0 +1,66 @@
+# Prometheus alert rules for one Baton cluster for each job. Every worker must be scraped.
+groups:
+  - name: baton
+    rules:
+      - alert: BatonNotServing
+        expr: max by (job) (baton_ready) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No worker of {{ $labels.job }} serves transactions.
+      - alert: BatonWorkerNotServing
+        expr: baton_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is running, but is not a serving member."
+      - alert: BatonWorkerDown
+        expr: up == 0 and on (job, instance) max_over_time(baton_ready[1d])
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: BatonLogNodeDown
+        expr: max by (job, node) (baton_log_node_up) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No worker can reach log node {{ $labels.node }}. Losing another stops the cluster.
+      - alert: BatonLogNodeBehind
+        expr: min by (job, node) (baton_log_node_streams - baton_log_node_streams_in_sync) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Log node {{ $labels.node }} is behind on {{ $value }} streams.
+      - alert: BatonRefusingCalls
+        expr: >
+          sum by (job) (rate(baton_calls_total{status="retry"}[5m]))
+          / sum by (job) (rate(baton_calls_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls are told to retry."
+      - alert: BatonWorkflowAborting
+        expr: >
+          sum by (job, workflow) (rate(baton_workflow_aborts_total[10m]))
+          / sum by (job, workflow) (rate(baton_workflow_answers_total[10m])) > 0.5
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.workflow }} aborts. The console says why."
+      - alert: BatonSnapshotsStalled
+        expr: max by (job) (baton_snapshot_age_millis) > 30000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Snapshots are not finishing, so the next recovery will be slow.
+      - alert: BatonMembershipUnstable
+        expr: max by (job) (changes(baton_generation[15m])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: Workers keep leaving or being replaced.
+      - alert: BatonRequestInQuarantine
+        expr: max by (job) (baton_quarantined_requests) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A request has crashed workers, and is refused until an operator releases it.
