@@ -45,7 +45,7 @@ For the segments, I first meant to lower `segment.ms` during a purge, which a cr
 | `benchmarks/leaving.py` | result |
 | --- | --- |
 | `sql` | Exported under 5,000 requests a second, and then the feed into PostgreSQL 15 across two kills of the leader. SQL and the audit both gave 316,431 orders, 1,265,724 seats, and 12,319,568,000 cents earned and spent. |
-| `restore` | Two backups, the first under load, with a deploy between them that pays promoters twice. Restored onto other ports to the deploy, and to the middle of a batch, each served in 10 to 11 s. Every wallet, seat and order that the audit reads then matched the serial run, in 53,391 and 53,290 replies. |
+| `restore` | Two backups, the first under load, with a deploy between them that pays promoters twice. Restored onto other ports to the deploy, and to the middle of a batch, each served in 10 to 11 s. Every wallet, seat and order that the audit reads then matched the serial run, in 53,391 and 53,290 replies. A second run passed too, and there a restore to 1,000 positions after the deploy failed the same check, as it should. |
 | `erase` | 21 files held the email, and none after a purge of 14 s. Five still held someone else's, so the search does see into them. |
 | `waits --rate 10000 --seconds 25` | p99 was 180, 92 and 123 ms in the runs with backups throughout. It was 150, 112 and 138 ms in those between, which backups overlapped by 0, 39 and 9%. |
 | `waits --rate 20000 --scale 0.02 --seconds 15` | 216, 258 and 149 ms with backups throughout; 285, 137 and 133 ms between, overlapped by 0, 14 and 53%. |
@@ -62,6 +62,6 @@ one runner it takes 15 s, and writes the same files.
 
 ## Not measured, or not covered
 
-- The feed's rate, and any state larger than memory.
+- The feed's rate, any state larger than memory, DuckDB, and a purge while a log node is down.
 - The simulator keeps checkpoints in some seeds, but never purges, reads the feed or restores.
 - A worker that is down during a purge keeps its old files, and the command cannot tell unless it is listed.
