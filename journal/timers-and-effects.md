@@ -42,6 +42,10 @@ With one worker, or when most clocks jump, nothing helps.
 `bin/baton simulate schedule --pending` passed 200 seeds at once, and failed at seed 592: a key was created twice. A host may keep a copy of a busy object from batch to batch. Until now such a copy
 could never be absent, so the owner let a third worker assume that the key was free while the keeper created it again. The owner now refuses that assumption for any object that has a keeper.
 
+`bin/baton simulate faults --pending` passed 400 seeds, and failed at 989 and 1750 of 2,500: a worker never joined. A clock had jumped, the log's time stood still, and an owner submitted an early wake
+at every tick. Those seeds cut a snapshot every 25 ms, and a newcomer counts as warm only within one snapshot of the latest. After an early wake, an owner now stops guessing the time for up to a second.
+Steady traffic with snapshots that frequent could presumably still keep a newcomer out.
+
 ## On real processes
 
 All on one host of 32 cores with three workers and three log nodes, while other work held its load average between 40 and 90.
@@ -52,6 +56,7 @@ It then gives one worker an old disk and wipes the others, and audits again. Net
 | run | holds | charges | taken | orders | refunds | effects delivered more than once | both audits |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 16,100 | 14,933 | 9,850 | 9,339 | 511 | 1,682 | agree |
+| 2 | 14,360 | 13,142 | 8,665 | 8,119 | 546 | 1,637 | agree |
 
 `benchmarks/pending/speed.py timers` has 10.5 million timers pending, while another million fall due at 50,000 a second. Late means that the wake's `Request.time()` is over 1 s after the due time.
 
@@ -59,9 +64,10 @@ It then gives one worker an old disk and wipes the others, and audits again. Net
 | --- | --- | --- | --- |
 | 1 | 1.79% | 25 and 195 MB | 239 and 154 ms |
 | 2 | 0.03% | 26 and 188 MB | 284 and 145 ms |
+| 3 | under 0.01% | 28 and 189 MB | 140 and 99 ms |
 
 So the target of 1% was missed in one run. The heap is not flat either. Of the 188 MB, 64 were the collector's filler and 108 were arrays of `long` and `int`.
 The index's roots should come to about 4 MB of those, which leaves the store's recent slots; that was not checked further.
 
 `benchmarks/pending/speed.py sales` counts whole sales against a payment server that answers at once. The first version gave 4,189 a second. It counted a delivery as in flight
-until its answer had committed, so the bound on connections also bounded the answers in a batch. The two now have bounds of their own.
+until its answer had committed, so the bound on connections also bounded the answers in a batch. With a bound for each it gave 8,531. Each figure is from one run.

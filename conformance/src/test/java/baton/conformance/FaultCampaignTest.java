@@ -73,4 +73,9 @@ class FaultCampaignTest {
     assertThat(report.failures()).isEmpty();
     assertThat(report.totals()).containsKey("crashes_met_by_rehearsals");
   }
+
+  @Test
+  void timersThatWaitForAClockThatStandsStillKeepNoWorkerFromJoining() {
+    assertThat(new FaultCampaign().withPending().run(Seeds.only(989)).failures()).isEmpty();
+  }
 }

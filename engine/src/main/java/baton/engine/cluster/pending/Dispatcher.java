@@ -105,7 +105,7 @@ public final class Dispatcher implements PendingIndex.Observer {
       settledPosition = agenda.settledPosition();
       settledAtMillis = environment.realMillis();
     }
-    wakes.tick(nowMillis());
+    wakes.tick(nowMillis(), scheduler.timeMillis());
     deliveries.tick(Math.max(firstPosition, agenda.durablePosition()));
   }
 
