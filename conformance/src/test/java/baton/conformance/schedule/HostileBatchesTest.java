@@ -39,6 +39,9 @@ class HostileBatchesTest {
                 private final String text;
                 Heap(String key, int length) { super(key); text = "x".repeat(length); }
                 @Workflow public static void open(String key, int length) { new Heap(key, length); }
+                @Workflow public static int churn(String key, int length) {
+                  return new byte[length].length + get(Heap.class, key).text().length();
+                }
                 @Workflow public String text() { return text; }
               }
               """));
@@ -115,6 +118,15 @@ class HostileBatchesTest {
     run(List.of(call("open", Call.of("Heap", "open", "h", VALUE_BYTES))));
 
     assertThat(journalSizes).containsExactly(0);
+  }
+
+  @Test
+  void garbageDoesNotMakeARequestTooLargeToRun() {
+    start();
+    run(List.of(call("open", Call.of("Heap", "open", "h", 1))));
+
+    assertThat(run(List.of(call("churn", Call.of("Heap", "churn", "h", 5 * BUDGET_BYTES)))))
+        .isPositive();
   }
 
   @Test

@@ -39,6 +39,7 @@ final class Rehearsal {
   private final List<Slot> arrived = new ArrayList<>();
   private StepExecutor executor;
   private long sizeBytes;
+  private long allocatedBytes;
   private int fetchCount;
 
   /** The call in progress, or null. */
@@ -59,6 +60,11 @@ final class Rehearsal {
   /** Roughly the memory that it holds. */
   long sizeBytes() {
     return sizeBytes;
+  }
+
+  /** The part of that which is copies and results, and not what its calls have allocated. */
+  long storedBytes() {
+    return sizeBytes - allocatedBytes;
   }
 
   boolean isInACall() {
@@ -159,6 +165,7 @@ final class Rehearsal {
       if (outcome instanceof Outcome.Call next) {
         waiting = next;
         sizeBytes += usage.allocatedBytes();
+        allocatedBytes += usage.allocatedBytes();
         return false;
       }
       finish(outcome);

@@ -47,8 +47,14 @@ public final class Rehearser {
       this.ended = ended;
     }
 
-    long allowanceBytes() {
-      return this == large ? roomBytes : roomBytes / MOST_AT_ONCE;
+    /**
+     * The large one would be refused for good if it ran out. So what it allocates is not held
+     * against it: that may all be garbage, and the logged limit bounds it.
+     */
+    long spareBytes() {
+      return this == large
+          ? roomBytes - rehearsal.storedBytes()
+          : roomBytes / MOST_AT_ONCE - rehearsal.sizeBytes();
     }
   }
 
@@ -187,8 +193,7 @@ public final class Rehearser {
   private void advanced(Entry entry, List<Slot> wanted) {
     Rehearsal rehearsal = entry.rehearsal;
     boolean hasEnded = wanted.isEmpty() && !rehearsal.lacksWhatItAskedFor();
-    boolean fits =
-        !rehearsal.lacksWhatItAskedFor() && rehearsal.sizeBytes() <= entry.allowanceBytes();
+    boolean fits = !rehearsal.lacksWhatItAskedFor() && entry.spareBytes() >= 0;
     if (hasEnded || (!fits && entry == large)) {
       deactivate(entry);
       entry.ended.accept(rehearsal.results());
@@ -207,8 +212,7 @@ public final class Rehearser {
   }
 
   private void fetch(Entry entry, List<Slot> wanted) {
-    entry.awaitedReplies =
-        fetches.ask(lane, entry.id, wanted, entry.allowanceBytes() - entry.rehearsal.sizeBytes());
+    entry.awaitedReplies = fetches.ask(lane, entry.id, wanted, entry.spareBytes());
   }
 
   private void deactivate(Entry entry) {
