@@ -15,7 +15,7 @@ host's 32 cores at a load of 60 to 130, where that client alone had a p99 of 60 
 | 10,000 calls that each return 15 MB | one or two workers died | 618 ms; the batch is told to retry after 30 s |
 
 Every other case passed from the start. Two of them no longer make a large reply, since keys are bounded, so we
-added retries, look-ups and reads of a reply of 1 MB, and the last row.
+added retries, look-ups and reads of a reply of 1 MB, and the last row. Those retries miss the aim of 1 s in two runs of three: p99 663, 1,460 and 1,253 ms. Their response has 69 MB, and we have not looked for the cause.
 
 ## The causes
 

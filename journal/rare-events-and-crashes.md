@@ -18,7 +18,7 @@ thought, 131 in 500 seeds, since hopping finds most keys. So half of these clust
 
 The usual campaign did find something, in 5 of 100,000 seeds (the first is 7650). A rehearsal counted all that its request had allocated as memory that it
 held, and refused the request for good once that passed the budget. On a heap of under 1 GB that could have refused a legal request which only makes
-garbage. The one large rehearsal is now judged by its objects alone.
+garbage. Leaving out allocation cured four of them. The fifth needed one entity that was larger than the budget, so the one large rehearsal is not charged for its largest object either.
 
 ## The golden file
 

@@ -121,9 +121,9 @@ class HostileBatchesTest {
   }
 
   @Test
-  void garbageDoesNotMakeARequestTooLargeToRun() {
+  void neitherGarbageNorOneLargeEntityMakesARequestTooLargeToRun() {
     start();
-    run(List.of(call("open", Call.of("Heap", "open", "h", 1))));
+    run(List.of(call("open", Call.of("Heap", "open", "h", 2 * BUDGET_BYTES))));
 
     assertThat(run(List.of(call("churn", Call.of("Heap", "churn", "h", 5 * BUDGET_BYTES)))))
         .isPositive();

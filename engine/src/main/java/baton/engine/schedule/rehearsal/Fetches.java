@@ -27,7 +27,12 @@ public final class Fetches {
   }
 
   private record Question(
-      int asker, Rehearser.Lane lane, int id, long mostBytes, List<Slot> names) {}
+      int asker,
+      Rehearser.Lane lane,
+      int id,
+      long mostBytes,
+      boolean isFirstFree,
+      List<Slot> names) {}
 
   private static final int QUESTION = 0;
   private static final int ANSWER = 1;
@@ -83,7 +88,8 @@ public final class Fetches {
       receiver.receive(lane, id, slots);
       return;
     }
-    Question question = new Question((int) in.readUnsigned(), lane, id, in.readUnsigned(), slots);
+    Question question =
+        new Question((int) in.readUnsigned(), lane, id, in.readUnsigned(), in.readBoolean(), slots);
     while (in.hasMore()) {
       slots.add(new Slot(executor.readType(in), in.readString()));
     }
@@ -102,9 +108,10 @@ public final class Fetches {
 
   /**
    * Returns how many answers will come. Each leaves out what would not fit, and the first of the
-   * objects has the most room, since the others are only guesses.
+   * objects has the most room, since the others are only guesses. If it is free, it is sent
+   * whatever its size.
    */
-  int ask(Rehearser.Lane lane, int id, List<Slot> names, long mostBytes) {
+  int ask(Rehearser.Lane lane, int id, List<Slot> names, long mostBytes, boolean isFirstFree) {
     Map<Integer, List<Slot>> byOwner = new TreeMap<>();
     names.forEach(
         name ->
@@ -114,6 +121,7 @@ public final class Fetches {
           ByteWriter out = header(QUESTION, lane, id).writeUnsigned(self);
           out.writeUnsigned(
               own.getFirst() == names.getFirst() ? mostBytes : mostBytes / byOwner.size());
+          out.writeBoolean(isFirstFree && own.getFirst() == names.getFirst());
           own.forEach(name -> out.writeUnsigned(name.type.number()).writeString(name.key));
           exchange.sendAtOnce(owner, out);
         });
@@ -134,7 +142,7 @@ public final class Fetches {
     for (Slot name : question.names) {
       byte[] stored = owned.peek(name.type, name.key);
       roomBytes -= stored.length + name.memoryBytes();
-      if (roomBytes < 0) {
+      if (roomBytes < 0 && !(question.isFirstFree && name == question.names.getFirst())) {
         break;
       }
       Slot.writeStored(out.writeUnsigned(name.type.number()).writeString(name.key), stored);

@@ -40,6 +40,7 @@ final class Rehearsal {
   private StepExecutor executor;
   private long sizeBytes;
   private long allocatedBytes;
+  private long largestCopyBytes;
   private int fetchCount;
 
   /** The call in progress, or null. */
@@ -62,9 +63,9 @@ final class Rehearsal {
     return sizeBytes;
   }
 
-  /** The part of that which is copies and results, and not what its calls have allocated. */
-  long storedBytes() {
-    return sizeBytes - allocatedBytes;
+  /** The part of that which no limit bounds: all but its allocations and its largest object. */
+  long unlimitedBytes() {
+    return sizeBytes - allocatedBytes - largestCopyBytes;
   }
 
   boolean isInACall() {
@@ -79,6 +80,7 @@ final class Rehearsal {
   void supply(Slot copy) {
     arrived.add(copy);
     sizeBytes += copy.memoryBytes();
+    largestCopyBytes = Math.max(largestCopyBytes, copy.memoryBytes());
   }
 
   /**

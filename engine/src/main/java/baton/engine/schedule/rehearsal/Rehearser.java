@@ -48,12 +48,12 @@ public final class Rehearser {
     }
 
     /**
-     * The large one would be refused for good if it ran out. So what it allocates is not held
-     * against it: that may all be garbage, and the logged limit bounds it.
+     * The large one is refused for good if it runs out, so it is not charged for what the logged
+     * limits allow any request.
      */
     long spareBytes() {
       return this == large
-          ? roomBytes - rehearsal.storedBytes()
+          ? roomBytes - rehearsal.unlimitedBytes()
           : roomBytes / MOST_AT_ONCE - rehearsal.sizeBytes();
     }
   }
@@ -212,7 +212,7 @@ public final class Rehearser {
   }
 
   private void fetch(Entry entry, List<Slot> wanted) {
-    entry.awaitedReplies = fetches.ask(lane, entry.id, wanted, entry.spareBytes());
+    entry.awaitedReplies = fetches.ask(lane, entry.id, wanted, entry.spareBytes(), entry == large);
   }
 
   private void deactivate(Entry entry) {
