@@ -85,6 +85,17 @@ class CheckerTest {
   }
 
   @Test
+  void anUnloggedReadMustBeFreshAndEqualTheRunThroughItsPosition() {
+    reply(2).put("status", "read").put("asOf", 2).remove("position");
+    assertThat(violations()).isEmpty();
+
+    read(100, 100);
+    assertBroken(Promise.SERIAL, "the plain classes give");
+    reply(2).put("asOf", 1);
+    assertBroken(Promise.VISIBLE, "read was sent after move was answered");
+  }
+
+  @Test
   void catchesASharedPosition() {
     reply(2).put("position", 2);
     assertBroken(Promise.SERIAL, "share position");

@@ -260,4 +260,20 @@ class DeployTest {
     accept(withPlans("trial:1, pro:20, team:90"));
     assertThat(read("ann")).isEqualTo("pro");
   }
+
+  @Test
+  void aReadMayUseAMapThatADeployMakesItHashAgain() {
+    String source =
+        shop(
+                    "java.util.Map<Code, String> names = new java.util.HashMap<>(java.util.Map.of(new Code(1), \"one\"));",
+                    "names.get(new Code(1))")
+                .replace(
+                    "@Workflow public static String show",
+                    "@Workflow(readOnly = true) public static String show")
+            + "record Code(int n) { public int hashCode() { return n + 7; } }";
+    start(source);
+    accept(source.replace("n + 7", "n + 8"));
+
+    assertThat(read("ann")).isEqualTo("one");
+  }
 }

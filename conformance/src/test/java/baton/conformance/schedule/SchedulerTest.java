@@ -35,6 +35,7 @@ class SchedulerTest {
                 Relay(String key) { super(key); }
                 @Workflow public static void open(String key) { new Relay(key); }
                 @Workflow public long add() { return ++count; }
+                @Workflow(readOnly = true) public long peek() { return count; }
 
                 // Needs its own state after the answer.
                 @Workflow public long collect(List<String> onward) {
@@ -298,6 +299,25 @@ class SchedulerTest {
 
     assertThat(replies).filteredOn(reply -> reply.status() == Status.COMMITTED).hasSize(39);
     assertThat(RELAYS.describe(cluster.snapshot())).isEqualTo(serial.state());
+  }
+
+  @Test
+  void readsOfAHotObjectRunOnceForEachWorkerAndStayOutOfItsHuddle() {
+    start(4);
+    open(1);
+    long huddleRuns = total(Counter.HUDDLE_RUNS);
+    long continuations = total(Counter.CONTINUATIONS_SENT);
+    long records = total(Counter.TRANSACTIONS);
+
+    List<Reply> replies =
+        run(
+            IntStream.range(0, 60)
+                .mapToObj(n -> fresh(Call.on("Relay", "r0", n % 6 == 0 ? "add" : "peek"))));
+
+    assertThat(replies).filteredOn(reply -> reply.status() == Status.READ).hasSize(50);
+    assertThat(total(Counter.HUDDLE_RUNS) - huddleRuns).isEqualTo(10);
+    assertThat(total(Counter.TRANSACTIONS) - records).isEqualTo(10);
+    assertThat(total(Counter.CONTINUATIONS_SENT) - continuations).isLessThanOrEqualTo(10 + 4);
   }
 
   private void start(int workerCount) {
