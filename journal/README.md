@@ -78,6 +78,8 @@ pages were written along the way and are not kept up to date, and many of their 
 - [Clients that hold connections, do not read, or come from another web site](hostile-http-clients.md)
 - [What a call looks like in the log](call-bytes.md)
 - [The stored form of an entity](stored-form.md)
+- [A deploy that edits a constant](parts-of-constants.md)
+- [Reads that are not logged](reads.md)
 - [How the Java client is typed](typed-client.md)
 - [One worker's console shows the whole cluster](console.md)
 - [Finding an abort's stack trace by running it again](seeing-it-run.md)
