@@ -20,6 +20,7 @@ import baton.steps.upgrade.Consent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -48,11 +49,13 @@ public final class DevCommand implements Callable<Integer> {
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
   @Mixin EffectOptions effects = new EffectOptions();
+  @Mixin SpanOptions spans = new SpanOptions();
 
   @Override
   public Integer call() throws Exception {
     HttpSettings httpSettings = http.settings();
     Webhooks webhooks = effects.webhooks();
+    URI collector = spans.collector();
     Settings settings = tuning.applyTo(Sizes.settings());
     Address address = HttpOptions.addressOf(httpSettings);
     Flags.requireFreePorts(address, 1);
@@ -73,7 +76,8 @@ public final class DevCommand implements Callable<Integer> {
                   log,
                   disk,
                   new MappedVisitNotes(folder.resolve("visits")),
-                  webhooks));
+                  webhooks,
+                  collector));
       // The data may be that of an earlier version, whose code must not answer any new call.
       CompletableFuture<DeployResult> first = deploy(worker, code);
       CompletableFuture.anyOf(first, worker.end().exceptionally(reportedBelow -> null)).get();

@@ -24,6 +24,7 @@ import baton.server.worker.Sizes;
 import com.github.luben.zstd.util.Native;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
   @Mixin EffectOptions effects = new EffectOptions();
+  @Mixin SpanOptions spans = new SpanOptions();
 
   @Option(
       names = "--expect-workers",
@@ -127,6 +129,7 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     HttpSettings httpSettings = http.settings();
     Webhooks webhooks = effects.webhooks();
+    URI collector = spans.collector();
     Optional<PeerTls> tls = loadPeerTls();
     Settings settings = tuning.applyTo(Sizes.settings());
     settings.expectedWorkers = expectedWorkers;
@@ -159,7 +162,8 @@ public final class WorkerCommand implements Callable<Integer> {
                   log,
                   disk,
                   new MappedVisitNotes(folder.resolve("visits")),
-                  webhooks));
+                  webhooks,
+                  collector));
       HttpServer server = Serving.overHttp(worker, httpSettings);
       times.ended("connecting");
       LOG.info("{}", times);

@@ -5,10 +5,12 @@ import baton.engine.batch.Submission;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.Errors;
+import java.util.Arrays;
 
 /**
  * One request that aborted, cut down to a bounded size.
  *
+ * @param id for a read, which has none, a name made from its position and its arguments
  * @param call empty if it was too large to keep
  */
 public record AbortedRequest(
@@ -24,7 +26,11 @@ public record AbortedRequest(
       error = Errors.json(shortened.type(), shortened.message());
     }
     byte[] kept = call.call().length > MOST_CALL_BYTES ? NOT_KEPT : call.call();
-    return new AbortedRequest(call.requestId(), reply.position(), reply.timeMillis(), kept, error);
+    String id =
+        call.isRead()
+            ? "read-" + reply.position() + "-" + Integer.toHexString(Arrays.hashCode(kept))
+            : call.requestId();
+    return new AbortedRequest(id, reply.position(), reply.timeMillis(), kept, error);
   }
 
   public boolean hasCall() {

@@ -3,6 +3,7 @@ package baton.server.effects;
 import baton.EffectIds;
 import baton.engine.cluster.port.Receivers;
 import baton.engine.state.StateKey;
+import baton.server.spans.Spans;
 import baton.steps.PendingEffect;
 import baton.steps.calls.JsonWriter;
 import com.standardwebhooks.Webhook;
@@ -62,8 +63,12 @@ public final class Webhooks {
                 .build();
   }
 
+  public boolean hasReceivers() {
+    return !urls.isEmpty();
+  }
+
   /** A worker's view of these receivers. The executor runs callbacks on that worker's thread. */
-  public Receivers answeringOn(Executor worker) {
+  public Receivers answeringOn(Executor worker, Spans spans) {
     return new Receivers() {
       @Override
       public boolean has(String effectName) {
@@ -74,7 +79,9 @@ public final class Webhooks {
       public void post(StateKey sender, PendingEffect effect, Consumer<Response> callback) {
         threads.execute(
             () -> {
-              Response response = exchange(sender, effect);
+              Spans.Delivery delivery = spans.delivering(effect);
+              Response response = exchange(sender, effect, delivery.headers());
+              delivery.end(response instanceof Accepted);
               worker.execute(() -> callback.accept(response));
             });
       }
@@ -89,12 +96,13 @@ public final class Webhooks {
     }
   }
 
-  private Receivers.Response exchange(StateKey sender, PendingEffect effect) {
+  private Receivers.Response exchange(
+      StateKey sender, PendingEffect effect, Map<String, String> traceHeaders) {
     Future<HttpResponse<String>> exchange = null;
     try {
       exchange =
           http.sendAsync(
-              requestFor(sender, effect),
+              requestFor(sender, effect, traceHeaders),
               BodyHandlers.limiting(
                   BodyHandlers.ofString(StandardCharsets.UTF_8), MAX_ANSWER_BYTES));
       HttpResponse<String> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -112,7 +120,8 @@ public final class Webhooks {
     }
   }
 
-  private HttpRequest requestFor(StateKey sender, PendingEffect effect)
+  private HttpRequest requestFor(
+      StateKey sender, PendingEffect effect, Map<String, String> traceHeaders)
       throws WebhookSigningException {
     String body = cloudEvent(sender, effect);
     long seconds = Instant.now().getEpochSecond();
@@ -123,6 +132,7 @@ public final class Webhooks {
             .header("webhook-id", effect.id())
             .header("webhook-timestamp", Long.toString(seconds))
             .POST(HttpRequest.BodyPublishers.ofString(body));
+    traceHeaders.forEach(request::header);
     List<String> signatures = new ArrayList<>();
     for (Webhook signer : signers) {
       signatures.add(signer.sign(effect.id(), seconds, body));

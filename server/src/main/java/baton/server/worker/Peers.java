@@ -6,6 +6,7 @@ import baton.server.aborts.ClusterAborts;
 import baton.server.net.Identity;
 import baton.server.net.Sockets;
 import baton.server.net.Switchboard;
+import baton.server.spans.TraceContexts;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,6 +29,7 @@ final class Peers {
   private final Switchboard pulse;
   private final Survey survey;
   private final ClusterAborts aborts;
+  private final TraceContexts traceContexts;
   private final PendingSurvey pendingSurvey;
 
   Peers(Engine engine, Member self, Identity identity) {
@@ -40,6 +42,11 @@ final class Peers {
     survey = new Survey(engine::status, self, aside);
     pendingSurvey = new PendingSurvey(engine, self, aside);
     aborts = new ClusterAborts(self, engine::members, aside);
+    traceContexts = new TraceContexts(self, engine::members, aside);
+  }
+
+  TraceContexts traceContexts() {
+    return traceContexts;
   }
 
   ClusterAborts aborts() {
@@ -97,6 +104,7 @@ final class Peers {
     @Override
     public void received(String fromAddress, byte[] frame) {
       if (survey.receive(fromAddress, frame)
+          || traceContexts.receive(frame)
           || aborts.receive(fromAddress, frame)
           || pendingSurvey.receive(fromAddress, frame)) {
         return;

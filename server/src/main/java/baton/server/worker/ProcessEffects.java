@@ -11,6 +11,7 @@ import baton.engine.cluster.port.VisitNotes;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.rehearsal.Rehearser;
 import baton.server.effects.Webhooks;
+import baton.server.spans.Spans;
 import baton.steps.Program;
 import baton.steps.RequestLog;
 import baton.steps.RunnerThread;
@@ -47,8 +48,9 @@ final class ProcessEffects implements Effects {
       BiConsumer<String, byte[]> sender,
       Releases releases,
       VisitNotes notes,
-      Webhooks webhooks) {
-    receivers = webhooks.answeringOn(callback -> engine.post(_ -> callback.run()));
+      Webhooks webhooks,
+      Spans spans) {
+    receivers = webhooks.answeringOn(callback -> engine.post(_ -> callback.run()), spans);
     this.notes = notes;
     this.releases = releases;
     this.engine = engine;

@@ -17,8 +17,12 @@ import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.net.Identity;
 import baton.server.net.Sockets;
+import baton.server.spans.OtlpSpans;
+import baton.server.spans.Spans;
+import baton.server.spans.TraceContexts;
 import baton.server.timing.TimedLog;
 import io.netty.channel.DefaultChannelId;
+import java.net.URI;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -29,6 +33,7 @@ public final class RunningWorker {
    * What a worker is started on.
    *
    * @param code the compiled application, or null. Only an empty log takes it.
+   * @param collector where spans go, or null
    */
   public record Parts(
       Settings settings,
@@ -36,7 +41,8 @@ public final class RunningWorker {
       PurgeableLog log,
       HashDisk disk,
       MappedVisitNotes notes,
-      Webhooks webhooks) {}
+      Webhooks webhooks,
+      URI collector) {}
 
   private final Engine engine;
   private final Backend backend;
@@ -47,20 +53,26 @@ public final class RunningWorker {
       Member self,
       Parts parts,
       BiConsumer<String, byte[]> sender,
+      TraceContexts contexts,
       ClusterAborts aborts,
       Survey survey,
       PendingSurvey pending) {
     this.engine = engine;
     Programs programs = new LoadedPrograms();
     Releases releases = new Releases(parts.log(), programs);
+    Spans spans =
+        parts.collector() == null
+            ? Spans.NONE
+            : new OtlpSpans(
+                parts.collector(), self.name(), contexts, parts.webhooks().hasReceivers());
     ProcessEffects effects =
-        new ProcessEffects(engine, sender, releases, parts.notes(), parts.webhooks());
+        new ProcessEffects(engine, sender, releases, parts.notes(), parts.webhooks(), spans);
     end = engine.end().thenRun(parts.notes()::discard);
     Admin admin =
         new WorkerAdmin(engine, self, survey, pending, effects.events(), parts.log(), parts.disk());
     Tracer tracer =
         new Tracer(new TracersCluster(engine, releases, parts.log()), parts.settings().limits);
-    backend = new WorkerBackend(engine, releases, admin, aborts, tracer);
+    backend = new WorkerBackend(engine, releases, admin, aborts, tracer, spans);
     Ports ports =
         new Ports(effects, new TimedLog(parts.log(), engine.delays()), parts.disk(), programs);
     engine.start(() -> new Worker(self, parts.settings(), parts.code(), ports));
@@ -80,7 +92,14 @@ public final class RunningWorker {
     Peers peers = new Peers(engine, self, identity);
     peers.listen();
     return new RunningWorker(
-        engine, self, parts, peers::send, peers.aborts(), peers.survey(), peers.pendingSurvey());
+        engine,
+        self,
+        parts,
+        peers::send,
+        peers.traceContexts(),
+        peers.aborts(),
+        peers.survey(),
+        peers.pendingSurvey());
   }
 
   /** A cluster of one, with no sockets. Whoever else the log names is an earlier run, and gone. */
@@ -92,6 +111,7 @@ public final class RunningWorker {
         self,
         parts,
         (address, _) -> engine.post(worker -> worker.refused(address)),
+        new TraceContexts(self, engine::members, (_, _) -> {}),
         new ClusterAborts(self, engine::members, (_, _) -> {}),
         new Survey(engine::status, self, (_, _) -> {}),
         new PendingSurvey(engine, self, (_, _) -> {}));

@@ -9,6 +9,7 @@ import baton.server.aborts.Tracer;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
+import baton.server.spans.Spans;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.Arrays;
@@ -24,11 +25,18 @@ final class WorkerBackend implements Backend {
   private final Admin admin;
   private final ClusterAborts aborts;
   private final Tracer tracer;
+  private final Spans spans;
   private final AtomicInteger inInbox = new AtomicInteger();
   private final StallDetector stalls = new StallDetector();
 
   WorkerBackend(
-      Engine engine, Releases releases, Admin admin, ClusterAborts aborts, Tracer tracer) {
+      Engine engine,
+      Releases releases,
+      Admin admin,
+      ClusterAborts aborts,
+      Tracer tracer,
+      Spans spans) {
+    this.spans = spans;
     this.aborts = aborts;
     this.tracer = tracer;
     this.admin = admin;
@@ -83,6 +91,11 @@ final class WorkerBackend implements Backend {
   @Override
   public Admin admin() {
     return admin;
+  }
+
+  @Override
+  public Spans spans() {
+    return spans;
   }
 
   @Override

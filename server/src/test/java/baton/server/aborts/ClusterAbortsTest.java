@@ -83,6 +83,14 @@ class ClusterAbortsTest {
         .containsExactly(ClusterAborts.UNKNOWN_MEMBERS);
   }
 
+  @Test
+  void namesReadsApartThoughTheyHaveNoIdAndShareAPosition() {
+    Reply reply = new Reply(Reply.Status.ABORTED, 1, 1, Errors.json("Bug", null));
+    first.own().add("Shop.buy", Submission.Call.read(new byte[] {1}), reply);
+    second.own().add("Shop.buy", Submission.Call.read(new byte[] {2}), reply);
+    assertThat(requestsOf("Bug")).hasSize(2).allMatch(read -> read.id().startsWith("read-1-"));
+  }
+
   private List<AbortedRequest> requestsOf(String error) {
     return first.ask(new Selection("Shop.buy", error)).join().groups().stream()
         .flatMap(group -> group.requests().stream())

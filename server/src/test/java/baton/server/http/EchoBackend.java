@@ -16,6 +16,7 @@ import baton.server.archive.LogReader;
 import baton.server.http.backend.Admin;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.Parcel;
+import baton.server.spans.Spans;
 import baton.steps.EntityType;
 import baton.steps.Host;
 import baton.steps.Program;
@@ -182,6 +183,11 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public Spans spans() {
+    return Spans.NONE;
   }
 
   @Override

@@ -3,6 +3,7 @@ package baton.server.http.backend;
 import baton.server.aborts.AbortedRequest;
 import baton.server.aborts.ClusterAborts;
 import baton.server.aborts.Tracer;
+import baton.server.spans.Spans;
 import baton.steps.Program;
 import baton.steps.calls.Catalogue;
 import java.util.List;
@@ -29,6 +30,8 @@ public interface Backend {
   boolean submit(Parcel parcel);
 
   Admin admin();
+
+  Spans spans();
 
   ClusterAborts aborts();
 

@@ -9,6 +9,7 @@ import baton.server.http.exchange.Exchange;
 import baton.server.http.exchange.Refusal;
 import baton.server.http.exchange.ReplyJson;
 import baton.server.http.exchange.Response;
+import baton.server.spans.Spans;
 import baton.steps.Program;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
@@ -121,11 +122,23 @@ public final class CallRoutes {
         parcel -> {
           metrics.answered(parcel, exchange.arrivedNanos());
           workflows.answered(parcel, program);
+          reportSpans(exchange, parcel, program);
           for (int i = 0, next = 0; i < entries.length; i++) {
             replies[i] = entries[i].call() == null ? null : parcel.reply(next++);
           }
           oldCalls.reconsider(reader);
         });
+  }
+
+  private void reportSpans(Exchange exchange, Parcel parcel, Program program) {
+    if (exchange.traceparent != null && backend.spans() != Spans.NONE) {
+      var caller =
+          new Spans.Caller(exchange.traceparent, exchange.tracestate, exchange.arrivedNanos());
+      for (int i = 0; i < parcel.submissions().size(); i++) {
+        Submission.Call call = (Submission.Call) parcel.submissions().get(i);
+        backend.spans().answered(caller, program.workflowOf(call.call()), call, parcel.reply(i));
+      }
+    }
   }
 
   /** The deployed application, or a 503. */

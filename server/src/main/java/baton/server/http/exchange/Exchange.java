@@ -33,6 +33,9 @@ public final class Exchange {
   /** The costliest values take about 0.1 µs a byte, so a body of this size takes milliseconds. */
   private static final int MAX_INLINE_PARSE_BYTES = 64 << 10;
 
+  /** As much as W3C Trace Context asks to be passed on. */
+  private static final int MAX_TRACE_HEADER_CHARS = 512;
+
   /** Its headers are dropped once it has been routed. */
   public final HttpRequest head;
 
@@ -41,6 +44,11 @@ public final class Exchange {
 
   /** The request ID for a refusal to name, if there is one. */
   public String id;
+
+  /** The headers of W3C Trace Context, each null if it is absent or too long. */
+  public String traceparent;
+
+  public String tracestate;
 
   /** What to do if the worker takes too long to answer. */
   public Runnable onTimeout = () -> {};
@@ -87,7 +95,14 @@ public final class Exchange {
     } catch (RuntimeException e) {
       refuse(e);
     }
+    traceparent = traceHeader("traceparent");
+    tracestate = traceparent == null ? null : traceHeader("tracestate");
     head.headers().clear();
+  }
+
+  private String traceHeader(String name) {
+    String value = head.headers().get(name);
+    return value == null || value.length() > MAX_TRACE_HEADER_CHARS ? null : value;
   }
 
   /** Once there is a response, the rest of the body is read only to be dropped. */

@@ -1,0 +1,157 @@
+package baton.server.spans;
+
+import baton.EffectIds;
+import baton.engine.batch.Reply;
+import baton.engine.batch.Submission;
+import baton.steps.PendingEffect;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** Exports the spans of traces that callers have sampled. It begins no trace itself. */
+public final class OtlpSpans implements Spans {
+  /** Callers decide what is sampled, and each such call may cost a message to every member. */
+  private static final int MOST_CALLS_A_SECOND = 200;
+
+  /** An effect may leave as soon as its batch is durable, which is when its context sets out. */
+  private static final Duration CONTEXT_PATIENCE = Duration.ofMillis(50);
+
+  private static final Duration EXPORT_DELAY = Duration.ofSeconds(1);
+  private static final W3CTraceContextPropagator W3C = W3CTraceContextPropagator.getInstance();
+
+  private static final class Headers implements TextMapGetter<Map<String, String>> {
+    @Override
+    public Iterable<String> keys(Map<String, String> headers) {
+      return headers.keySet();
+    }
+
+    @Override
+    public String get(Map<String, String> headers, String name) {
+      return headers.get(name);
+    }
+  }
+
+  private record TracedDelivery(Span span) implements Delivery {
+    @Override
+    public Map<String, String> headers() {
+      return headersOf(span);
+    }
+
+    @Override
+    public void end(boolean wasAccepted) {
+      span.setStatus(wasAccepted ? StatusCode.UNSET : StatusCode.ERROR).end();
+    }
+  }
+
+  private final Tracer tracer;
+  private final TraceContexts contexts;
+  private final boolean hasReceivers;
+  private long second;
+  private int callsInSecond;
+
+  /**
+   * @param collector takes OTLP over HTTP
+   * @param hasReceivers whether effects are delivered at all, and so need their requests' contexts
+   */
+  public OtlpSpans(URI collector, String workerName, TraceContexts contexts, boolean hasReceivers) {
+    this.contexts = contexts;
+    this.hasReceivers = hasReceivers;
+    var exporter = OtlpHttpSpanExporter.builder().setEndpoint(collector.toString()).build();
+    Resource worker =
+        Resource.builder()
+            .put("service.name", "baton")
+            .put("service.instance.id", workerName)
+            .build();
+    // The processor's queue has a bound, and drops what a slow collector does not take.
+    tracer =
+        SdkTracerProvider.builder()
+            .addResource(worker)
+            .addSpanProcessor(
+                BatchSpanProcessor.builder(exporter).setScheduleDelay(EXPORT_DELAY).build())
+            .build()
+            .get("baton");
+  }
+
+  @Override
+  public void answered(Caller caller, String workflow, Submission.Call call, Reply reply) {
+    String state = Objects.requireNonNullElse(caller.tracestate(), "");
+    Context parent = contextOf(Map.of("traceparent", caller.traceparent(), "tracestate", state));
+    if (!isSampled(parent) || !hasRoom()) {
+      return;
+    }
+    Span span =
+        tracer
+            .spanBuilder(workflow)
+            .setParent(parent)
+            .setSpanKind(SpanKind.SERVER)
+            .setStartTimestamp(Instant.now().minusNanos(System.nanoTime() - caller.arrivedNanos()))
+            .startSpan();
+    if (!call.isRead()) {
+      span.setAttribute("baton.request.id", call.requestId());
+    }
+    String status = reply == null ? "retry" : reply.status().name().toLowerCase(Locale.ROOT);
+    span.setAttribute("baton.status", status);
+    if (reply == null || reply.status() != Reply.Status.COMMITTED) {
+      span.setStatus(StatusCode.ERROR, status);
+    } else {
+      span.setAttribute("baton.position", reply.position());
+      if (hasReceivers && !call.isRead()) {
+        contexts.share(reply.position(), headersOf(span));
+      }
+    }
+    span.end(Instant.now());
+  }
+
+  @Override
+  public Delivery delivering(PendingEffect effect) {
+    Context parent = contextOf(contexts.await(EffectIds.positionOf(effect.id()), CONTEXT_PATIENCE));
+    if (!isSampled(parent)) {
+      return Delivery.UNTRACED;
+    }
+    return new TracedDelivery(
+        tracer
+            .spanBuilder(effect.name())
+            .setParent(parent)
+            .setSpanKind(SpanKind.CLIENT)
+            .setAttribute("baton.effect.id", effect.id())
+            .startSpan());
+  }
+
+  private synchronized boolean hasRoom() {
+    long now = System.nanoTime() / 1_000_000_000;
+    if (now != second) {
+      second = now;
+      callsInSecond = 0;
+    }
+    return ++callsInSecond <= MOST_CALLS_A_SECOND;
+  }
+
+  private static boolean isSampled(Context context) {
+    return Span.fromContext(context).getSpanContext().isSampled();
+  }
+
+  private static Context contextOf(Map<String, String> headers) {
+    return W3C.extract(Context.root(), headers, new Headers());
+  }
+
+  private static Map<String, String> headersOf(Span span) {
+    Map<String, String> headers = new HashMap<>();
+    W3C.inject(Context.root().with(span), headers, Map::put);
+    return headers;
+  }
+}
