@@ -45,6 +45,18 @@ Three workers and three log nodes ran on 8 cores of a busy machine, under `bin/b
   node is reported by the living. It says nothing of a node's disk.
 - **JSON logs are a small provider on top of `slf4j-simple`,** which keeps its levels and costs a start nothing. Logback was not tried.
 
-## A wrong guess
+## OpenTelemetry
 
-A worker that is between generations knows no members. The first version then listed its own aborts as if they were the cluster's. It now says that the others are missing.
+An effect is delivered by the worker that owns its sender, which has never seen the caller's `traceparent`. Putting the context into the logged call and the stored effect would
+survive a crash, but would change both formats, and a retry with another header would have to count as the same call. So the context stays outside: an effect's ID has its request's position, and the worker
+that answers a sampled request tells every member the context for that position. The message and the effect set out together, so a delivery waits up to 50 ms for it. That wait is the price, and only
+a cluster with `--otlp-url` pays it. The SDK exports; without the flag it is not loaded.
+
+On three workers, 300 sampled requests were sent one after another to one of them, each sending an effect from a new entity. All 300 effects arrived with a `traceparent`, of 300 different traces.
+The collector was a stub that took the bytes: no real one has read them. Spans were not tried under load or faults.
+
+## Wrong guesses
+
+- A worker that is between generations knows no members. The first version then listed its own aborts as if they were the cluster's. It now says that the others are missing.
+- Aborts were told apart by position and opened by ID. Read-only calls have no ID and may share a position, so they now get a name from their position and arguments.
+- The first spans never appeared, because a request's headers are dropped once it has been routed. The two trace headers are now kept, up to 512 characters each.
