@@ -27,12 +27,14 @@ pages were written along the way and are not kept up to date, and many of their 
 
 ## Scheduling and speed
 
-- [Scheduling a batch with a hot object](scheduling.md)
-- [A cheaper batch](a-cheaper-batch.md)
+- [Deferral in place of repair](deferral.md)
+- [The two schedulers side by side](two-schedulers.md)
+- [Scheduling a batch with a hot object](scheduling.md) (superseded)
+- [A cheaper batch](a-cheaper-batch.md) (superseded)
 - [Measuring mixed traffic](measuring-mixes.md)
-- [A second thread, and a thread that stays awake](a-second-thread.md)
-- [When a huddle is not the end](aftermath-of-a-huddle.md)
-- [How large a batch should be under overload](batch-size-under-overload.md)
+- [A second thread, and a thread that stays awake](a-second-thread.md) (superseded)
+- [When a huddle is not the end](aftermath-of-a-huddle.md) (superseded)
+- [How large a batch should be under overload](batch-size-under-overload.md) (superseded)
 - [Small batches](small-batches.md)
 - [The main job on one host](one-host.md)
 - [The main job on 128 machines](fleet.md)

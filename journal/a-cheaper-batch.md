@@ -1,5 +1,7 @@
 # A cheaper batch
 
+**Superseded.** This is about the first scheduler, which [deferral replaced](deferral.md). Its commands work at aed3503.
+
 ## The problem
 
 One host peaked at about 150,000 sales a second with most of its cores idle, and `tpcc` and `chains` missed their aims.

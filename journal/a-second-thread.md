@@ -1,5 +1,7 @@
 # A second thread, and a thread that stays awake
 
+**Superseded.** This is about the first scheduler, which [deferral replaced](deferral.md). Its commands work at aed3503.
+
 ## The problem
 
 After [a cheaper batch](a-cheaper-batch.md), one host sold 171,000 a second within 250 ms and peaked at 199,000. A batch cost

@@ -1,5 +1,7 @@
 # When a huddle is not the end
 
+**Superseded.** This is about the first scheduler, which [deferral replaced](deferral.md). Its commands work at aed3503.
+
 ## The problem
 
 The independent check's arcade has hot objects whose answers decide which object a request uses next. Its batches took 3 to 9 s on

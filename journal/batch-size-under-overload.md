@@ -1,5 +1,7 @@
 # How large a batch should be under overload
 
+**Superseded.** This is about the first scheduler, which [deferral replaced](deferral.md). Its commands work at aed3503.
+
 ## The problem
 
 Offered four times what it could serve, a cluster of 4 workers sold 28,000 to 39,000 a second, against

@@ -1,5 +1,7 @@
 # Scheduling a batch with a hot object
 
+**Superseded.** This is about the first scheduler, which [deferral replaced](deferral.md). Its commands work at aed3503.
+
 ## The problem
 
 A batch must give the serial result, and 30% of checkouts go to one event. A lock on that event is held for a whole
