@@ -46,8 +46,13 @@ public final class Steward {
   private final Map<String, Applicant> applicants = new TreeMap<>();
   private final Set<Member> leavers = new HashSet<>();
 
-  /** What each worker that is not warm yet must fetch. */
-  private final Map<Member, BitSet> cold = new LinkedHashMap<>();
+  /**
+   * What each worker must fetch. One that is warm early is still told of each new snapshot, or
+   * everybody would wait at the switch while it fetched all that it had missed.
+   */
+  private final Map<Member, BitSet> gains = new LinkedHashMap<>();
+
+  private final Set<Member> cold = new HashSet<>();
 
   private final boolean lopsided;
   private final long startedAt;
@@ -114,7 +119,7 @@ public final class Steward {
         .removeIf(applicant -> environment.now() - applicant.heardAt() > timeouts.patienceMillis());
     measureLoad(openedCount);
     replan();
-    cold.forEach(
+    gains.forEach(
         (member, partitions) ->
             post.send(
                 member,
@@ -143,6 +148,7 @@ public final class Steward {
     lastWanted = wanted;
     if (plan != null && !wanted.equals(plan.members())) {
       plan = null;
+      gains.clear();
       cold.clear();
     }
     boolean isRampOver =
@@ -176,6 +182,7 @@ public final class Steward {
   private void adopt(List<Share> shares, Code code) {
     plan = new Roster(roster.generation(), shares, code);
     planNumber++;
+    gains.clear();
     cold.clear();
     Map<String, BitSet> keptNow = new TreeMap<>();
     roster.shares().forEach(share -> keptNow.put(share.member().name(), share.kept()));
@@ -183,7 +190,8 @@ public final class Steward {
       BitSet gained = share.kept();
       gained.andNot(keptNow.getOrDefault(share.member().name(), new BitSet()));
       if (!gained.isEmpty() || !code.equals(roster.code()) || !members.contains(share.member())) {
-        cold.put(share.member(), gained);
+        gains.put(share.member(), gained);
+        cold.add(share.member());
       }
     }
     environment.notice(
