@@ -32,6 +32,7 @@ stored replies. The first of each always goes in. Counting all calls would have 
 
 **Hopping counted only a worker's own time.** One long loop in a small batch took all 128 hops, which was 400 to 700 ms of waiting on this
 host. Hopping now also ends after twice `budgetMillis` by the clock. We made this change together with the last, so we do not know each one's share.
+It [made `provenance` collapse](deferral.md#wrong-guesses) on separate machines, and now applies only while few requests are under way.
 
 **The store stepped by compressed bytes.** This time we took a heap dump. It had 658 MB of records from one step of 128 KB
 of a base's scan, and 243 MB in the buffers of the base's packers. Compaction and the start of a worker had the same

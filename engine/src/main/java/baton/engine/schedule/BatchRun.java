@@ -53,6 +53,10 @@ final class BatchRun {
   private static final int OUT_OF_TIME = 1;
   private static final int HAS_ASSUMED = 2;
   private static final int NEEDS_SNAPSHOT = 4;
+  private static final int HAS_WAITED_LONG = 8;
+
+  /** A chain that is cut short is rehearsed, with a fetch for each link, which suits only a few. */
+  private static final int MOST_CHAINS_CUT_SHORT = 64;
 
   private final Surroundings surroundings;
   private final Workspace space;
@@ -296,7 +300,8 @@ final class BatchRun {
     boolean isWorthIt =
         roundCount < tuning.leastHops
             || 100 * tally.subcount() >= (long) tuning.hoppingPercent * order.size();
-    return isWorthIt && roundCount < tuning.mostHops && !tally.has(OUT_OF_TIME)
+    boolean holdsUpOthers = tally.has(HAS_WAITED_LONG) && tally.count() <= MOST_CHAINS_CUT_SHORT;
+    return isWorthIt && !holdsUpOthers && roundCount < tuning.mostHops && !tally.has(OUT_OF_TIME)
         ? hop(Reconnaissance.Mode.HOP, Phase.HOP)
         : hop(Reconnaissance.Mode.RUN_AHEAD, Phase.RUN_AHEAD);
   }
@@ -319,7 +324,8 @@ final class BatchRun {
     }
     mail.finishRound(
         reconnaissance.takeTally(
-            hoppingNanos > 2 * hopNanos() || hasWaitedTooLong() ? OUT_OF_TIME : 0));
+            (hoppingNanos > 2 * hopNanos() ? OUT_OF_TIME : 0)
+                | (hasWaitedTooLong() ? HAS_WAITED_LONG : 0)));
   }
 
   /**

@@ -41,7 +41,7 @@ public final class Tuning {
 
   /**
    * How long a worker may spend on one batch's huddle, or on all its hops. One hop gets half.
-   * Hopping also ends once it has taken twice this, waits included.
+   * Hopping for only a few requests also ends after twice this, waits included.
    */
   @Range(min = 1, max = 600_000)
   public int budgetMillis = 150;
