@@ -163,6 +163,17 @@ public final class SeededRun {
     if (before - unanswered.size() != result.answers().size()) {
       throw new AssertionError("a submission was answered twice");
     }
+    // A worker submits again a wake or an answer that is handed back, and it must run in the end.
+    List<Submission> handedBack =
+        result.answers().stream()
+            .filter(answer -> answer.reply() == null)
+            .map(BatchSimulator.Answer::submission)
+            .toList();
+    if (!handedBack.isEmpty()) {
+      count("internal_calls_handed_back", handedBack.size());
+      unanswered.addAll(handedBack);
+      cluster.submitAll(handedBack);
+    }
   }
 
   /** A request that cramped workers refuse stays unanswered, and goes to the next cluster. */
@@ -190,7 +201,8 @@ public final class SeededRun {
     Map<StateKey, byte[]> replayed = other.snapshot();
     retire(other);
     // The pages of an index depend on the order of changes, so it is judged by what it lists.
-    if (replayed.keySet().stream().anyMatch(StateKey::isIndex)) {
+    if (stored.keySet().stream().anyMatch(StateKey::isIndex)
+        || replayed.keySet().stream().anyMatch(StateKey::isIndex)) {
       var _ = forms.describe(replayed);
     }
     replayed.keySet().removeIf(StateKey::isIndex);

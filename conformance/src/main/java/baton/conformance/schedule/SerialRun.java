@@ -86,9 +86,7 @@ public final class SerialRun {
       Call call = sent.get(new Sent(logged.call()));
       boolean isInternal = InternalCall.isInternal(logged.call().call());
       require(isInternal || call != null, id + " was logged, but never sent");
-      require(
-          !expected.containsKey(id) || expected.get(id).outcome.equals(baton.testkit.Reply.GAP),
-          id + " has taken effect twice");
+      require(!expected.containsKey(id), id + " has taken effect twice");
       require(
           logged.position() >= position && logged.position() < result.logged().endPosition(),
           id + " has a wrong position");

@@ -28,6 +28,7 @@ class PlantedBugsTest {
         "Huddle.undoRunning",
         "WriteBacks.verify",
         "WriteBacks.verifyAgainstThoseThatStand",
+        "Ledger.commit",
         "Ledger.report",
         "Lender.logForReplay",
         "Lender.report"

@@ -143,7 +143,11 @@ final class Clients {
   private void answered(List<Question> questions, Reply[] replies) {
     for (int i = 0; i < replies.length; i++) {
       Question question = questions.get(i);
-      if (replies[i] != null && replies[i].status() != Reply.Status.QUARANTINED) {
+      if (replies[i] != null && replies[i].status() == Reply.Status.QUARANTINED) {
+        require(
+            cluster.killers.requestIds().contains(question.requestId),
+            question.requestId + " is innocent, but was refused as quarantined");
+      } else if (replies[i] != null) {
         check(question, replies[i]);
         if (!question.isAnswered) {
           question.isAnswered = true;
