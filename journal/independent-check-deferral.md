@@ -139,3 +139,21 @@ since been halved to 50,000 bytes. That is as strict: it still requires such a s
 | `BehaviourTest`, `UpgradeTest`, `ClusterTest`, `ConnectionTest`, `Library`, the arcade's probes | They follow intended changes: a start never deploys, a drop needs consent, an idle connection makes way, and `synchronized` is allowed. |
 | the other changed tests, and `storm.py` | Additions, or new names for the same checks. `storm.py` was read and not run. |
 | the deleted tests | Their subjects are gone: RocksDB, `condemn`, errands, hosting by bids and three controllers. `PieceLimit` has no test of its own, and none plants a request that kills its worker. |
+
+## A second reading, up to `14d4654`
+
+Another reader, who also wrote none of Baton, compared the later changes to the tests with `6c2e9c7`. For each pinned seed, it took out the
+fix that the seed was kept for, and ran `bin/baton simulate` on that seed. The system passed every check that was restored, at the first try.
+
+| test | as strict as before? |
+| --- | --- |
+| fault seed 3940 | **No; covered anew.** It passes without its fix in `Standing.admitted`, and no longer reaches that line. The new `StandingTest` needs no seed, and fails without the fix. |
+| fault seed 989, schedule seed 592 | Yes. Each still fails without its fix. |
+| `Clients` | **No; restored.** It retried any call that was refused as quarantined, in any seed. Now only a planted killer may be refused so. |
+| `FaultSimulation` | Yes. No limit grew. A logged quarantine may name only killers, and all other calls must be answered in the same 45 s, before any release. The 900 s for pending work apply only to timers and effects. That phase moves clocks forward, as [the guarantees](../docs/guarantees.md) let time stand still after a jump. |
+| `SeededRun` | **No; restored.** It judged a replay's index only if the replay had stored one, so a replay that stored none would have passed. It also dropped a wake or an answer that was handed back. It now submits that again, and requires an answer: 16 times in 600 seeds of `schedule --pending`. |
+| `SerialRun` | **No; restored.** It let a gap's ID be logged twice, which no run needs. |
+| `PlantedBugsTest` | **One short; restored.** `Ledger.commit` is a ninth bug within 20 seeds, though a coarse one. The work of `forgetOutcomes` is now a condition in that method, and the 12th of the test's seeds fails without it. `WriteBacks.forgetFrom` is first caught by the 34th, so it keeps 200. |
+| `HashDiskTest`, `SimulatedDisk` | Looser, and safe, by reading. Only bases and exports scan. An export's store has no writer by then. A base starts once the disk holds its snapshot, so a key that it omits is in a later delta, which counts before the base does. Restores and backups use no base newer than their snapshot's own. |
+| the plain run's use of `CacheFields` | **A blind spot.** A field that is wrongly taken for a cache is hidden on both sides of the comparison. The new `CacheFieldsTest` has expectations written by hand, for eight fields. |
+| `ConnectionTest`, `FuzzTest`, `BehaviourTest`, `SlotFileTest`, `LayerTest`, `DecoderFuzzTest` | Yes. What they lost has been removed or is no longer promised. |
