@@ -47,7 +47,7 @@ bin/baton mix exchange --urls http://a:8080,http://b:8080,... --warmup 0.3 --no-
 | That fall: the one large huddle moved between two hosts, and lost its kept copies each time | Choose the host by all of a group's objects, and not by its busiest | `exchange` 67,219 | yes |
 | Every phase was twice as slow in a process's first seconds | `-XX:+AlwaysPreTouch` with a 4 GB heap | `exchange` 101,802, `checkout` 143,236 | no: it delays every start |
 | So the cost was the first touch of eden, about 4 s a gigabyte in these machines | Let the heap warmer touch eden too | `exchange` 79,064, `checkout` 118,327 | yes |
-| On 128 machines the audit, whose requests each read 20 objects and conflict with nobody, hopped for 83 rounds and 630 ms in each batch | After ten hops and 40 ms of waiting, run ahead unless following a chain | AUDITRATE | yes |
+| On 128 machines the audit, whose requests each read 20 objects and conflict with nobody, hopped for 83 rounds and 630 ms in each batch | After ten hops and 40 ms of waiting, run ahead unless following a chain | not measured alone; it cost `provenance` five times the misses, and perhaps a third of its rate | yes, for its bound |
 | Hopping is wasted when nearly all requests conflict | `leastHops=1`, `hoppingPercent=100`, and polling | `exchange` 59,103 to 68,697 | no: within the noise, and uniform traffic needs the hops |
 | | `hoppingPercent=60` | `social` 24,389 to 29,903, but silent for 1.3 s | no |
 | Strikes for want of time | `budgetMillis=400` | `exchange` 67,219 to 60,328 | no |
@@ -59,6 +59,9 @@ bin/baton mix exchange --urls http://a:8080,http://b:8080,... --warmup 0.3 --no-
 - **That a run ahead would end by itself.** `while (Entity.find(...).isPresent()) at++` never ends among stand-ins, which all exist. It named keys until it
   ran out of turns, and fetching them stopped the engine for 1.6 s. [The independent check](independent-check-deferral.md) found it. Our first cure, a fixed 256 guesses, cost a long loop of calls a second attempt. A run
   may now guess at 256 objects, one more for each call up to 4,096, and four more for each real object.
+- **That hopping could end by the clock.** A cut at 300 ms helped on one crowded host. On nine machines `provenance` needs about that long, so its chains were cut just
+  before their ends and all went to be rehearsed: about 1,600 answers a second, against 35,146 with the cut moved away. The cut now applies only while at most 64 are under way.
+  A bound that throws work away is a cliff unless something else makes the work smaller.
 - **That a rehearsal's result is always worth sending.** For a short request the objects cost more to send and check than a second run, so it gives only its keys.
 - **That the cluster's code would not notice.** A worker that asked to be let back in took a late claim of leadership for its answer, and waited. `EvictionTest`
   showed it once batches had other timings. The worker now asks again and again (0af3968).
