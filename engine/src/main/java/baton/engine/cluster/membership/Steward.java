@@ -50,7 +50,7 @@ public final class Steward {
    * What each worker must fetch. One that is warm early is still told of each new snapshot, or
    * everybody would wait at the switch while it fetched all that it had missed.
    */
-  private final Map<Member, BitSet> gains = new LinkedHashMap<>();
+  private final Map<Member, CatchUp> gains = new LinkedHashMap<>();
 
   private final Set<Member> cold = new HashSet<>();
 
@@ -99,7 +99,8 @@ public final class Steward {
   }
 
   public void warmed(Frame.Warmed report, Snapshot latest) {
-    if (report.plan() == planNumber && report.snapshotNumber() >= latest.number() - 1) {
+    CatchUp catchUp = report.plan() == planNumber ? gains.get(report.member()) : null;
+    if (catchUp != null && catchUp.reached(report.snapshotNumber(), latest.number())) {
       cold.remove(report.member());
     }
   }
@@ -118,12 +119,13 @@ public final class Steward {
         .values()
         .removeIf(applicant -> environment.now() - applicant.heardAt() > timeouts.patienceMillis());
     measureLoad(openedCount);
-    replan();
+    replan(latest);
     gains.forEach(
-        (member, partitions) ->
+        (member, catchUp) ->
             post.send(
                 member,
-                new Frame.Warm(roster.generation(), planNumber, partitions, latest, plan.code())));
+                new Frame.Warm(
+                    roster.generation(), planNumber, catchUp.partitions(), latest, plan.code())));
   }
 
   private void measureLoad(long openedCount) {
@@ -136,10 +138,10 @@ public final class Steward {
   }
 
   /** A deploy does not wait for anyone to fetch partitions, so it gets a plan of its own. */
-  private void replan() {
+  private void replan(Snapshot latest) {
     if (nextCode != null) {
       if (plan == null || !plan.code().equals(nextCode)) {
-        adopt(roster.shares(), nextCode);
+        adopt(roster.shares(), nextCode, latest);
       }
       return;
     }
@@ -155,7 +157,7 @@ public final class Steward {
         environment.now() - startedAt
             >= (isBusy ? environment.settings.rampMillis : LOAD_WINDOW_MILLIS);
     if (plan == null && steady && ((lopsided && isRampOver) || !wanted.equals(roster.members()))) {
-      adopt(Planner.balanced(roster, wanted, newcomers()), roster.code());
+      adopt(Planner.balanced(roster, wanted, newcomers()), roster.code(), latest);
     }
   }
 
@@ -179,7 +181,7 @@ public final class Steward {
     return wanted;
   }
 
-  private void adopt(List<Share> shares, Code code) {
+  private void adopt(List<Share> shares, Code code, Snapshot latest) {
     plan = new Roster(roster.generation(), shares, code);
     planNumber++;
     gains.clear();
@@ -190,7 +192,7 @@ public final class Steward {
       BitSet gained = share.kept();
       gained.andNot(keptNow.getOrDefault(share.member().name(), new BitSet()));
       if (!gained.isEmpty() || !code.equals(roster.code()) || !members.contains(share.member())) {
-        gains.put(share.member(), gained);
+        gains.put(share.member(), new CatchUp(gained, latest.number()));
         cold.add(share.member());
       }
     }

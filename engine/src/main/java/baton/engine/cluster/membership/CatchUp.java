@@ -1,0 +1,35 @@
+package baton.engine.cluster.membership;
+
+import java.util.BitSet;
+
+/**
+ * Decides when a worker has fetched enough of the partitions that it will gain. The cluster stands
+ * still while it fetches the rest, so it should be within one snapshot of the latest. Under steady
+ * traffic it may never get that close, so it has a bounded number of passes, each of which ends at
+ * the snapshot that was the latest when the pass began.
+ */
+final class CatchUp {
+  private static final int MOST_PASSES = 10;
+
+  private final BitSet partitions;
+  private long goalNumber;
+  private int passCount;
+
+  CatchUp(BitSet partitions, long latestNumber) {
+    this.partitions = partitions;
+    goalNumber = latestNumber;
+  }
+
+  BitSet partitions() {
+    return partitions;
+  }
+
+  /** Notes the snapshot that the worker holds, and returns whether that is enough. */
+  boolean reached(long heldNumber, long latestNumber) {
+    if (heldNumber >= goalNumber) {
+      passCount++;
+      goalNumber = latestNumber;
+    }
+    return heldNumber >= latestNumber - 1 || passCount >= MOST_PASSES;
+  }
+}

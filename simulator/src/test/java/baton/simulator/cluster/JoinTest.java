@@ -1,0 +1,39 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.MILLI;
+import static baton.simulator.cluster.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Submission;
+import baton.engine.cluster.port.Settings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Joins while requests never pause, and snapshots come faster than a newcomer hears of them. */
+class JoinTest {
+  private final Timeline timeline = new Timeline(1, null);
+  private final Settings settings = new Settings();
+  private final Cluster cluster =
+      new Cluster(timeline, settings, new Releases(List.of(new RelayProgram(0, 0))));
+  private int sentCount;
+
+  @Test
+  void aWorkerJoinsUnderSteadyTraffic() {
+    settings.snapshotMillis = 25;
+    cluster.addMachine().start();
+    assertThat(timeline.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+    keepSending(cluster.processes().getFirst());
+    timeline.runFor(SECOND);
+    cluster.addMachine().start();
+
+    assertThat(timeline.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
+    assertThat(cluster.processes()).hasSize(2);
+  }
+
+  private void keepSending(SimulatedProcess entrance) {
+    byte[] message = RelayProgram.message(sentCount, List.of("post-" + sentCount % 100));
+    Submission call = new Submission.Call("steady-" + sentCount++, message);
+    entrance.post(worker -> worker.submit(0, List.of(call), _ -> {}));
+    timeline.after(10 * MILLI, () -> keepSending(entrance));
+  }
+}
