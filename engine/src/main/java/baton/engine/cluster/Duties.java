@@ -15,6 +15,7 @@ import baton.engine.cluster.snapshot.DeltaWriter;
 import baton.engine.cluster.snapshot.Reports;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.LeaderClock;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.Message;
@@ -40,6 +41,7 @@ final class Duties {
   private final DeltaWriter deltaWriter;
   private final BaseWriter baseWriter;
   private final QuarantineView quarantine;
+  private final LeaderClock leaderClock;
   private Library.Loaded code;
   private Scheduler scheduler;
   private Optional<Dispatcher> dispatcher = Optional.empty();
@@ -61,6 +63,7 @@ final class Duties {
     firstSnapshot = snapshot;
     latestSnapshot = snapshot;
     quarantine = new QuarantineView(channel, household.admission(), household.crashes());
+    leaderClock = new LeaderClock(environment);
     scribe = new Scribe(environment, jobs, channel);
     agenda = new Agenda(environment, jobs, channel, household.admission(), scribe);
     reports = new Reports(environment, channel, () -> code.program().storedKinds());
@@ -95,6 +98,10 @@ final class Duties {
 
   boolean isServing() {
     return serving;
+  }
+
+  boolean hasTimersOrEffects() {
+    return dispatcher.isPresent();
   }
 
   boolean needsSnapshot() {
@@ -146,7 +153,11 @@ final class Duties {
     switch (message) {
       case Message.Packet(byte[] bytes) -> scheduler.receive(bytes);
       case Message.Want(long afterNumber) -> agenda.want(afterNumber);
-      case Message.Open open -> agenda.open(open);
+      case Message.Open open -> {
+        leaderClock.heard(open.timeMillis());
+        agenda.open(open);
+      }
+      case Message.Clock(long millis) -> leaderClock.heard(millis);
       case Message.Contribution contribution -> scribe.collect(contribution);
       case Message.Logged logged -> channel.sendUp(logged);
       case Message.Crashed crashed -> channel.sendUp(crashed);
@@ -205,6 +216,7 @@ final class Duties {
             environment,
             household.admission(),
             agenda,
+            leaderClock,
             scheduler,
             code.program(),
             channel.roster().shares().get(channel.self()).owned(),

@@ -114,6 +114,9 @@ final class Generation implements Channel, Scheduler.Effects {
     duties.tick(succession);
     monitor.tick(duties.isDiskBehind(), logTroubleMillis() > 0);
     asLeader(leader -> leader.tick(monitor));
+    if (duties.hasTimersOrEffects()) {
+      asLeader(Leadership::announceTimeIfDue);
+    }
     if (leadership != null && leadership.chain().hasEnded()) {
       succession.broken("the log has ended this generation");
     }

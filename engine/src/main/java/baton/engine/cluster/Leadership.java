@@ -15,6 +15,7 @@ import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Environment;
 import baton.engine.cluster.support.Every;
 import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Timeouts;
 import baton.engine.cluster.wire.Channel;
 import baton.engine.cluster.wire.Frame;
 import baton.engine.cluster.wire.Message;
@@ -33,6 +34,8 @@ final class Leadership {
   private final Steward steward;
   private final Doctor doctor;
   private final Every handover;
+  private final ClusterClock clock;
+  private final Every announcement;
 
   private final long firstPosition;
   private boolean going;
@@ -61,6 +64,8 @@ final class Leadership {
     steward = new Steward(environment, post, charter.roster());
     doctor = new Doctor(environment, channel, household.standing().dismissals());
     handover = new Every(environment);
+    this.clock = clock;
+    announcement = new Every(environment);
   }
 
   Chain chain() {
@@ -113,6 +118,13 @@ final class Leadership {
       archivist.tick();
       steward.tick(archivist.latest(), sequencer.settledPosition() - firstPosition);
       drainForPlan();
+    }
+  }
+
+  void announceTimeIfDue() {
+    Timeouts timeouts = Timeouts.of(environment.settings, channel.roster().size());
+    if (announcement.isDue(timeouts.checkupMillis())) {
+      channel.send(Tree.LEADER, new Message.Clock(clock.millis()));
     }
   }
 

@@ -3,6 +3,7 @@ package baton.engine.cluster.pending;
 import baton.engine.cluster.batching.Admission;
 import baton.engine.cluster.batching.Agenda;
 import baton.engine.cluster.support.Environment;
+import baton.engine.cluster.support.LeaderClock;
 import baton.engine.pending.PendingIndex;
 import baton.engine.pending.TimeIndex;
 import baton.engine.schedule.Scheduler;
@@ -22,26 +23,23 @@ public final class Dispatcher implements PendingIndex.Observer {
   /** Wakes, or answers to one class of effect, that wait for their batches. */
   private static final int MOST_AT_ONCE = 1 << 14;
 
-  /** For this long after a batch, its time is a better guide than this machine's clock. */
-  private static final long TRUST_IN_A_BATCH_MILLIS = 1_000;
-
   private record Entry(StateKey name, long timeMillis) {}
 
   private final Environment environment;
   private final Scheduler scheduler;
   private final Agenda agenda;
+  private final LeaderClock leaderClock;
   private final long firstPosition;
   private final int[] owned;
   private final Submitter submitter;
   private final Wakes wakes;
   private final Deliveries deliveries;
-  private long settledPosition;
-  private long settledAtMillis;
 
   private Dispatcher(
       Environment environment,
       Admission admission,
       Agenda agenda,
+      LeaderClock leaderClock,
       Scheduler scheduler,
       Program program,
       BitSet partitions,
@@ -49,10 +47,9 @@ public final class Dispatcher implements PendingIndex.Observer {
     this.environment = environment;
     this.scheduler = scheduler;
     this.agenda = agenda;
+    this.leaderClock = leaderClock;
     this.firstPosition = firstPosition;
     owned = partitions.stream().toArray();
-    settledPosition = agenda.settledPosition();
-    settledAtMillis = environment.realMillis() - TRUST_IN_A_BATCH_MILLIS;
     submitter = new Submitter(environment, admission, scheduler.fingerprintKey());
     int mostAtOnce = Math.min(MOST_AT_ONCE, admission.mostInternalCount());
     wakes = new Wakes(environment, scheduler.pending(), submitter, owned, mostAtOnce);
@@ -76,6 +73,7 @@ public final class Dispatcher implements PendingIndex.Observer {
       Environment environment,
       Admission admission,
       Agenda agenda,
+      LeaderClock leaderClock,
       Scheduler scheduler,
       Program program,
       BitSet partitions,
@@ -85,7 +83,14 @@ public final class Dispatcher implements PendingIndex.Observer {
     }
     Dispatcher dispatcher =
         new Dispatcher(
-            environment, admission, agenda, scheduler, program, partitions, firstPosition);
+            environment,
+            admission,
+            agenda,
+            leaderClock,
+            scheduler,
+            program,
+            partitions,
+            firstPosition);
     scheduler.pending().observe(dispatcher);
     return Optional.of(dispatcher);
   }
@@ -101,11 +106,10 @@ public final class Dispatcher implements PendingIndex.Observer {
   }
 
   public void tick() {
-    if (agenda.settledPosition() != settledPosition) {
-      settledPosition = agenda.settledPosition();
-      settledAtMillis = environment.realMillis();
+    if (!leaderClock.isKnown()) {
+      return; // The last batch may be so old that a request ID with its date has expired.
     }
-    wakes.tick(nowMillis(), scheduler.timeMillis());
+    wakes.tick(nowMillis());
     deliveries.tick(Math.max(firstPosition, agenda.durablePosition()));
   }
 
@@ -153,12 +157,13 @@ public final class Dispatcher implements PendingIndex.Observer {
     return newestFirst;
   }
 
-  /** A guess at the time that the next batch will have. A wrong one costs only delay or a gap. */
+  /**
+   * The earliest time that the next batch can have, as far as this worker knows. Its own wall clock
+   * plays no part, and neither does the time since the last batch: the log's time stands still
+   * while the leader's clock is behind it, and either would have early wakes submitted all that
+   * while.
+   */
   private long nowMillis() {
-    long elapsedMillis = environment.realMillis() - settledAtMillis;
-    long estimate = scheduler.timeMillis() + elapsedMillis;
-    return elapsedMillis < TRUST_IN_A_BATCH_MILLIS
-        ? estimate
-        : Math.max(estimate, environment.effects.wallMillis());
+    return Math.max(scheduler.timeMillis(), leaderClock.millis());
   }
 }

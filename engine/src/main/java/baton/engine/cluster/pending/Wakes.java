@@ -1,7 +1,6 @@
 package baton.engine.cluster.pending;
 
 import baton.engine.batch.Reply;
-import baton.engine.cluster.port.Settings;
 import baton.engine.cluster.support.Environment;
 import baton.engine.pending.PendingIndex;
 import baton.engine.pending.TimeIndex;
@@ -54,8 +53,6 @@ final class Wakes {
       new PriorityQueue<>(Comparator.comparingLong(attempt -> attempt.retryAt));
   private int submittedCount;
   private int nextPlace;
-  private long guessAgainAt;
-  private long pauseMillis;
   private int entriesLeft;
   private long sweepAt = Environment.NEVER;
 
@@ -77,8 +74,7 @@ final class Wakes {
     cursors[partition] = Math.min(cursors[partition], TimeIndex.rankOf(name, dueMillis));
   }
 
-  /** The first time is a guess at that of the next batch, and the second is that of the last. */
-  void tick(long nowMillis, long batchMillis) {
+  void tick(long nowMillis) {
     if (environment.now() >= sweepAt) {
       sweepAt = Environment.NEVER;
       Arrays.fill(cursors, 0);
@@ -90,7 +86,7 @@ final class Wakes {
       retry(retries.remove(), nowMillis);
     }
     entriesLeft = MOST_ENTRIES_IN_A_TICK;
-    long toRank = TimeIndex.lastRankAt(environment.now() < guessAgainAt ? batchMillis : nowMillis);
+    long toRank = TimeIndex.lastRankAt(nowMillis);
     TimeIndex.Visitor visitor = (name, dueMillis) -> found(name, dueMillis, nowMillis);
     // Partitions take turns a page at a time, until all are up to date or there is no room.
     for (int idle = 0; idle < owned.length && submittedCount < mostSubmitted && entriesLeft > 0; ) {
@@ -145,28 +141,14 @@ final class Wakes {
     submittedCount--;
     if (reply != null && reply.isGap()) {
       environment.count("wakes_not_due", 1);
-      if (reply.timeMillis() < attempt.dueMillis) {
-        cameEarly();
-      }
       forget(attempt);
     } else if (reply != null && reply.status() == Reply.Status.COMMITTED) {
       environment.count("wakes_committed", 1);
-      pauseMillis = 0;
       environment.count("wakes_late", reply.timeMillis() - attempt.dueMillis > LATE_MILLIS ? 1 : 0);
       forget(attempt);
     } else {
       environment.count("wakes_failed", 1);
       failed(attempt, Backoff.errorOf(reply));
-    }
-  }
-
-  /**
-   * The log's time may stand still for long, and guessing all the while would fill it with gaps.
-   */
-  private void cameEarly() {
-    if (environment.now() >= guessAgainAt) {
-      pauseMillis = Math.clamp(2 * pauseMillis, Settings.TICK_MILLIS, LATE_MILLIS);
-      guessAgainAt = environment.now() + pauseMillis;
     }
   }
 

@@ -74,6 +74,9 @@ public sealed interface Message {
     }
   }
 
+  /** A reading of the clock that gives batches their time, so that an idle owner can follow it. */
+  record Clock(long millis) implements Broadcast {}
+
   enum Task {
     RESTORE,
     DELTA,

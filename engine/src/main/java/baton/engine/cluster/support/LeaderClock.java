@@ -1,0 +1,30 @@
+package baton.engine.cluster.support;
+
+/**
+ * A member's estimate of the leader's {@link ClusterClock}: the last reading that it heard, plus
+ * the time since. A reading takes time to arrive, so the estimate is behind unless that clock has
+ * just been set back, and then the next reading corrects it.
+ */
+public final class LeaderClock {
+  private final Environment environment;
+  private boolean isKnown;
+  private long offsetMillis;
+
+  public LeaderClock(Environment environment) {
+    this.environment = environment;
+  }
+
+  public void heard(long millis) {
+    isKnown = true;
+    offsetMillis = millis - environment.realMillis();
+  }
+
+  public boolean isKnown() {
+    return isKnown;
+  }
+
+  /** Zero until a reading has arrived. */
+  public long millis() {
+    return isKnown ? environment.realMillis() + offsetMillis : 0;
+  }
+}

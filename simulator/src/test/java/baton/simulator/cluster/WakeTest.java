@@ -1,0 +1,84 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Submission;
+import baton.engine.cluster.port.Settings;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When an otherwise idle cluster with wrong clocks submits wakes, in simulated time. */
+class WakeTest {
+  private static final long MINUTE_MILLIS = 60_000;
+
+  private final Timeline timeline = new Timeline(1, null);
+  private final Settings settings = new Settings();
+  private final Cluster cluster =
+      new Cluster(timeline, settings, new Releases(List.of(new AlarmProgram())));
+
+  @BeforeEach
+  void form() {
+    settings.expectedWorkers = 3;
+    for (int i = 0; i < settings.expectedWorkers; i++) {
+      cluster.addMachine().start();
+    }
+    assertThat(timeline.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aTimerWaitsQuietlyWhileTheTimeOfTheLogStandsStill() {
+    skewAll(MINUTE_MILLIS);
+    setAlarmIn(2_000);
+    skewAll(0);
+
+    assertWakesQuietlyAfter(61 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anOwnerWhoseClockIsAheadSubmitsNoEarlyWakes(int machine) {
+    cluster.machines.get(machine).wallSkewMillis = 2 * MINUTE_MILLIS;
+    setAlarmIn(MINUTE_MILLIS);
+
+    assertWakesQuietlyAfter(59 * SECOND);
+  }
+
+  @Test
+  void aTimerWakesWhenTheClocksAreSetForwardPastIt() {
+    setAlarmIn(MINUTE_MILLIS);
+    skewAll(MINUTE_MILLIS);
+    timeline.runFor(SECOND);
+
+    assertThat(total("wakes_committed")).isOne();
+  }
+
+  /** Returns a second after the call. */
+  private void setAlarmIn(long millis) {
+    timeline.runFor(SECOND); // The leader hears of the other clocks.
+    Submission call = new Submission.Call("set", AlarmProgram.setIn(millis));
+    cluster.processes().getFirst().post(worker -> worker.submit(0, List.of(call), _ -> {}));
+    timeline.runFor(SECOND);
+  }
+
+  private void skewAll(long millis) {
+    cluster.machines.forEach(machine -> machine.wallSkewMillis = millis);
+  }
+
+  private void assertWakesQuietlyAfter(long micros) {
+    timeline.runFor(micros - SECOND);
+    assertThat(total("wakes_not_due")).isZero();
+    assertThat(total("wakes_committed")).isZero();
+    timeline.runFor(2 * SECOND);
+    assertThat(total("wakes_committed")).isOne();
+  }
+
+  private long total(String counter) {
+    return cluster.processes().stream()
+        .mapToLong(process -> process.worker.status().counters().getOrDefault(counter, 0L))
+        .sum();
+  }
+}
