@@ -27,6 +27,22 @@ minutes on 8 threads of a busy host. They struck 777,382 faults (32,570 during h
 Deposed leaders appended 17,521 links that did not count. The build was the one with the first
 version of `BatchSizer`; later changes to the engine need the campaign again.
 
+## A worker that never joined
+
+`bin/baton simulate faults --pending` failed at seeds 989 and 1750, for two reasons that met.
+
+1. **Steady traffic could keep a newcomer out.** It had to be within one snapshot of the latest, but hears of snapshots only with each
+   heartbeat, every 100 ms. With a snapshot every 25 ms and a request every 10, `JoinTest` saw no join in 10 s. A worker that gains partitions or code
+   is now also ready after ten passes, each up to the snapshot that was the latest when the pass began (`CatchUp`). What it still lacks, it fetches
+   while the cluster waits. Ten is a choice and was not tuned. A worker that cannot finish a pass before the log is trimmed still stays out.
+2. **An early wake was submitted again without end,** which was that traffic. An owner guessed the next batch's time from its own clock, or from
+   the last batch. The first remedy, a pause of up to a second, made both seeds pass and left both causes: `WakeTest` counted 30 early wakes in a minute
+   while the log's time stood still, and 57 from an owner whose clock was ahead. A longer pause would have made timers late. Now the leader sends its clock
+   with each batch and every 200 ms, and owners follow only that (`LeaderClock`). Both counts are zero, and the pause is gone.
+
+Afterwards `bin/baton simulate faults --seeds 2000` passed with and without `--pending`. With it, `wakes_not_due` fell from 5,162 with the pause to 1,002.
+That counter also includes wakes whose timer was moved or cancelled meanwhile. Neither change was measured on real processes.
+
 ## Can it fail?
 
 We planted one bug at a time in the engine, and ran 300 seeds of a hand-written program on each.

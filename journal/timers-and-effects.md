@@ -43,8 +43,8 @@ With one worker, or when most clocks jump, nothing helps.
 could never be absent, so the owner let a third worker assume that the key was free while the keeper created it again. The owner now refuses that assumption for any object that has a keeper.
 
 `bin/baton simulate faults --pending` passed 400 seeds, and failed at 989 and 1750 of 2,500: a worker never joined. A clock had jumped, the log's time stood still, and an owner submitted an early wake
-at every tick. Those seeds cut a snapshot every 25 ms, and a newcomer counts as warm only within one snapshot of the latest. After an early wake, an owner now stops guessing the time for up to a second.
-Steady traffic with snapshots that frequent could presumably still keep a newcomer out.
+at every tick. Those seeds cut a snapshot every 25 ms, and a newcomer counts as warm only within one snapshot of the latest. A pause after an early wake hid both causes,
+which were [fixed later](simulator-findings.md#a-worker-that-never-joined).
 
 ## On real processes
 
