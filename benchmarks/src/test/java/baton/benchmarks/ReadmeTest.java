@@ -10,8 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class ReadmeTest {
   private static final Path HOME = Path.of(System.getProperty("baton.home"));
   private static final int HANG_MINUTES = 10;

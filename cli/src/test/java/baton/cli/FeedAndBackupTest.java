@@ -33,11 +33,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The feed, lists, exports, backups and restores, on real processes with the log in files. */
 @Timeout(300)
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class FeedAndBackupTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 

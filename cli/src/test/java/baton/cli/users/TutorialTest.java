@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class TutorialTest {
   @Test
   void everyCommandPrintsWhatTheTutorialSays(@TempDir Path folder) throws IOException {

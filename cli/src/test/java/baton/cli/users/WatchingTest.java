@@ -13,9 +13,11 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator sees of a worker that records no stack traces, like those of a cluster. */
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class WatchingTest {
   private static final String GROUP =
       "/v1/admin/aborts/Bank.transfer/java.lang.IllegalStateException";
