@@ -64,6 +64,7 @@ pages were written along the way and are not kept up to date, and many of their 
 - [A third independent check, after the speed work](independent-check-again.md)
 - [A fourth independent check: TLS, damage, full disks and clocks](independent-check-last.md)
 - [An independent check of the deferring scheduler](independent-check-deferral.md)
+- [An independent check of timers, effects, deletion, reads, the feed and backups](independent-check-features.md)
 - [A request that kills its worker](quarantine.md)
 - [Legal calls that are dear together](hostile-batches.md)
 - [Showing that the scheduler's rare events meet crashes](rare-events-and-crashes.md)
