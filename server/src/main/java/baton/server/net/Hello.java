@@ -16,7 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 record Hello(String from) {
   static final int MAX_BYTES = 512;
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   private static final String ALGORITHM = "HmacSHA256";
 
   byte[] encode(String to, String clusterKey) {
