@@ -67,6 +67,11 @@ class FaultCampaignTest {
   }
 
   @Test
+  void collectionsThatCallEntitiesHoldThemToo() {
+    assertThat(new FaultCampaign().withCallbacks().run(Seeds.first(20)).failures()).isEmpty();
+  }
+
+  @Test
   void racesForKeysHoldThemToo() {
     CampaignResults<String> report = new FaultCampaign().withRaces().run(Seeds.first(100));
 

@@ -33,7 +33,8 @@ final class CompiledWorkload implements SimulatedWorkload {
     USUAL,
     PENDING,
     RACES,
-    READS
+    READS,
+    CALLBACKS
   }
 
   private static final String MARK_KEYS = "ab";
@@ -54,6 +55,7 @@ final class CompiledWorkload implements SimulatedWorkload {
           case PENDING -> FaultApplications.AUCTION;
           case RACES -> FaultApplications.RACES;
           case READS -> FaultApplications.CENSUS;
+          case CALLBACKS -> FaultApplications.EXCHANGE;
         };
     Scenario scenario =
         switch (traffic) {
@@ -61,6 +63,7 @@ final class CompiledWorkload implements SimulatedWorkload {
           case PENDING -> Scenarios.auction(random);
           case RACES -> Scenarios.races(random);
           case READS -> Scenarios.census(random);
+          case CALLBACKS -> Scenarios.exchange(random);
         };
     for (Request request : scenario.requests()) {
       if (releases.getFirst().submission(request.id(), request.call()).isRead()) {

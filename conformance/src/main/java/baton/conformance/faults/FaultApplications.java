@@ -26,6 +26,9 @@ final class FaultApplications {
 
   static final List<PlainAndCompiled> CENSUS = of(List.of(Resources.text("schedule/Census.java")));
 
+  static final List<PlainAndCompiled> EXCHANGE =
+      of(List.of(Resources.text("schedule/Exchange.java")));
+
   private FaultApplications() {}
 
   private static List<PlainAndCompiled> of(List<String> sources) {

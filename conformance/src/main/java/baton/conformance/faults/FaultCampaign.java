@@ -4,6 +4,7 @@ import baton.conformance.faults.CompiledWorkload.Traffic;
 import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.FaultSimulation;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -49,6 +50,25 @@ public final class FaultCampaign implements Callable<Integer> {
     return this;
   }
 
+  @Option(
+      names = "--callbacks",
+      description = "Runs an application whose stored collections call entities to compare.")
+  private boolean callbacks;
+
+  public FaultCampaign withCallbacks() {
+    callbacks = true;
+    return this;
+  }
+
+  private Traffic traffic() {
+    if (callbacks) {
+      return Traffic.CALLBACKS;
+    }
+    return pending
+        ? Traffic.PENDING
+        : races ? Traffic.RACES : reads ? Traffic.READS : Traffic.USUAL;
+  }
+
   public FaultCampaign withPending() {
     pending = true;
     return this;
@@ -56,8 +76,7 @@ public final class FaultCampaign implements Callable<Integer> {
 
   public CampaignResults<String> run(Seeds chosen) {
     Consumer<String> tracer = trace ? System.out::println : null;
-    Traffic traffic =
-        pending ? Traffic.PENDING : races ? Traffic.RACES : reads ? Traffic.READS : Traffic.USUAL;
+    Traffic traffic = traffic();
 
     return chosen.run(
         seed ->
@@ -70,7 +89,9 @@ public final class FaultCampaign implements Callable<Integer> {
     return run(seeds)
         .print(
             "bin/baton simulate faults"
-                + (pending ? " --pending" : races ? " --races" : reads ? " --reads" : "")
+                + (traffic() == Traffic.USUAL
+                    ? ""
+                    : " --" + traffic().name().toLowerCase(Locale.ROOT))
                 + " --trace --seed",
             seeds + ", no violation and no hang");
   }

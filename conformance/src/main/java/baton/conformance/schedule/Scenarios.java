@@ -52,6 +52,11 @@ public final class Scenarios {
     static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Census.java");
   }
 
+  /** Loaded when first needed. */
+  private static final class Exchanges {
+    static final PlainAndCompiled FORMS = PlainAndCompiled.resource("schedule/Exchange.java");
+  }
+
   private Scenarios() {}
 
   public static Scenario of(long seed) {
@@ -250,6 +255,21 @@ public final class Scenarios {
       calls.add(Call.of("Races", kind, random.nextInt(counters), random.nextInt(keys), keys));
     }
     return numbered("races " + kinds, Races.FORMS, calls);
+  }
+
+  /** Each seed works on one or two kinds of collection, so that its requests meet inside them. */
+  public static Scenario exchange(SplittableRandom random) {
+    int books = 1 + random.nextInt(3);
+    int bids = 2 + random.nextInt(20);
+    List<String> all = List.of("queue", "sorted", "depth", "hashed", "recent", "lists", "ladder");
+    List<String> kinds = random.ints(2, 0, all.size()).mapToObj(all::get).toList();
+    List<Call> calls = new ArrayList<>(List.of(Call.of("Exchange", "open", books, bids)));
+    for (int left = 20 + random.nextInt(100); left > 0; left--) {
+      String kind = kinds.get(random.nextInt(4) / 3);
+      String book = "book" + random.nextInt(books);
+      calls.add(Call.on("Book", book, kind, random.nextInt(6), "b" + random.nextInt(bids)));
+    }
+    return numbered("exchange " + kinds, Exchanges.FORMS, calls);
   }
 
   private static Call walk(SplittableRandom random, int from, int knots) {

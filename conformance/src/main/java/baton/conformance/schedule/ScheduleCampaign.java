@@ -35,6 +35,11 @@ public final class ScheduleCampaign implements Callable<Integer> {
           "Run requests that race for keys which no guess can find, with crashes within batches.")
   private boolean hasRaces;
 
+  @Option(
+      names = "--callbacks",
+      description = "Run an application whose stored collections call entities to compare.")
+  private boolean hasCallbacks;
+
   @Option(names = "--trace", description = "Print every step of every worker. Use it with --seed.")
   private boolean isTracing;
 
@@ -52,6 +57,12 @@ public final class ScheduleCampaign implements Callable<Integer> {
   public static CampaignResults<String> runRaces(Seeds seeds, Consumer<String> trace) {
     return seeds.run(
         seed -> SeededRun.runHarshly(Scenarios.races(new SplittableRandom(~seed)), seed, trace));
+  }
+
+  public static CampaignResults<String> runWithCallbacks(Seeds seeds, Consumer<String> trace) {
+    return seeds.run(
+        seed ->
+            SeededRun.runSteadily(Scenarios.exchange(new SplittableRandom(~seed)), seed, trace));
   }
 
   public static CampaignResults<String> runWithReads(Seeds seeds, Consumer<String> trace) {
@@ -80,6 +91,9 @@ public final class ScheduleCampaign implements Callable<Integer> {
     if (hasReads) {
       return runWithReads(seeds, trace)
           .print("bin/baton simulate schedule --reads --seed", seeds + ", no mismatch");
+    } else if (hasCallbacks) {
+      return runWithCallbacks(seeds, trace)
+          .print("bin/baton simulate schedule --callbacks --seed", seeds + ", no mismatch");
     } else if (hasPending) {
       return runWithPending(seeds, trace)
           .print("bin/baton simulate schedule --pending --seed", seeds + ", no mismatch");

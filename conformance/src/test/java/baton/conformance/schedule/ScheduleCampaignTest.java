@@ -61,6 +61,11 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  void collectionsThatCallEntitiesEqualTheSerialRun() {
+    assertThat(ScheduleCampaign.runWithCallbacks(Seeds.first(100), null).failures()).isEmpty();
+  }
+
+  @Test
   void wakesAnswersAndDeletionsEqualTheSerialRun() {
     CampaignResults<String> report = ScheduleCampaign.runWithPending(Seeds.first(150), null);
     assertThat(report.failures()).isEmpty();

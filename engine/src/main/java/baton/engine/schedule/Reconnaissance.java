@@ -27,7 +27,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The first, speculative run of a batch's transactions. Each runs as a continuation: when it calls
@@ -38,6 +40,12 @@ import java.util.List;
  * to stand. For all others this run only finds their keys, and is undone. Transactions see each
  * other's uncommitted writes, so that keys which depend on a contended counter are still claimed by
  * one of them, and so are lent to their huddle.
+ *
+ * <p>Frames wait between two writes of compiled code, and undo copes with whatever others do
+ * meanwhile. A fiber may wait inside a collection's method, whose undo holds only if the method
+ * runs undisturbed. So an object in which a fiber waits is {@linkplain ObjectSlot#isClosed closed}
+ * once it is both written and shared. Whoever comes to it stops, and is left to the huddle, where
+ * that conflict would have sent it anyway.
  */
 final class Reconnaissance implements StepExecutor.Scope {
   /** What to do on coming to an object that is elsewhere. */
@@ -66,6 +74,9 @@ final class Reconnaissance implements StepExecutor.Scope {
       return outcome instanceof Outcome.Committed && deduplicator != RequestDeduplicator.NONE;
     }
   }
+
+  /** What a transaction has left on this worker, and the objects that it may be inside. */
+  private record Parked(Runner.Parking parking, Set<ObjectSlot> entered) {}
 
   private record Dropout(int tag, Strike strike) {}
 
@@ -99,7 +110,7 @@ final class Reconnaissance implements StepExecutor.Scope {
   private final List<ObjectSlot> targets = new ArrayList<>();
 
   private final SlotRequests targetRequests;
-  private final Int2ObjectMap<Runner.Parking> parkedByTag = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Parked> parkedByTag = new Int2ObjectOpenHashMap<>();
   private final List<Ending> endings = new ArrayList<>();
   private final List<Dropout> dropouts = new ArrayList<>();
   private List<Write> writes = new ArrayList<>();
@@ -112,6 +123,8 @@ final class Reconnaissance implements StepExecutor.Scope {
   private Hop hop;
   private Mode mode = Mode.HOP;
   private boolean cannotStand;
+  private boolean hasMetClosed;
+  private final List<ObjectSlot> entered = new ArrayList<>();
 
   /** {@code limits} are those of the budget for one request. */
   Reconnaissance(
@@ -150,6 +163,7 @@ final class Reconnaissance implements StepExecutor.Scope {
       return;
     }
     cannotStand = false;
+    hasMetClosed = false;
     Outcome outcome = executor.start(this, spareParking, factsOf(tag), call);
     follow(tag, deduplicator, spareParking, outcome, isChain);
   }
@@ -300,7 +314,7 @@ final class Reconnaissance implements StepExecutor.Scope {
 
   /** Frees the frames that unfinished transactions have parked. */
   void discard() {
-    parkedByTag.values().forEach(Runner.Parking::clear);
+    parkedByTag.values().forEach(parked -> parked.parking.clear());
     parkedByTag.clear();
   }
 
@@ -322,6 +336,11 @@ final class Reconnaissance implements StepExecutor.Scope {
       slot = owned.slot(type, key);
     }
     claim(slot, false);
+    if (slot.isClosed()) {
+      stopAt(slot);
+      return null;
+    }
+    entered.add(slot);
     return owned.loaded(slot);
   }
 
@@ -361,16 +380,39 @@ final class Reconnaissance implements StepExecutor.Scope {
             : slot.isContended();
   }
 
+  /** It is not known what the transaction would have done there, so it claims all that it might. */
+  private void stopAt(ObjectSlot closed) {
+    claim(closed, hop.deduplicator != RequestDeduplicator.NONE);
+    hasMetClosed = true;
+  }
+
+  /** A visit cannot be turned away from its target, nor from an object that it returns to. */
+  private boolean mayResume(Parked parked) {
+    if (hop.target != null) {
+      claim(hop.target, false);
+      if (hop.target.isClosed()) {
+        stopAt(hop.target);
+        return false;
+      }
+    }
+    return parked == null || parked.entered.stream().noneMatch(ObjectSlot::isClosed);
+  }
+
   private void visit(Hop next, byte[] message, BatchOrder order) {
     if (!order.isExemptFromBudgets(next.transaction)
         && (budget.isSpent() || !budget.canSendTo(order.originOf(next.transaction)))) {
       dropouts.add(new Dropout(next.tag, Strike.NO_ROOM));
       return;
     }
-    Runner.Parking parked = parkedByTag.isEmpty() ? null : parkedByTag.get(next.tag);
-    Runner.Parking parking = parked == null ? spareParking : parked;
+    Parked parked = parkedByTag.isEmpty() ? null : parkedByTag.get(next.tag);
+    Runner.Parking parking = parked == null ? spareParking : parked.parking;
     hop = next;
     cannotStand = next.cannotStand;
+    hasMetClosed = false;
+    if (!mayResume(parked)) {
+      hop = null;
+      return;
+    }
     Outcome outcome = executor.resume(this, parking, factsOf(next.tag), message);
     hop = null;
     budget.hold(owned.takeLoadedBytes());
@@ -393,14 +435,13 @@ final class Reconnaissance implements StepExecutor.Scope {
       int tag, int deduplicator, Runner.Parking parking, Outcome outcome, boolean isChain) {
     counters.increment(SchedulerCounter.VISITS);
     outbox.sendEarlyIfDue();
-    if (parking == spareParking && !parking.isEmpty()) {
-      parkedByTag.put(tag, parking);
-      spareParking = executor.newParking();
-    }
+    keepParked(tag, parking);
     Runner.Usage usage = executor.usage();
     budget.hold(usage.allocatedBytes());
     if (usage.exceededLimit() && isUnderBudget) {
       dropouts.add(new Dropout(tag, Strike.OVER_BUDGET));
+      return;
+    } else if (hasMetClosed) {
       return;
     }
     switch (outcome) {
@@ -425,6 +466,21 @@ final class Reconnaissance implements StepExecutor.Scope {
       case Outcome.Stranded _ ->
           throw new IllegalStateException("an answer came for a frame that is not parked here");
     }
+  }
+
+  private void keepParked(int tag, Runner.Parking parking) {
+    if (!parking.isEmpty()) {
+      if (parking == spareParking) {
+        parkedByTag.put(tag, new Parked(parking, new HashSet<>()));
+        spareParking = executor.newParking();
+      }
+      Set<ObjectSlot> inside = parkedByTag.get(tag).entered;
+      inside.addAll(entered);
+      if (parking.hasFiber()) {
+        inside.forEach(ObjectSlot::noteFiber);
+      }
+    }
+    entered.clear();
   }
 
   private void finishHop(ByteWriter out, int deduplicator, byte[] message, boolean isChain) {

@@ -37,6 +37,18 @@ final class ParkedFrames implements Runner.Parking {
   }
 
   @Override
+  public boolean hasFiber() {
+    for (Segment segment = newest; segment != null; segment = segment.older) {
+      for (Frame frame = segment.top; frame != null; frame = frame.caller) {
+        if (frame instanceof FiberFrame) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void clear() {
     originals = null;
     for (; newest != null; newest = newest.older) {

@@ -8,6 +8,7 @@ import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
 import baton.abi.values.Barriers;
 import java.util.Arrays;
+import java.util.ConcurrentModificationException;
 import java.util.NoSuchElementException;
 import java.util.Spliterator;
 
@@ -100,6 +101,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   void put(int index, E element) {
+    requireWithin(index, index + 1);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1) && at(index) != element) {
       record(journal, PUT, index, at(index));
@@ -121,6 +123,7 @@ public class Sequence<E> extends TrackedList<E> {
   }
 
   private void insert(int index, E element, boolean movesGap) {
+    requireWithin(index, index);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
       record(journal, INSERT, index, null);
@@ -147,6 +150,7 @@ public class Sequence<E> extends TrackedList<E> {
   }
 
   private void delete(int index, boolean movesGap) {
+    requireWithin(index, index + 1);
     Journal journal = Barriers.journal();
     if (needsEntry(journal, 1)) {
       record(journal, DELETE, index, at(index));
@@ -162,6 +166,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   void splice(int from, int to, Object[] elements) {
+    requireWithin(from, to);
     Journal journal = Barriers.journal();
     if (from == to && elements.length == 0 && MarkWord.isFrozen(mark)) {
       return;
@@ -177,6 +182,16 @@ public class Sequence<E> extends TrackedList<E> {
     changes++;
     for (Object element : elements) {
       added(journal, element);
+    }
+  }
+
+  /**
+   * Callers have checked their indices, but a comparator or an {@code equals} may have changed the
+   * sequence since. A write beyond the end would wrap round to a slot that has no journal entry.
+   */
+  private void requireWithin(int from, int to) {
+    if (from < 0 || to > count) {
+      throw new ConcurrentModificationException();
     }
   }
 

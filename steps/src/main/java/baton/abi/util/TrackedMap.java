@@ -221,8 +221,10 @@ public abstract class TrackedMap<K, V> extends EntryMap<K, V> implements Tracked
       return super.replace(key, expected, value);
     }
     Node<K, V> node = findToChange(key);
+    int expectedChanges = changes();
     boolean matches = node != null && Identity.equal(node.value, expected);
-    if (matches) {
+    // The application's equals may have removed the node, which must then stay unlinked.
+    if (matches && (changes() == expectedChanges || find(key) == node)) {
       update(node, value);
     }
     return matches;

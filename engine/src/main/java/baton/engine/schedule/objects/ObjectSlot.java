@@ -73,6 +73,7 @@ public final class ObjectSlot extends Cell {
   private int visitorCount;
   private boolean hasWriteClaim;
   private boolean wasWritten;
+  private boolean hasHeldFiber;
   private boolean isLent;
   private int keeper = NOBODY;
 
@@ -343,6 +344,19 @@ public final class ObjectSlot extends Cell {
     return wasWritten;
   }
 
+  /** A continuation that has been in this object has parked a fiber on this worker. */
+  public void noteFiber() {
+    hasHeldFiber = true;
+  }
+
+  /**
+   * Whether no continuation of this batch may go on in it, since one may have stopped inside a
+   * collection's method, and would either show another half a change or miss the other's change.
+   */
+  public boolean isClosed() {
+    return hasHeldFiber && wasWritten && visitorCount > 1;
+  }
+
   public void noteLent() {
     isLent = true;
   }
@@ -458,6 +472,7 @@ public final class ObjectSlot extends Cell {
     visitorCount = 0;
     hasWriteClaim = false;
     wasWritten = false;
+    hasHeldFiber = false;
     forgetDeletion();
     isLent = false;
     forgetAccessRule();

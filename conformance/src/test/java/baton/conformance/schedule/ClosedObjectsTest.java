@@ -1,0 +1,120 @@
+package baton.conformance.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.abi.EntityType;
+import baton.compiler.application.ApplicationReader;
+import baton.engine.schedule.Tuning;
+import baton.engine.state.Partitions;
+import baton.engine.state.Placement;
+import baton.simulator.batch.BatchSimulator;
+import baton.steps.Host;
+import baton.steps.Outcome;
+import baton.steps.Runner;
+import baton.steps.program.Program;
+import baton.testkit.Call;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Not even a speculative run may meet another inside an object in which a fiber waits. */
+class ClosedObjectsTest {
+  private static final PlainAndCompiled SHELVES =
+      PlainAndCompiled.of(
+          ApplicationReader.fromSources(
+              """
+              import baton.*;
+              import java.util.*;
+              public class Shelf extends Entity {
+                private final TreeSet<Shelf> sorted = new TreeSet<>(Comparator.comparing(Shelf::rank));
+                private int changes;
+                private boolean isHalfDone;
+                Shelf(String key) { super(key); }
+                void keep(Shelf other) { sorted.add(other); }
+                int rank() { return changes; }
+                @Workflow public static void open() {
+                  new Shelf("near").keep(new Shelf("far"));
+                }
+                @Workflow public void look() {
+                  int before = changes;
+                  sorted.contains(get(Shelf.class, "far"));
+                  if (changes != before) throw new IllegalStateException("changed meanwhile");
+                }
+                @Workflow public void rework() {
+                  isHalfDone = true;
+                  look();
+                  isHalfDone = false;
+                }
+                @Workflow public void change() {
+                  if (isHalfDone) throw new IllegalStateException("half done");
+                  changes++;
+                }
+                @Workflow public void changeLater() {
+                  int step = 1 + get(Shelf.class, "far").rank();
+                  change();
+                  changes += step;
+                }
+              }
+              """));
+
+  private final SerialRun serial = new SerialRun(SHELVES);
+  private final List<Outcome> aborts = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"look, change", "rework, change", "changeLater, look", "changeLater, rework"})
+  void neitherSeesTheOther(String first, String second) {
+    BatchSimulator cluster =
+        new BatchSimulator(
+            new AbortWatch(SHELVES.program(), aborts),
+            new Placement(2, partition -> partition == Partitions.of("far") ? 1 : 0),
+            Tuning.DEFAULT.with("minHops", 8),
+            new HashMap<>(),
+            new SplittableRandom(1),
+            new BatchSimulator.Options());
+    cluster.serve(SerialRun.FIRST_BATCH);
+    run(cluster, Call.of("Shelf", "open"));
+    aborts.clear();
+
+    run(cluster, Call.on("Shelf", "near", first), Call.on("Shelf", "near", second));
+
+    assertThat(aborts).isEmpty();
+  }
+
+  private void run(BatchSimulator cluster, Call... calls) {
+    for (Call call : calls) {
+      cluster.submit(0, serial.submissionOf(new Scenario.Request(call.method(), call)));
+    }
+    while (cluster.unansweredCount() > 0) {
+      serial.check(cluster.runBatch(0));
+    }
+  }
+
+  /** Notes every abort that a later visit ends in, whether or not that run counts. */
+  private record AbortWatch(Program program, List<Outcome> aborts) implements Program {
+    @Override
+    public List<EntityType> entityTypes() {
+      return program.entityTypes();
+    }
+
+    @Override
+    public Runner newRunner(Host host) {
+      Runner runner = program.newRunner(host);
+      InvocationHandler watcher =
+          (_, method, arguments) -> {
+            Object result = method.invoke(runner, arguments);
+            if (method.getName().equals("resume") && result instanceof Outcome.Aborted aborted) {
+              aborts.add(aborted);
+            }
+            return result;
+          };
+      return (Runner)
+          Proxy.newProxyInstance(
+              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, watcher);
+    }
+  }
+}
