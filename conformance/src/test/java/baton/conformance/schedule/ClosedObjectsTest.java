@@ -42,7 +42,7 @@ class ClosedObjectsTest {
                 }
                 @Workflow public void look() {
                   int before = changes;
-                  sorted.contains(get(Shelf.class, "far"));
+                  sorted.contains(sorted.first());
                   if (changes != before) throw new IllegalStateException("changed meanwhile");
                 }
                 @Workflow public void rework() {
@@ -55,7 +55,7 @@ class ClosedObjectsTest {
                   changes++;
                 }
                 @Workflow public void changeLater() {
-                  int step = 1 + get(Shelf.class, "far").rank();
+                  int step = 1 + sorted.first().rank();
                   change();
                   changes += step;
                 }
