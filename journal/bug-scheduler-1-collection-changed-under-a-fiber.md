@@ -17,3 +17,4 @@ As a second guard, `Sequence` checks its bounds before it journals, and `Map.rep
 `compare`, `equals` and `hashCode`. `ScheduleCampaignTest` and `FaultCampaignTest` run their first seeds. `ClosedObjectsTest` checks the scheduler's rule by itself.
 
 **Cost.** A transaction that is stopped has not found all its keys, so it is deferred more often. Programs without fibers are not affected.
+In `benchmarks/rounds-and-deferrals.txt` only the mix `social` moved: from 9 batches and 175 rounds to 11 and 300, with 229 misses for 164.
