@@ -21,7 +21,11 @@ public final class TokenFiles {
     if (text == null) {
       return List.of();
     }
-    String source = file == null ? variable : file.toString();
+    return parse(text, file == null ? variable : file.toString());
+  }
+
+  /** The source is what a complaint names. */
+  public static List<String> parse(String text, String source) {
     List<String> tokens = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
     if (tokens.isEmpty()) {
       throw new UsageException("There is no token in " + source + ".");

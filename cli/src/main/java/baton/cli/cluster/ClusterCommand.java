@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,8 +37,15 @@ public final class ClusterCommand {
             "There is no node " + name + " in " + path.resolve("cluster.json") + ".");
       }
       if (nodes.get(index).process().isEmpty()) {
-        nodes.set(index, nodes.get(index).withPid(NodeEntry.NO_PID));
-        nodes = processes.startAndList(nodes, List.of());
+        if (folder.isFreshCopy()) {
+          nodes.forEach(NodeEntry::requireFreePorts); // Or it would join the original's nodes.
+        }
+        if (nodes.get(index).hasRole(NodeEntry.WORKER)) {
+          KeptSettings settings = KeptSettings.of(folder);
+          nodes.set(index, settings.withSecrets(nodes.get(index), System.getenv()));
+          settings.save();
+        }
+        nodes = processes.startAndList(nodes, Set.of(name), List.of());
       }
       node = nodes.get(index);
     }

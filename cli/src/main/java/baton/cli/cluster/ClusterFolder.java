@@ -9,15 +9,21 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A cluster's folder: {@code cluster.json}, and each node's data and output. */
-record ClusterFolder(Path path) {
+public record ClusterFolder(Path path) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  record Listing(List<NodeEntry> nodes) {}
+  record Listing(List<NodeEntry> nodes) {
+    Listing {
+      nodes = List.copyOf(nodes);
+    }
+  }
 
   static ClusterFolder create(Path path) throws IOException {
     Files.createDirectories(PrivateFolders.create(path).resolve("output"));
@@ -50,7 +56,47 @@ record ClusterFolder(Path path) {
     return channel;
   }
 
+  /** Another cluster may have the ports of a worker that does not run. */
+  public static List<String> urlsOfRunningWorkers(Path path) throws IOException {
+    ClusterFolder folder = new ClusterFolder(path.toRealPath());
+    if (!Files.exists(path.resolve("cluster.json"))) {
+      throw new NoSuchFileException(path.resolve("cluster.json").toString());
+    }
+    List<String> urls =
+        folder.nodes().stream()
+            .filter(node -> node.hasRole(NodeEntry.WORKER))
+            .filter(node -> node.isStartedElsewhere() || node.process().isPresent())
+            .map(NodeEntry::http)
+            .toList();
+    if (urls.isEmpty()) {
+      throw new UsageException(
+          "No worker of the cluster in " + path + " runs; `baton cluster up` starts them.");
+    }
+    return urls;
+  }
+
+  /** Those of this folder, even if the listing was copied from another. */
   List<NodeEntry> nodes() throws IOException {
+    List<NodeEntry> nodes = new ArrayList<>();
+    for (NodeEntry node : listed()) {
+      nodes.add(node.isStartedElsewhere() || isOwn(node) ? node : node.movedTo(path));
+    }
+    return nodes;
+  }
+
+  /** Whether nothing has been started here since the listing came from another folder. */
+  boolean isFreshCopy() throws IOException {
+    return !nodes().equals(listed());
+  }
+
+  /** A folder that was renamed while its nodes ran can still stop them. */
+  private boolean isOwn(NodeEntry node) throws IOException {
+    return Files.exists(node.home())
+        ? Files.isSameFile(node.home(), path)
+        : node.process().isPresent();
+  }
+
+  private List<NodeEntry> listed() throws IOException {
     Path file = path.resolve("cluster.json");
     try {
       return Files.exists(file) ? JSON.readValue(file.toFile(), Listing.class).nodes() : List.of();

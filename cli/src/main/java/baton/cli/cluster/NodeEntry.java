@@ -1,9 +1,17 @@
 package baton.cli.cluster;
 
+import baton.command.Flags;
+import baton.server.kafka.status.LogNodePorts;
+import baton.server.net.Address;
+import baton.server.net.PeerIdentity;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.File;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +44,40 @@ record NodeEntry(
   NodeEntry withJavaOption(String option) {
     List<String> options = Stream.concat(javaOptions.stream(), Stream.of(option)).toList();
     return new NodeEntry(name, role, pid, data, http, address, options, arguments);
+  }
+
+  NodeEntry withArguments(List<String> newArguments) {
+    return new NodeEntry(name, role, pid, data, http, address, javaOptions, newArguments);
+  }
+
+  /** Whether another tool runs it, and has listed it only so that commands can find it. */
+  @JsonIgnore
+  boolean isStartedElsewhere() {
+    return arguments == null;
+  }
+
+  /** The folder of the cluster that wrote this entry. */
+  Path home() {
+    return Path.of(data).getParent();
+  }
+
+  /** The same node in a copy of its folder, where it has yet to be started. */
+  NodeEntry movedTo(Path folder) {
+    String old = home() + File.separator;
+    UnaryOperator<String> move =
+        word ->
+            word.startsWith(old) ? folder + File.separator + word.substring(old.length()) : word;
+    List<String> moved = arguments.stream().map(move).toList();
+    return new NodeEntry(name, role, NO_PID, move.apply(data), http, address, javaOptions, moved);
+  }
+
+  void requireFreePorts() {
+    if (hasRole(LOG)) {
+      Flags.requireFreePorts(Address.parse(address), LogNodePorts.COUNT);
+    } else {
+      Flags.requireFreePorts(Address.parse(address), PeerIdentity.PORT_COUNT);
+      Flags.requireFreePorts(Address.parse(http.replaceFirst("^https?://", "")), 1);
+    }
   }
 
   boolean hasRole(String wanted) {

@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts, watches and stops the nodes' processes. */
@@ -34,12 +36,21 @@ record NodeProcesses(ClusterFolder folder) {
    */
   List<NodeEntry> startAndList(List<NodeEntry> nodes, List<String> moreWorkerArguments)
       throws IOException {
+    Stream<NodeEntry> unstarted = nodes.stream().filter(node -> node.pid() == NodeEntry.NO_PID);
+    return startAndList(
+        nodes, unstarted.map(NodeEntry::name).collect(Collectors.toSet()), moreWorkerArguments);
+  }
+
+  /** Likewise, but starts those that are named. */
+  List<NodeEntry> startAndList(
+      List<NodeEntry> nodes, Set<String> names, List<String> moreWorkerArguments)
+      throws IOException {
     List<NodeEntry> listed = new ArrayList<>(nodes);
     List<Process> held = new ArrayList<>();
     try {
       for (int i = nodes.size() - 1; i >= 0; i--) { // The log nodes are listed last.
         NodeEntry node = nodes.get(i);
-        if (node.pid() == NodeEntry.NO_PID) {
+        if (names.contains(node.name())) {
           held.add(launch(node, node.hasRole(NodeEntry.WORKER) ? moreWorkerArguments : List.of()));
           listed.set(i, node.withPid(held.getLast().pid()));
         }

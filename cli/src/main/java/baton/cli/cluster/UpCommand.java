@@ -3,9 +3,7 @@ package baton.cli.cluster;
 import baton.cli.compile.CompiledApplication;
 import baton.command.Flags;
 import baton.command.UsageException;
-import baton.server.kafka.status.LogNodePorts;
 import baton.server.net.Address;
-import baton.server.net.PeerIdentity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "up",
     showDefaultValues = true,
     description =
-        "Starts every node, and returns when they serve. On a used folder it resumes, with the application that the log holds.")
+        "Starts every node, and returns when they serve. On a used folder it resumes, with its log, topic and tokens, and the application that the log holds.")
 final class UpCommand implements Callable<Integer> {
   private static final int LOG_NODE_COUNT = 3;
   private static final int MAX_WORKERS = 4_096;
@@ -106,6 +104,8 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait.")
   int timeoutSeconds = 570;
 
+  private List<String> peerFlags;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkFlags();
@@ -114,12 +114,16 @@ final class UpCommand implements Callable<Integer> {
     List<NodeEntry> nodes;
     boolean isResumed;
     try (Closeable _ = folder.lock()) {
+      KeptSettings settings = resolveSettings(folder);
       List<NodeEntry> wanted =
           Stream.concat(isLogOnly ? Stream.empty() : workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
       isResumed = !folder.nodes().isEmpty();
       CompiledApplication compiled = CompiledApplication.in(folder.path(), application);
-      nodes = bringAbout(wanted, compiled, processes);
+      nodes = bringAbout(wanted, settings, compiled, processes);
+    }
+    if (!peerFlags.isEmpty()) {
+      System.out.println("Commands that use the log need " + String.join(" ", peerFlags));
     }
     if (isLogOnly) {
       System.out.println("The log nodes are starting at " + Flags.joined(logAddresses()));
@@ -150,28 +154,36 @@ final class UpCommand implements Callable<Integer> {
       throw new UsageException(
           "--worker-memory must be at least " + HostResources.MIN_WORKER_MEGABYTES + ".");
     }
-    if (!open && peerFlags().isEmpty() && !new Address(host, port).isLoopback()) {
+  }
+
+  /** Fills in what this command leaves out from what the folder has kept. */
+  private KeptSettings resolveSettings(ClusterFolder folder)
+      throws IOException, InterruptedException {
+    KeptSettings settings = KeptSettings.of(folder);
+    String log = remoteLog == null ? null : Flags.joined(remoteLog);
+    workerFlags = new ArrayList<>(settings.take(log, workerFlags, System.getenv()));
+    remoteLog =
+        settings.remoteLog().map(all -> all.stream().map(Address::parse).toList()).orElse(null);
+    if (new Address(host, port).isLoopback()) {
+      if (remoteLog == null) {
+        settings.protectLogIfThereAreTokens();
+      }
+    } else if (!open && settings.peerFlags().isEmpty()) {
       throw new UsageException(
           host
               + " can be reached from other hosts; give --peer-cert after --, or --open to go without.");
     }
-  }
-
-  /** The workers' certificate, which the log nodes need too. */
-  private List<String> peerFlags() {
-    List<String> flags = new ArrayList<>();
-    for (int i = 0; i < workerFlags.size(); i++) {
-      if (workerFlags.get(i).startsWith("--peer-")) {
-        int end = workerFlags.get(i).contains("=") ? i + 1 : Math.min(i + 2, workerFlags.size());
-        flags.addAll(workerFlags.subList(i, end));
-      }
-    }
-    return flags;
+    workerFlags.addAll(settings.workerFlags());
+    peerFlags = settings.peerFlags();
+    return settings;
   }
 
   /** Leaves alone the nodes that already run as wanted, stops the others, and starts the rest. */
   private static List<NodeEntry> bringAbout(
-      List<NodeEntry> wanted, CompiledApplication compiled, NodeProcesses processes)
+      List<NodeEntry> wanted,
+      KeptSettings settings,
+      CompiledApplication compiled,
+      NodeProcesses processes)
       throws IOException, InterruptedException {
     List<NodeEntry> kept = new ArrayList<>(processes.folder().nodes());
     kept.removeIf(node -> node.process().isEmpty());
@@ -182,23 +194,14 @@ final class UpCommand implements Callable<Integer> {
     List<NodeEntry> nodes = wanted.stream().map(node -> named(kept, node).orElse(node)).toList();
     nodes.stream()
         .filter(node -> node.pid() == NodeEntry.NO_PID)
-        .forEach(UpCommand::requireFreePorts);
+        .forEach(NodeEntry::requireFreePorts);
 
+    settings.save();
     return processes.startAndList(nodes, List.of("--app", compiled.jar().toString()));
   }
 
   private static Optional<NodeEntry> named(List<NodeEntry> nodes, NodeEntry like) {
     return nodes.stream().filter(node -> node.name().equals(like.name())).findAny();
-  }
-
-  private static void requireFreePorts(NodeEntry node) {
-    Address address = Address.parse(node.address());
-    if (node.hasRole(NodeEntry.LOG)) {
-      Flags.requireFreePorts(address, LogNodePorts.COUNT);
-    } else {
-      Flags.requireFreePorts(address, PeerIdentity.PORT_COUNT);
-      Flags.requireFreePorts(Address.parse(node.http().replaceFirst("^https?://", "")), 1);
-    }
   }
 
   /** Kafka's controllers keep each other's addresses in their log. */
@@ -230,7 +233,7 @@ final class UpCommand implements Callable<Integer> {
               String data = folder.dataOf("log-" + index).toString();
               String address = logAddresses().get(index).toString();
               List<String> arguments = commonArguments("log", index, address, data);
-              arguments.addAll(peerFlags());
+              arguments.addAll(peerFlags);
               return new NodeEntry(
                   "log-" + index,
                   NodeEntry.LOG,

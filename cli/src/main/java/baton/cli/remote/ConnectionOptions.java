@@ -1,13 +1,10 @@
 package baton.cli.remote;
 
+import baton.cli.cluster.ClusterFolder;
 import baton.client.ClientSettings;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +23,7 @@ final class ConnectionOptions {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
-      description = "Instead, the workers that `cluster up` listed in this folder.")
+      description = "Instead, the running workers that `cluster up` started in this folder.")
   Path folder;
 
   @Option(
@@ -54,22 +51,13 @@ final class ConnectionOptions {
   ClientSettings settings(String tokenVariable) throws IOException {
     ClientSettings settings;
     try {
-      settings = ClientSettings.of(folder == null ? urls : listedUrls());
+      settings =
+          ClientSettings.of(folder == null ? urls : ClusterFolder.urlsOfRunningWorkers(folder));
     } catch (IllegalArgumentException e) {
       throw new UsageException(e.getMessage() + ".", e);
     }
     List<String> tokens = TokenFiles.read(tokenFile, tokenVariable);
     settings = tokens.isEmpty() ? settings : settings.withToken(tokens.getFirst());
     return trusted == null ? settings : settings.withTrusted(trusted);
-  }
-
-  private List<String> listedUrls() throws IOException {
-    Path listing = folder.resolve("cluster.json");
-    try {
-      JsonNode nodes = new ObjectMapper().readTree(Files.readAllBytes(listing));
-      return nodes.findValuesAsText("http");
-    } catch (JacksonException e) {
-      throw new UsageException(listing + " is damaged.", e);
-    }
   }
 }

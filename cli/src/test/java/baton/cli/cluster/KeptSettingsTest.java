@@ -1,0 +1,124 @@
+package baton.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.server.net.PeerTls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeptSettingsTest {
+  @TempDir Path path;
+  private ClusterFolder folder;
+
+  @BeforeEach
+  void create() throws IOException {
+    folder = ClusterFolder.create(path.resolve("cluster"));
+  }
+
+  @Test
+  void whatACommandLeavesOutIsAsBefore() throws IOException {
+    String tokens = Files.writeString(path.resolve("tokens"), "t").toString();
+    up("a:1,b:1", Map.of(), "--topic=shop", "--set", "x=1", "--call-token-file", tokens);
+    KeptSettings resumed = up(null, Map.of("BATON_CALL_TOKEN", "a-clients"));
+
+    assertThat(resumed.workerFlags())
+        .containsExactly("--call-token-file", tokens, "--topic", "shop");
+    assertThat(resumed.remoteLog()).contains(List.of("a:1", "b:1"));
+  }
+
+  @Test
+  void anotherHistoryIsRefusedWhileWorkersHoldThisOne() throws IOException {
+    up("a:1,b:1", Map.of());
+    Path store = Files.createDirectories(folder.dataOf("worker-0").resolve("store"));
+
+    assertThatThrownBy(() -> up(null, Map.of(), "--topic", "new")).hasMessageContaining("baton");
+    assertThatThrownBy(() -> up("c:1", Map.of())).hasMessageContaining("a:1,b:1");
+    assertThat(up("b:1,c:1", Map.of()).remoteLog()).contains(List.of("b:1", "c:1"));
+    Files.delete(store);
+    up(null, Map.of(), "--topic", "new");
+    assertThat(up(null, Map.of()).workerFlags()).containsExactly("--topic", "new");
+  }
+
+  @Test
+  void aVariableIsKeptUntilItIsGivenAnotherValue() throws IOException {
+    List<String> first = up(null, Map.of("BATON_ADMIN_TOKEN", "one")).workerFlags();
+    assertThat(Path.of(first.get(1))).hasContent("one");
+    assertThat(up(null, Map.of()).workerFlags()).isEqualTo(first);
+    assertThat(up(null, Map.of("BATON_ADMIN_TOKEN", "one")).workerFlags()).isEqualTo(first);
+
+    List<String> second = up(null, Map.of("BATON_ADMIN_TOKEN", "two")).workerFlags();
+    assertThat(second).as("running workers are replaced").isNotEqualTo(first);
+    assertThat(Path.of(second.get(1))).hasContent("two");
+  }
+
+  @Test
+  void aFolderWithOnlyAListingKeepsWhatItsWorkersHad() throws IOException {
+    folder.list(List.of(worker("worker", "--log", "a:1", "--topic", "shop")));
+
+    assertThat(KeptSettings.of(folder).workerFlags()).containsExactly("--topic", "shop");
+    assertThat(KeptSettings.of(folder).remoteLog()).contains(List.of("a:1"));
+  }
+
+  @Test
+  void aWorkerThatIsStartedWithASecretKeepsIt() throws IOException {
+    NodeEntry worker =
+        KeptSettings.of(folder).withSecrets(worker("worker"), Map.of("BATON_EFFECT_SECRET", "s"));
+
+    assertThat(worker.arguments()).startsWith("worker", "--effect-secret-file");
+    assertThat(Path.of(worker.arguments().getLast())).hasContent("s");
+  }
+
+  @Test
+  void tokensBringACertificateForTheLog() throws Exception {
+    KeptSettings open = up(null, Map.of());
+    open.protectLogIfThereAreTokens();
+    assertThat(open.peerFlags()).isEmpty();
+
+    KeptSettings guarded = up(null, Map.of("BATON_CALL_TOKEN", "t"));
+    guarded.protectLogIfThereAreTokens();
+    List<String> flags = guarded.peerFlags();
+    assertThat(PeerTls.load(Path.of(flags.get(3)), Path.of(flags.get(5)), Path.of(flags.get(1))))
+        .isNotNull();
+  }
+
+  @Test
+  void aCopiedListingNamesNeitherTheOriginalsFilesNorItsProcesses() throws IOException {
+    folder.list(List.of(worker("worker", "--dir", folder.dataOf("worker-0").toString())));
+    ClusterFolder copy = ClusterFolder.create(path.resolve("copy"));
+    copy.list(folder.nodes());
+
+    NodeEntry node = copy.nodes().getFirst();
+    assertThat(node.pid()).isEqualTo(NodeEntry.NO_PID);
+    assertThat(node.data()).isEqualTo(copy.dataOf("worker-0").toString());
+    assertThat(node.arguments()).containsExactly("worker", "--dir", node.data());
+  }
+
+  @Test
+  void aStoppedClusterHasNoUrls() throws IOException {
+    folder.list(List.of(worker("worker")));
+
+    assertThatThrownBy(() -> ClusterFolder.urlsOfRunningWorkers(folder.path()))
+        .hasMessageContaining("No worker");
+  }
+
+  private NodeEntry worker(String... arguments) {
+    String data = folder.dataOf("worker-0").toString();
+    return new NodeEntry(
+        "worker-0", NodeEntry.WORKER, 1, data, "http://a:1", "a:2", List.of(), List.of(arguments));
+  }
+
+  private KeptSettings up(String log, Map<String, String> environment, String... flags)
+      throws IOException {
+    KeptSettings settings = KeptSettings.of(folder);
+    settings.take(log, List.of(flags), environment);
+    settings.save();
+    return settings;
+  }
+}

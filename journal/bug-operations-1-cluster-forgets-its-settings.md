@@ -1,0 +1,17 @@
+# operations-1, hostile-11, hostile-12: a cluster forgot its log, topic and tokens
+
+**How it showed.** `cluster up` on a used folder served an empty cluster if `--topic` or `--log` was left out (operations-1). `cluster start` from a
+shell without the variables brought a worker back with no tokens (hostile-11). With tokens, any local process could still read the log and join
+(hostile-12).
+
+**Cause.** Each command took these from its own flags and environment, and the folder kept none of them. The log had TLS only if the operator made
+certificates.
+
+**Fix.** `KeptSettings` keeps the log, the topic, `--listen`, and every file of tokens, secrets and certificates in `cluster-settings.json`. Variables
+are written to files in `cluster-secrets`. What a command leaves out is as before, and another log or topic is refused while workers hold this one.
+With tokens, log nodes of its own on loopback and no `--peer-cert`, `cluster up` makes a certificate.
+
+**Test.** `KeptSettingsTest`, and `OwnFilesTest` on a real cluster.
+
+**Cost.** A cluster with tokens now uses TLS among its nodes, which was not measured, and `export`, `backup` and `restore` need the `--peer-` flags
+that `cluster up` prints. A folder of 0.2.0 has no record of variables, so its first `cluster up` still needs them.
