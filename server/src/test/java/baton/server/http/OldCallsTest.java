@@ -10,6 +10,7 @@ import baton.server.http.backend.CallGroup;
 import baton.steps.calls.Catalogue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,5 +135,43 @@ class OldCallsTest extends ServerFixture {
     CallGroup callGroup = backend.kept.poll(1, TimeUnit.MINUTES);
     assertThat(callGroup.submissions()).hasSize(size);
     return callGroup;
+  }
+
+  @Test
+  void aBatchThatHasRunIsNotRejectedForWantOfMemory() throws Exception {
+    HttpLimits usual = HttpLimits.forThisMachine();
+    start(
+        Tokens.NONE,
+        Optional.empty(),
+        new HttpLimits(1, 10, 3 << 20, usual.timeout(), usual.answerTimeout()));
+    backend.earlierCatalogues = List.of(backend.program().catalogue());
+    String entry = "{\"id\":\"%s\",\"class\":\"Echo\",\"method\":\"say\",\"args\":[\"%s\"]}";
+    String large = entry.formatted("new", "a".repeat(1_000_000));
+    var answer = send("/v1/batch", "[" + large + "," + entry.formatted("used", "b") + "]");
+    CallGroup calls = next(2);
+    calls.answer(0, FIRST);
+    var conflict = new SubmissionReply(SubmissionReply.Status.CONFLICT, 0, 0, new byte[0]);
+    calls.answer(1, conflict);
+    next(1).answer(0, FIRST);
+    next(1).answer(0, conflict);
+
+    assertThat(answer.get().status()).isEqualTo(200);
+    assertThat(answer.get().json().findValuesAsText("status"))
+        .containsExactly("committed", "rejected");
+  }
+
+  @Test
+  void aRetryThatCannotBeReadAgainIsLeftInDoubt() throws Exception {
+    HttpLimits usual = HttpLimits.forThisMachine();
+    start(
+        Tokens.NONE,
+        Optional.empty(),
+        new HttpLimits(1, 10, 3 << 20, usual.timeout(), usual.answerTimeout()));
+    backend.earlierCatalogues = List.of(backend.program().catalogue());
+    var answer = send("/v1/call/Echo/say", "[\"" + "a".repeat(1_000_000) + "\"]");
+    next(1).answer(0, new SubmissionReply(SubmissionReply.Status.CONFLICT, 0, 0, new byte[0]));
+    next(1).answer(0, FIRST);
+
+    assertThat(answer.get().status()).isEqualTo(503);
   }
 }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Reads the body of a batch. A bad entry is refused alone, but broken JSON refuses them all.
@@ -35,15 +36,15 @@ final class BatchReader {
   }
 
   /** Charges the calls to the exchange as it goes, since they may be larger than their JSON. */
-  static List<CallEntry> read(Catalogue catalogue, HttpExchange exchange) {
+  static List<CallEntry> read(Catalogue catalogue, HttpExchange exchange, IntPredicate isWanted) {
     try (JsonParser json = Catalogue.JSON.createParser(exchange.body(), 0, exchange.bodyLength())) {
-      return new BatchReader(catalogue, exchange, json).entries();
+      return new BatchReader(catalogue, exchange, json).entries(isWanted);
     } catch (IOException e) {
       throw Refusal.of(Catalogue.notJson(e));
     }
   }
 
-  private List<CallEntry> entries() throws IOException {
+  private List<CallEntry> entries(IntPredicate isWanted) throws IOException {
     if (json.nextToken() != JsonToken.START_ARRAY) {
       throw Refusal.malformed("a batch must be a JSON array");
     }
@@ -52,6 +53,11 @@ final class BatchReader {
     while (json.nextToken() != JsonToken.END_ARRAY) {
       if (entries.size() == MAX_ENTRIES) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, "a batch has at most 10,000 entries");
+      }
+      if (!isWanted.test(entries.size())) {
+        json.skipChildren();
+        entries.add(null);
+        continue;
       }
       CallEntry entry = entry();
       entries.add(entry);

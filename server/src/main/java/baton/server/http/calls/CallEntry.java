@@ -4,6 +4,8 @@ import baton.engine.batch.Submission;
 import baton.server.http.exchange.Refusal;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.Catalogue;
+import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A single call or one of a batch, as one catalogue reads it: a call or else a refusal.
@@ -12,6 +14,11 @@ import baton.steps.calls.Catalogue;
  * @param isMismatch whether it was the catalogue that refused, so that other code might not have
  */
 record CallEntry(String id, Submission.Call call, Refusal refusal, boolean isMismatch) {
+  /** Reads a request's entries. One that is not wanted is null, and takes no memory. */
+  interface Reader {
+    List<CallEntry> read(Catalogue catalogue, IntPredicate isWanted);
+  }
+
   static CallEntry of(Submission.Call call) {
     return new CallEntry(call.requestId(), call, null, false);
   }

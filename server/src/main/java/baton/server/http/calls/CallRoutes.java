@@ -47,7 +47,7 @@ public final class CallRoutes {
     }
     run(
         exchange,
-        catalogue -> List.of(read(catalogue, exchange, className, key, method)),
+        (catalogue, _) -> List.of(read(catalogue, exchange, className, key, method)),
         (entries, replies) ->
             entries[0].call() == null
                 ? Response.refusing(exchange.id, entries[0].refusal())
@@ -68,7 +68,10 @@ public final class CallRoutes {
     if (!backend.hasRoom()) {
       throw turnAway(1); // Counting its entries would take the time that this saves.
     }
-    run(exchange, catalogue -> BatchReader.read(catalogue, exchange), CallRoutes::array);
+    run(
+        exchange,
+        (catalogue, isWanted) -> BatchReader.read(catalogue, exchange, isWanted),
+        CallRoutes::array);
   }
 
   private static CallEntry read(
@@ -86,11 +89,11 @@ public final class CallRoutes {
   /** The responder gets a place for a reply beside each entry. */
   private void run(
       HttpExchange exchange,
-      Function<Catalogue, List<CallEntry>> reader,
+      CallEntry.Reader reader,
       BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
     Program program = program();
     exchange.parse(
-        () -> reader.apply(program.catalogue()).toArray(CallEntry[]::new),
+        () -> reader.read(program.catalogue(), _ -> true).toArray(CallEntry[]::new),
         entries -> runParsed(exchange, program, entries, reader, responder));
   }
 
@@ -98,7 +101,7 @@ public final class CallRoutes {
       HttpExchange exchange,
       Program program,
       CallEntry[] entries,
-      Function<Catalogue, List<CallEntry>> reader,
+      CallEntry.Reader reader,
       BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
     if (backend.hasRunOtherCode() || Arrays.stream(entries).anyMatch(CallEntry::isMismatch)) {
       exchange.keepBody();
@@ -133,6 +136,7 @@ public final class CallRoutes {
           }
           retriesAcrossDeploys.reconsider(reader);
         });
+    exchange.noteMayHaveRun();
   }
 
   /** Returns what ends the span of each call, or nothing if the request is in no trace. */

@@ -10,8 +10,8 @@ import baton.steps.calls.Catalogue;
 import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Gives a retry its first reply even if a deploy has come between. The new code may refuse the same
@@ -54,7 +54,7 @@ final class RetriesAcrossDeploys {
   }
 
   /** {@code reader} reads the request again, with the same entry at each index. */
-  void reconsider(Function<Catalogue, List<CallEntry>> reader) {
+  void reconsider(CallEntry.Reader reader) {
     List<Integer> doubts = new ArrayList<>();
     for (int i = 0; i < entries.length; i++) {
       if (isDoubt(i)) {
@@ -78,9 +78,7 @@ final class RetriesAcrossDeploys {
   }
 
   private void lookedUp(
-      List<Integer> doubts,
-      List<SubmissionReply> found,
-      Function<Catalogue, List<CallEntry>> reader) {
+      List<Integer> doubts, List<SubmissionReply> found, CallEntry.Reader reader) {
     if (backend.program() != readWith) {
       giveUp(doubts); // A retry will be read by the new code.
       return;
@@ -108,19 +106,30 @@ final class RetriesAcrossDeploys {
                 (catalogues, failure) ->
                     exchange.continueLater(
                         failure == null
-                            ? () ->
-                                exchange.parse(
-                                    () -> reread(taken, catalogues, reader), this::resubmit)
+                            ? () -> rereadAndResubmit(taken, catalogues, reader)
                             : () -> giveUp(taken)));
   }
 
+  /** If there is no memory for that, the other entries keep their replies. */
+  private void rereadAndResubmit(
+      List<Integer> taken, List<Catalogue> catalogues, CallEntry.Reader reader) {
+    exchange.<Runnable>parse(
+        () -> {
+          try {
+            List<Rereading> rereadings = reread(taken, catalogues, reader);
+            return () -> resubmit(rereadings);
+          } catch (Refusal noMemory) {
+            return () -> giveUp(taken);
+          }
+        },
+        Runnable::run);
+  }
+
   private static List<Rereading> reread(
-      List<Integer> taken,
-      List<Catalogue> catalogues,
-      Function<Catalogue, List<CallEntry>> reader) {
+      List<Integer> taken, List<Catalogue> catalogues, CallEntry.Reader reader) {
     List<Rereading> rereadings = new ArrayList<>();
     for (Catalogue catalogue : catalogues) {
-      List<CallEntry> again = reader.apply(catalogue);
+      List<CallEntry> again = reader.read(catalogue, Set.copyOf(taken)::contains);
       for (int index : taken) {
         if (again.get(index).call() != null && !again.get(index).call().isRead()) {
           rereadings.add(new Rereading(index, again.get(index).call()));
@@ -177,7 +186,11 @@ final class RetriesAcrossDeploys {
             exchange.client,
             questions,
             all -> exchange.continueLater(() -> next.accept(all.replies())));
-    if (!exchange.hand(callGroup, backend)) {
+    try {
+      if (!exchange.hand(callGroup, backend)) {
+        callGroup.retryRest();
+      }
+    } catch (Refusal noMemory) {
       callGroup.retryRest();
     }
   }

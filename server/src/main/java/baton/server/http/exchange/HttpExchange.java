@@ -65,6 +65,7 @@ public final class HttpExchange {
   private boolean isParsing;
   private long heldBytes;
   private boolean isReleased;
+  private boolean mayHaveRun;
   private long arrivedNanos;
   private Response response;
 
@@ -215,6 +216,11 @@ public final class HttpExchange {
     return backend.submit(callGroup);
   }
 
+  /** Some of its calls have run or may run, so it can no longer be rejected as a whole. */
+  public void noteMayHaveRun() {
+    mayHaveRun = true;
+  }
+
   /** Null until there is one. */
   public Response response() {
     return response;
@@ -270,6 +276,9 @@ public final class HttpExchange {
             yield Refusal.unavailable("this worker failed");
           }
         };
+    if (mayHaveRun && refusal.kind != Refusal.Kind.UNAVAILABLE) {
+      refusal = Refusal.unavailable("it may or may not have run, but " + refusal.getMessage());
+    }
     respond(Response.refusing(id, refusal));
   }
 
