@@ -3,6 +3,7 @@ package baton.cli.compile;
 import baton.command.UsageException;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
+import baton.compiler.diagnostics.CompileFailed;
 import baton.server.files.DurableFiles;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -23,22 +24,63 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** An application's compiled jar, kept beside the data so that a restart need not compile again. */
-public record CompiledApplication(Path jar) {
+public record CompiledApplication(Path jar, String fingerprint) {
   private static final String PREFIX = "application-";
+  private static final String OWN_FILES = PREFIX + "[0-9a-f]{24}\\.jar(\\.draft)?";
+  private static final int MAX_ATTEMPTS = 10;
+
+  interface Compilation {
+    byte[] of(Path application) throws IOException;
+  }
 
   public static CompiledApplication in(Path folder, Path application) throws IOException {
-    Path jar = folder.resolve(PREFIX + fingerprint(application) + ".jar");
-    if (Files.exists(jar)) {
-      return new CompiledApplication(jar);
+    return in(folder, application, CompiledApplication::compile);
+  }
+
+  /** The compiler reads the files itself, so its work counts only if nobody wrote to them. */
+  static CompiledApplication in(Path folder, Path application, Compilation compilation)
+      throws IOException {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      List<String> before = writeStamps(application);
+      String fingerprint = fingerprint(application);
+      Path jar = folder.resolve(PREFIX + fingerprint + ".jar");
+      if (Files.exists(jar)) {
+        return new CompiledApplication(jar, fingerprint);
+      }
+      byte[] code;
+      try {
+        code = compilation.of(application);
+      } catch (CompileFailed failure) {
+        if (before.equals(writeStamps(application))) {
+          throw failure;
+        }
+        continue;
+      }
+      if (fingerprint.equals(fingerprint(application)) && before.equals(writeStamps(application))) {
+        replaceEarlier(jar, code);
+        return new CompiledApplication(jar, fingerprint);
+      }
     }
-    byte[] code = compile(application);
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path old : files.filter(f -> f.getFileName().toString().startsWith(PREFIX)).toList()) {
+    throw new UsageException(application + " keeps changing while it is being compiled.");
+  }
+
+  private static void replaceEarlier(Path jar, byte[] code) throws IOException {
+    try (Stream<Path> files = Files.list(jar.toAbsolutePath().getParent())) {
+      for (Path old : files.filter(f -> f.getFileName().toString().matches(OWN_FILES)).toList()) {
         Files.delete(old);
       }
     }
-    DurableFiles.publish(Files.write(folder.resolve(PREFIX + "draft"), code), jar);
-    return new CompiledApplication(jar);
+    DurableFiles.publish(Files.write(jar.resolveSibling(jar.getFileName() + ".draft"), code), jar);
+  }
+
+  /** Unlike the fingerprint, these show an edit that has been undone. */
+  private static List<String> writeStamps(Path application) throws IOException {
+    List<String> stamps = new ArrayList<>();
+    for (Path file : filesIn(application)) {
+      boolean isUnix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+      stamps.add(file + " " + Files.getAttribute(file, isUnix ? "unix:ctime" : "lastModifiedTime"));
+    }
+    return stamps;
   }
 
   /**

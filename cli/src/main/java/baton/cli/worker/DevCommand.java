@@ -10,7 +10,6 @@ import baton.engine.cluster.settings.Settings;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
 import baton.server.filelog.FileLog;
-import baton.server.files.FolderLock;
 import baton.server.http.HttpSettings;
 import baton.server.net.Address;
 import baton.server.worker.MappedCrashMarkers;
@@ -23,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -59,8 +59,8 @@ public final class DevCommand implements Callable<Integer> {
     Settings settings = tuning.applyTo(MemoryBounds.settings(), 1);
     Address address = HttpOptions.addressOf(httpSettings);
     Flags.requireFreePorts(address, 1);
-    String fingerprint = CompiledApplication.fingerprint(application);
-    try (Closeable _ = FolderLock.take(folder)) {
+    CompiledApplication.fingerprint(application); // A wrong path should leave no folder behind.
+    try (Closeable _ = WorkerFolder.take(folder)) {
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));
@@ -86,7 +86,7 @@ public final class DevCommand implements Callable<Integer> {
         WorkerFrontEnd.overHttp(worker, httpSettings);
         System.out.printf("Serving %s at %s://%s%n", application, httpSettings.scheme(), address);
       }
-      reloadUntilEnd(worker, fingerprint);
+      reloadUntilEnd(worker, compiled.get().fingerprint());
       WorkerFrontEnd.awaitEnd(worker);
     }
     return 0;
@@ -119,8 +119,7 @@ public final class DevCommand implements Callable<Integer> {
       try {
         String fingerprint = CompiledApplication.fingerprint(application);
         if (!fingerprint.equals(seen)) {
-          seen = fingerprint;
-          reload(worker);
+          seen = reload(worker).orElse(fingerprint);
         }
       } catch (IOException | UncheckedIOException beingSaved) {
         // An editor is replacing a file; the next look will find it.
@@ -128,12 +127,15 @@ public final class DevCommand implements Callable<Integer> {
     }
   }
 
-  private void reload(RunningWorker worker) {
+  /** Returns the fingerprint of what it compiled, which may be newer than what was last seen. */
+  private Optional<String> reload(RunningWorker worker) {
     try {
-      byte[] code = Files.readAllBytes(CompiledApplication.in(folder, application).jar());
-      var _ = deploy(worker, code).thenAccept(this::reloaded);
+      CompiledApplication compiled = CompiledApplication.in(folder, application);
+      var _ = deploy(worker, Files.readAllBytes(compiled.jar())).thenAccept(this::reloaded);
+      return Optional.of(compiled.fingerprint());
     } catch (IOException | CompileFailed | UsageException failure) {
       keepOldCode(failure.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -8,7 +8,6 @@ import baton.command.UsageException;
 import baton.engine.cluster.settings.Settings;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
-import baton.server.files.FolderLock;
 import baton.server.http.HttpServer;
 import baton.server.http.HttpSettings;
 import baton.server.kafka.KafkaLog;
@@ -108,7 +107,7 @@ public final class WorkerCommand implements Callable<Integer> {
     KafkaSettings kafka = topic.at(logNodes);
     Flags.requireFreePorts(address, PeerIdentity.PORT_COUNT);
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
-    try (Closeable _ = FolderLock.take(folder)) {
+    try (Closeable _ = WorkerFolder.take(folder)) {
       StartTimes times = new StartTimes();
       times.ended("launch");
       // After a power loss the log takes longest to return, and the time until then is free.

@@ -19,6 +19,10 @@ record CacheFolder(Path path) {
   private static final String DAMAGE_MARK = "DAMAGED";
   private static final String COMPACTION_MARK = "compacted";
 
+  /** Every file that a store makes, but for the mark of damage. Others are the operator's. */
+  private static final String OWN_FILES =
+      "-?\\d+\\.entries|bounds(\\.draft)?|compacted|(table|scanned)\\d+";
+
   /** Opens a disk in the folder. */
   interface Opener<T> {
     T open() throws IOException;
@@ -39,7 +43,8 @@ record CacheFolder(Path path) {
     LOG.warn("Emptying {}; the state will be rebuilt from the log", path);
     Files.writeString(mark, ""); // A crash must not leave half of the files to be trusted.
     try (Stream<Path> files = Files.list(path)) {
-      for (Path file : files.filter(file -> !file.equals(mark)).toList()) {
+      for (Path file :
+          files.filter(file -> file.getFileName().toString().matches(OWN_FILES)).toList()) {
         Files.delete(file);
       }
     }

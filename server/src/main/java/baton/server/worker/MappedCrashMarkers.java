@@ -39,7 +39,7 @@ public final class MappedCrashMarkers implements CrashMarkers {
   private static final int WORKFLOW = REQUEST_ID + TEXT_BYTES;
   private static final int NOTE_BYTES = 2_048;
 
-  private static final int FILE_BYTES = THREAD_COUNT * NOTE_BYTES;
+  public static final int FILE_BYTES = THREAD_COUNT * NOTE_BYTES;
 
   private final Path file;
   private final MemorySegment notes;

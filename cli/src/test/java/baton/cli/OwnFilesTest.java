@@ -1,0 +1,94 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.cli.compile.CompiledApplication;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command keeps to the files that Baton made, and to the cluster of its folder. */
+@Timeout(120)
+class OwnFilesTest {
+  @TempDir Path folder;
+
+  @Test
+  void compilingReplacesOnlyTheEarlierJar() throws IOException {
+    List<String> names =
+        List.of("application-prod.yml", "application-1.0.jar", "application-draft");
+    for (String name : names) {
+      write(name);
+    }
+    Path earlier = write("application-" + "0".repeat(24) + ".jar");
+    CompiledApplication.in(folder, Bank.writeSource(folder.resolve("app"), "one"));
+
+    names.forEach(name -> assertThat(folder.resolve(name)).hasContent("mine"));
+    assertThat(earlier).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"visits", "store/bounds"})
+  void devDoesNotTakeAFileForItsOwn(String name) throws Exception {
+    Path file = write(name);
+    Path application = Files.createDirectory(folder.resolve("app"));
+
+    assertThat(
+            Commands.run("dev", application, "--dir", folder, "--port", FreePorts.run(1)).errors())
+        .contains("is not Baton's");
+    assertThat(file).hasContent("mine");
+  }
+
+  @Test
+  void aLogNodeDoesNotTakeAFolderForAReplica() throws Exception {
+    Path file = write("data/logs-2026/access.log");
+    int port = FreePorts.run(9);
+    String log = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3, port + 6);
+    Path data = folder.resolve("data");
+
+    assertThat(
+            Commands.run("log", "--address", "127.0.0.1:" + port, "--log", log, "--dir", data)
+                .errors())
+        .contains("is not a log node's");
+    assertThat(file).hasContent("mine");
+  }
+
+  @Test
+  @Timeout(600)
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aResumedClusterHasItsTopicAndTokensAndKeepsStrangersFromItsLog() throws Exception {
+    Path tokens = write("tokens");
+    Path application = Bank.writeSource(folder.resolve("app"), "one");
+    Path cluster = folder.resolve("cluster");
+    String up =
+        "cluster up %s --dir %s --port %d --workers 1"
+            .formatted(application, cluster, FreePorts.run(1_000));
+    try {
+      assertThat(run(up + " --log-only -- --topic shop --call-token-file " + tokens)).isEmpty();
+      assertThat(run(up)).isEmpty();
+
+      assertThat(cluster.resolve("cluster.json")).content().contains("\"shop\"", "--peer-cert");
+      assertThat(run("call Account.version --dir " + cluster)).contains("Authorization");
+      assertThat(run("call Account.version --dir " + cluster + " --token-file " + tokens))
+          .isEmpty();
+    } finally {
+      run("cluster down --dir " + cluster);
+    }
+    assertThat(run("call Account.version --dir " + cluster)).contains("No worker");
+  }
+
+  private static String run(String command) {
+    return Commands.run((Object[]) command.split(" ")).errors();
+  }
+
+  private Path write(String name) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    return Files.writeString(folder.resolve(name), "mine");
+  }
+}

@@ -1,0 +1,10 @@
+# operations-13: `dev` kept code under the fingerprint of other sources
+
+**How it showed.** A file changed as `dev` began to compile, and changed back. The passing version was served, after a restart too.
+
+**Cause.** The compiler read the files again after the fingerprint was taken.
+
+**Fix.** A compilation counts only if no file was written during it, and is otherwise repeated. `dev` compares the sources with those of the jar that
+it deployed.
+
+**Test.** `CompiledApplicationTest`.
