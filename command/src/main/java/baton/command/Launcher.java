@@ -6,14 +6,17 @@ import baton.server.net.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.TimeZone;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -24,6 +27,9 @@ public final class Launcher {
   public static final int FAILED = 1;
   private static final int MISUSED = 2;
 
+  /** What the JVM puts in an argument for bytes that it cannot decode. */
+  private static final String UNDECODED = Character.toString(0xFFFD);
+
   private Launcher() {}
 
   /** Sets up the process, runs the command, and exits with its status. */
@@ -31,6 +37,12 @@ public final class Launcher {
     // Applications may format with the default locale and zone, so every worker has the same ones.
     Locale.setDefault(Locale.US);
     TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+    problemWithProcess(arguments)
+        .ifPresent(
+            problem -> {
+              System.err.println("baton: " + problem);
+              System.exit(MISUSED);
+            });
     String logFormat = System.getenv().getOrDefault("BATON_LOG_FORMAT", "");
     if (logFormat.equals("json")) {
       JsonLogProvider.install();
@@ -41,6 +53,18 @@ public final class Launcher {
     // Programs read the JSON that commands print, and a shell with no locale would give them ASCII.
     PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(command.get().setOut(out).execute(arguments));
+  }
+
+  private static Optional<String> problemWithProcess(String[] arguments) {
+    if (!Charset.defaultCharset().equals(StandardCharsets.UTF_8)) {
+      return Optional.of("Results depend on the default charset; leave file.encoding at UTF-8.");
+    } else if (!System.lineSeparator().equals("\n")) {
+      return Optional.of("Results depend on the line separator; leave line.separator unset.");
+    } else if (Stream.of(arguments).anyMatch(argument -> argument.contains(UNDECODED))) {
+      return Optional.of(
+          "An argument is not valid text in this locale; set LC_ALL, or use JSON's escapes.");
+    }
+    return Optional.empty();
   }
 
   /** Gives an annotated command the converters and the error messages that all share. */

@@ -9,6 +9,10 @@ import baton.client.Reply;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -32,12 +36,18 @@ import picocli.CommandLine.Spec;
 /** {@code baton call}. */
 @Command(name = "call", description = "Runs one workflow, and prints its result as JSON.")
 public final class CallCommand implements Callable<Integer> {
-  private static final Pattern WORKFLOW = Pattern.compile("([^/.]+)(?:/(.*))?[/.]([^/.]+)");
+  private static final Pattern WORKFLOW =
+      Pattern.compile("([^/.]+)(?:/(.*))?[/.]([^/.]+)", Pattern.DOTALL);
 
   /** In a class of its own, since every command is loaded at every start. */
   private static final class Exact {
     static final ObjectMapper JSON =
-        JsonMapper.builder()
+        JsonMapper.builder(
+                JsonFactory.builder()
+                    .streamReadConstraints(
+                        StreamReadConstraints.builder().maxNumberLength(Integer.MAX_VALUE).build())
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -63,7 +73,14 @@ public final class CallCommand implements Callable<Integer> {
   boolean printsWholeReply;
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
-  @Spec CommandSpec spec;
+  private CommandSpec spec;
+
+  /** Or an argument such as "-hello" would be taken for -h, and nothing would be sent. */
+  @Spec
+  void setSpec(CommandSpec spec) {
+    this.spec = spec;
+    spec.parser().posixClusteredShortOptionsAllowed(false);
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -84,7 +101,8 @@ public final class CallCommand implements Callable<Integer> {
     if (printsWholeReply || reply.hasResult()) {
       spec.commandLine()
           .getOut()
-          .println(printsWholeReply ? reply.json() : reply.json().get("result"));
+          .println(
+              PrintedText.ofJson(printsWholeReply ? reply.json() : reply.json().get("result")));
     }
     if (!reply.hasResult()) {
       throw new UsageException(describe(reply.json().get("error")));
@@ -103,10 +121,27 @@ public final class CallCommand implements Callable<Integer> {
   }
 
   private static JsonNode parseArgument(String text) {
-    try {
-      return text.isBlank() ? new TextNode(text) : Exact.JSON.readTree(text);
-    } catch (JacksonException notJson) {
+    if (text.isBlank() || !isJson(text)) {
       return new TextNode(text);
+    }
+    try {
+      return Exact.JSON.readTree(text);
+    } catch (JacksonException | NumberFormatException e) {
+      throw new UsageException(
+          "An argument is JSON that cannot be sent as it is, such as an object with one name twice.",
+          e);
+    }
+  }
+
+  private static boolean isJson(String text) {
+    try (JsonParser json = Exact.JSON.createParser(text)) {
+      json.nextToken();
+      json.skipChildren();
+      return json.nextToken() == null;
+    } catch (StreamConstraintsException tooDeep) {
+      return true;
+    } catch (IOException notJson) {
+      return false;
     }
   }
 

@@ -39,7 +39,7 @@ public final class ListCommand implements Callable<Integer> {
           "/v1/admin/entities/%s?limit=%d&cursor=%s"
               .formatted(AdminClient.encode(className), Math.min(left, PAGE_KEYS), cursor);
       JsonNode page = new ObjectMapper().readTree(admin.get(path));
-      page.path("keys").forEach(key -> out.append(key.asText()).append('\n'));
+      page.path("keys").forEach(key -> out.append(PrintedText.ofKey(key.asText())).append('\n'));
       out.flush();
       left -= page.path("keys").size();
       cursor = page.path("cursor").textValue();
