@@ -139,7 +139,11 @@ public final class Call<R> {
     if (!reply.hasResult()) {
       throw new Aborted(reply).asOriginal(application);
     }
-    return (R) ClientJson.fromJson(reply.json().get("result"), resultType);
+    try {
+      return (R) ClientJson.fromJson(reply.json().get("result"), resultType);
+    } catch (RuntimeException e) { // It may be of a class that the caller takes for an abort.
+      throw new UnreadableResult(reply, resultType.toCanonical(), e);
+    }
   }
 
   private static <R> Call<R> typed(Serializable reference, Object... given) {

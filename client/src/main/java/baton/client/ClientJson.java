@@ -1,7 +1,9 @@
 package baton.client;
 
 import baton.Entity;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,20 +20,39 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.time.ZoneId;
+import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * The contract's JSON forms, on the client's side. Jackson does the scalars. The rest is walked
  * here, since an entity's form depends on its declared type and no getter or annotation counts.
  */
 final class ClientJson {
+  /** A result's own 1,000 levels, and the reply around it. */
+  private static final int MAX_DEPTH = 1_010;
+
   static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints( // A worker bounds its replies, and each must be readable.
+                      StreamReadConstraints.builder()
+                          .maxNumberLength(Integer.MAX_VALUE)
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxNestingDepth(MAX_DEPTH)
+                          .build())
+                  .build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
@@ -41,32 +62,59 @@ final class ClientJson {
   static JsonNode toJson(Object value, JavaType type) {
     if (value == null) {
       return NullNode.instance;
-    } else if (value instanceof Entity entity) {
+    }
+    ExactArguments.require(value, type);
+    if (value instanceof Entity entity) {
       return new TextNode(isConcreteEntity(type) ? entity.key() : entity.toString());
     } else if (value instanceof Enum<?> constant) {
       return new TextNode(constant.name());
     } else if (value instanceof Optional<?> optional) {
-      return toJson(optional.orElse(null), type.containedTypeOrUnknown(0));
+      JsonNode inner = toJson(optional.orElse(null), type.containedTypeOrUnknown(0));
+      if (optional.isPresent() && inner.isNull()) {
+        throw ExactArguments.refusal(value, type, "it would arrive empty");
+      }
+      return inner;
+    } else if (value instanceof OptionalInt number) {
+      return number.isEmpty() ? NullNode.instance : MAPPER.valueToTree(number.getAsInt());
+    } else if (value instanceof OptionalLong number) {
+      return number.isEmpty() ? NullNode.instance : MAPPER.valueToTree(number.getAsLong());
+    } else if (value instanceof OptionalDouble number) {
+      return toJson(
+          number.isEmpty() ? null : number.getAsDouble(), MAPPER.constructType(double.class));
+    } else if (Double.valueOf(-0.0).equals(value) || Float.valueOf(-0.0f).equals(value)) {
+      return new TextNode("-0.0"); // As a number it would be read as a decimal, which has one zero.
     } else if (value instanceof Collection<?> || value.getClass().isArray()) {
       ArrayNode array = MAPPER.createArrayNode();
       elements(value).forEach(element -> array.add(toJson(element, content(type))));
       return array;
     } else if (value instanceof Map<?, ?> map) {
-      ObjectNode object = MAPPER.createObjectNode();
-      map.forEach((k, v) -> object.set(toJson(k, key(type)).asText(), toJson(v, content(type))));
-      return object;
+      return mapToJson(map, type);
     } else if (isTime(value.getClass())) {
       return new TextNode(value.toString());
     }
     return isJdk(value.getClass()) ? MAPPER.valueToTree(value) : fieldsToJson(value, type);
   }
 
+  private static JsonNode mapToJson(Map<?, ?> map, JavaType type) {
+    ObjectNode object = MAPPER.createObjectNode();
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      JsonNode name = toJson(entry.getKey(), key(type));
+      boolean isTyped =
+          name.isTextual() || (key(type).isConcrete() && !key(type).isJavaLangObject());
+      if (name.isNull() || name.isContainerNode() || !isTyped || object.has(name.asText())) {
+        throw ExactArguments.refusal(
+            map, type, "its keys must be distinct strings, numbers or enums, of a declared type");
+      }
+      object.set(name.asText(), toJson(entry.getValue(), content(type)));
+    }
+    return object;
+  }
+
   static Object fromJson(JsonNode json, JavaType type) {
     try {
       return read(json, type);
     } catch (ReflectiveOperationException | JsonProcessingException e) {
-      throw new IllegalStateException(
-          "the call committed, but its result cannot be read as " + type.toCanonical(), e);
+      throw new IllegalArgumentException(e.toString(), e);
     }
   }
 
@@ -77,9 +125,25 @@ final class ClientJson {
       return json;
     } else if (raw == Optional.class) {
       return Optional.ofNullable(read(json, type.containedTypeOrUnknown(0)));
+    } else if (raw == OptionalInt.class) {
+      return json.isNull() ? OptionalInt.empty() : OptionalInt.of(json.asInt());
+    } else if (raw == OptionalLong.class) {
+      return json.isNull() ? OptionalLong.empty() : OptionalLong.of(json.asLong());
+    } else if (raw == OptionalDouble.class) {
+      return json.isNull()
+          ? OptionalDouble.empty()
+          : OptionalDouble.of(MAPPER.treeToValue(json, double.class));
     } else if (json.isNull()) {
       return null;
-    } else if (type.isArrayType() || type.isCollectionLikeType()) {
+    } else if (raw == BitSet.class) {
+      BitSet bits = new BitSet();
+      json.forEach(index -> bits.set(index.asInt()));
+      return bits;
+    } else if (raw == Map.Entry.class) {
+      return new AbstractMap.SimpleImmutableEntry<>(
+          read(json.get("key"), type.containedTypeOrUnknown(0)),
+          read(json.get("value"), type.containedTypeOrUnknown(1)));
+    } else if (type.isArrayType() || type.isCollectionLikeType() || raw == Iterable.class) {
       return readElements(json, type);
     } else if (type.isMapLikeType()) {
       return readMap(json, type);
@@ -95,7 +159,14 @@ final class ClientJson {
         return readFields(json, MAPPER.getTypeFactory().constructSpecializedType(type, variant));
       }
     }
+    if (json.isObject() && !type.isRecordType() && hasOtherFields(json, raw)) {
+      throw new IllegalArgumentException("it has the fields of another class");
+    }
     return json.isTextual() ? readEntity(json.asText(), type) : readFields(json, type);
+  }
+
+  private static boolean hasOtherFields(JsonNode json, Class<?> type) {
+    return json.size() > fields(type).size() && Subclasses.exist(type);
   }
 
   private static Object readElements(JsonNode json, JavaType type)
@@ -111,6 +182,11 @@ final class ClientJson {
       }
       return array;
     }
+    if (type.hasRawClass(Iterable.class)) {
+      return values;
+    } else if (type.hasRawClass(Set.class)) {
+      return new LinkedHashSet<>(values);
+    }
     Collection<Object> collection = MAPPER.readValue("[]", type);
     collection.addAll(values);
     return collection;
@@ -119,7 +195,16 @@ final class ClientJson {
   private static Object readMap(JsonNode json, JavaType type)
       throws ReflectiveOperationException, JsonProcessingException {
     @SuppressWarnings("unchecked") // It is empty, and gets only what the type allows.
-    Map<Object, Object> map = (Map<Object, Object>) MAPPER.readValue("{}", type.getRawClass());
+    Map<Object, Object> map =
+        (Map<Object, Object>)
+            MAPPER.readValue(
+                "{}",
+                type.hasRawClass(EnumMap.class) ? type : MAPPER.constructType(type.getRawClass()));
+    if (json.isArray()) { // Its keys cannot be names.
+      for (JsonNode entry : json) {
+        map.put(read(entry.get("key"), key(type)), read(entry.get("value"), content(type)));
+      }
+    }
     for (Map.Entry<String, JsonNode> entry : json.properties()) {
       map.put(read(new TextNode(entry.getKey()), key(type)), read(entry.getValue(), content(type)));
     }
@@ -130,6 +215,10 @@ final class ClientJson {
   private static Object readEntity(String text, JavaType type) throws ClassNotFoundException {
     Class<?> declared = type.getRawClass();
     if (isConcreteEntity(type)) {
+      if (Subclasses.exist(declared)) {
+        throw new IllegalArgumentException(
+            "a key does not say whether it is one of that class or of a subclass; declare an abstract class or an interface");
+      }
       return Entities.named(declared.asSubclass(Entity.class), text);
     }
     String[] classAndKey = text.split("/", 2);
@@ -160,12 +249,14 @@ final class ClientJson {
   }
 
   private static JsonNode fieldsToJson(Object value, JavaType declared) {
-    JavaType type =
-        declared.hasRawClass(value.getClass()) ? declared : MAPPER.constructType(value.getClass());
+    JavaType type = declared;
     ObjectNode object = MAPPER.createObjectNode();
     if (!variantsOf(declared.getRawClass()).isEmpty()) {
       object.put("@type", value.getClass().getSimpleName());
       type = MAPPER.getTypeFactory().constructSpecializedType(declared, value.getClass());
+    } else if (!declared.hasRawClass(value.getClass())) {
+      throw ExactArguments.refusal(
+          value, declared, "declare its own class, or a sealed interface of records");
     }
     for (Field field : fields(value.getClass())) {
       try {
@@ -210,6 +301,9 @@ final class ClientJson {
   }
 
   private static JavaType content(JavaType type) {
+    if (type.hasRawClass(Iterable.class)) {
+      return type.containedTypeOrUnknown(0);
+    }
     return type.getContentType() == null ? TypeFactory.unknownType() : type.getContentType();
   }
 
@@ -225,7 +319,7 @@ final class ClientJson {
     return type.getPackageName().equals("java.time") && !type.isEnum();
   }
 
-  private static boolean isJdk(Class<?> type) {
+  static boolean isJdk(Class<?> type) {
     return type.getClassLoader() == null;
   }
 

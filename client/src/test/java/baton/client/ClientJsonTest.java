@@ -1,10 +1,22 @@
 package baton.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.Entity;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigInteger;
+import java.time.DayOfWeek;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ClientJsonTest {
@@ -22,5 +34,89 @@ class ClientJsonTest {
 
     assertThat(json).hasToString("{\"@type\":\"Ok\",\"value\":\"PT1S\"}");
     assertThat(ClientJson.fromJson(json, type)).isEqualTo(new Ok<>(Duration.ofSeconds(1)));
+  }
+
+  static class Tariff {}
+
+  static final class HalfPrice extends Tariff {}
+
+  static class Account extends Entity {
+    Account(String key) {
+      super(key);
+    }
+  }
+
+  static final class Savings extends Account {
+    Savings(String key) {
+      super(key);
+    }
+  }
+
+  record Receipt(
+      OptionalLong left,
+      BitSet seats,
+      Map.Entry<String, Long> best,
+      EnumMap<DayOfWeek, Long> days,
+      Map<List<Long>, String> rows,
+      Set<Long> order,
+      BigInteger large) {}
+
+  @Test
+  void whatWouldArriveAsSomethingElseIsRefused() {
+    assertRefused(new HalfPrice(), Tariff.class);
+    assertRefused(Entities.named(Savings.class, "ann"), Account.class);
+    assertRefused(Entities.named(Account.class, "ann"), Object.class);
+    assertRefused(7, Object.class);
+    assertRefused(Collections.singletonMap(null, "a"), Map.class);
+    assertRefused(Map.of(1L, "a"), Map.class);
+    assertRefused(new TreeMap<>(String.CASE_INSENSITIVE_ORDER), Map.class);
+    assertThat(ClientJson.toJson(-0.0, typeOf(double.class))).hasToString("\"-0.0\"");
+    assertThat(ClientJson.toJson(Map.of("a", List.of(7L)), typeOf(Object.class)))
+        .hasToString("{\"a\":[7]}");
+  }
+
+  @Test
+  void theFormsOfResultsAreRead() throws Exception {
+    String digits = "7".repeat(1_500);
+    String json =
+        """
+        {"left": 7, "seats": [2], "best": {"key": "a", "value": 1}, "days": {"MONDAY": 1},
+         "rows": [{"key": [1], "value": "a"}], "order": [3, 1, 2], "large": %s}"""
+            .formatted(digits);
+    Receipt receipt = resultOf(json, Receipt.class);
+
+    assertThat(receipt.left()).hasValue(7);
+    assertThat(receipt.seats().stream()).containsExactly(2);
+    assertThat(receipt.best()).isEqualTo(Map.entry("a", 1L));
+    assertThat(receipt.days()).isEqualTo(Map.of(DayOfWeek.MONDAY, 1L));
+    assertThat(receipt.rows()).isEqualTo(Map.of(List.of(1L), "a"));
+    assertThat(receipt.order()).containsExactly(3L, 1L, 2L);
+    assertThat(receipt.large()).hasToString(digits);
+  }
+
+  @Test
+  void aResultThatCannotBeReadDoesNotLookLikeAnAbort() throws Exception {
+    assertThatThrownBy(() -> resultOf("\"soon\"", Duration.class))
+        .isInstanceOf(UnreadableResult.class);
+    assertThatThrownBy(() -> resultOf("\"ann\"", Account.class))
+        .isInstanceOf(UnreadableResult.class);
+    assertThat(resultOf("\"ann\"", Savings.class).key()).isEqualTo("ann");
+  }
+
+  private static <T> T resultOf(String json, Class<T> type) throws Exception {
+    Reply reply =
+        new Reply(ClientJson.MAPPER.readTree("{\"id\": \"r\", \"result\": " + json + "}"));
+    return Call.named("A", null, "b", ClientJson.MAPPER.createArrayNode())
+        .returning(type)
+        .resultOf(reply);
+  }
+
+  private static void assertRefused(Object value, Class<?> declared) {
+    assertThatThrownBy(() -> ClientJson.toJson(value, typeOf(declared)))
+        .hasMessageContaining("cannot be sent");
+  }
+
+  private static JavaType typeOf(Class<?> type) {
+    return ClientJson.MAPPER.constructType(type);
   }
 }

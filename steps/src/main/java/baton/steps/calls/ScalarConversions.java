@@ -91,8 +91,8 @@ final class ScalarConversions {
     return switch (shape.form) {
       case STRING, OTHER -> shape.raw.isInstance(text) ? text : null;
       case CHAR -> text.length() == 1 ? (Object) text.charAt(0) : null;
-      case FLOAT -> isNonFinite(text) ? Float.valueOf(text) : null;
-      case DOUBLE -> isNonFinite(text) ? Double.valueOf(text) : null;
+      case FLOAT -> hasNoDecimal(text) ? Float.valueOf(text) : null;
+      case DOUBLE -> hasNoDecimal(text) ? Double.valueOf(text) : null;
       case UUID, TIME -> parse(text, PARSERS.get(shape.raw));
       default -> null;
     };
@@ -111,8 +111,11 @@ final class ScalarConversions {
     return shape.form == JsonKind.ENTITY ? text : text.substring(text.indexOf('/') + 1);
   }
 
-  private static boolean isNonFinite(String text) {
-    return text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity");
+  private static boolean hasNoDecimal(String text) {
+    return text.equals("NaN")
+        || text.equals("Infinity")
+        || text.equals("-Infinity")
+        || text.equals("-0.0");
   }
 
   private static Object parse(String text, Function<String, Object> parser) {
