@@ -415,6 +415,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     }
     Outcome outcome = executor.resume(this, parking, factsOf(next.tag), message);
     hop = null;
+    cannotStand |= executor.needsOneStack(outcome);
     budget.hold(owned.takeLoadedBytes());
     boolean hasGuessed = runAhead.isUsed();
     if (hasGuessed) {

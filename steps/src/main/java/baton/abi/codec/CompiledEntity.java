@@ -25,6 +25,12 @@ public abstract class CompiledEntity extends Entity implements Tracked, Encodabl
   /** The state's size in bytes is at most this. */
   public transient long batonSizeBound = NEW_SIZE_BOUND;
 
+  /**
+   * The bytes that it was decoded from, if an earlier version of the application stored them in a
+   * way that this one would not, and it is not known to have changed since. Otherwise null.
+   */
+  public transient byte[] batonEarlierForm;
+
   private transient long mark;
 
   protected CompiledEntity(String key, int typeNumber) {

@@ -25,6 +25,7 @@ public final class ValueReader {
   private boolean stored;
   private boolean migrated;
   private long newMark;
+  private boolean hasEarlierName;
   private String lastString;
   private int depth;
 
@@ -55,6 +56,7 @@ public final class ValueReader {
     begin(new ByteReader(state), MarkWord.IN_STATE);
     stored = true;
     migrated = false;
+    hasEarlierName = false;
     if (!(codecs.codecNumbered(readTag()) instanceof ClassCodec layout)
         || layout.type != stub.getClass()) {
       throw new MalformedBytes("this is not the state of " + stub);
@@ -67,6 +69,7 @@ public final class ValueReader {
     if (migrated) {
       entity.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
     }
+    entity.batonEarlierForm = migrated || hasEarlierName ? state : null;
   }
 
   /** Reads a value that was written apart from the state that is being read. */
@@ -146,7 +149,12 @@ public final class ValueReader {
 
   Class<?> readClass() {
     Object value = readValue();
-    return value instanceof Class<?> numbered ? numbered : codecs.classNamed((String) value);
+    if (value instanceof Class<?> numbered) {
+      return numbered;
+    }
+    Class<?> named = codecs.classNamed((String) value);
+    hasEarlierName |= !named.getName().equals(value);
+    return named;
   }
 
   private int readTag() {
@@ -220,6 +228,11 @@ public final class ValueReader {
   }
 
   private TypeCodec readCodec(int tag) {
-    return stored ? codecs.codecStoredAs(tag) : codecs.codecTagged(tag);
+    if (!stored) {
+      return codecs.codecTagged(tag);
+    }
+    TypeCodec codec = codecs.codecStoredAs(tag);
+    hasEarlierName |= tag >= Tags.FIRST_OWN && codec.storedTag != tag;
+    return codec;
   }
 }

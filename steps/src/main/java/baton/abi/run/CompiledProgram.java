@@ -216,7 +216,8 @@ public final class CompiledProgram implements Program {
     return depthLimit;
   }
 
-  boolean isTracing() {
+  @Override
+  public boolean isTracing() {
     return isTracing;
   }
 

@@ -19,8 +19,17 @@ final class StackTraces {
 
   private StackTraces() {}
 
-  /** Notes that the exception has left a frame at this place, which may be null. */
+  /**
+   * Notes that the exception has left a frame at this place, which may be null. A constant is left
+   * alone, since later requests would see that.
+   */
   static void extend(Throwable thrown, StackTraceElement place) {
+    if (!Execution.current().values.isConstant(thrown)) {
+      thrown.setStackTrace(linesOf(thrown, place));
+    }
+  }
+
+  private static StackTraceElement[] linesOf(Throwable thrown, StackTraceElement place) {
     StackTraceElement[] lines = thrown.getStackTrace();
     // Only the JVM's own elements have a module or a class loader.
     boolean isFresh =
@@ -32,7 +41,7 @@ final class StackTraces {
                 .filter(StackTraces::isInApplication)
                 .map(StackTraces::withoutLoader)
             : Stream.concat(Arrays.stream(lines), Stream.ofNullable(place));
-    thrown.setStackTrace(extended.limit(MAX_LINES).toArray(StackTraceElement[]::new));
+    return extended.limit(MAX_LINES).toArray(StackTraceElement[]::new);
   }
 
   private static boolean isInApplication(StackTraceElement line) {
@@ -46,9 +55,8 @@ final class StackTraces {
 
   /** Adds a "trace" to the JSON object of an error. */
   static byte[] addTo(byte[] errorJson, Throwable thrown) {
-    extend(thrown, null);
     String error = new String(errorJson, 0, errorJson.length - 1, StandardCharsets.UTF_8);
-    return Arrays.stream(thrown.getStackTrace())
+    return Arrays.stream(linesOf(thrown, null))
         .map(
             line ->
                 '"' + new String(JsonStringEncoder.getInstance().quoteAsString(show(line))) + '"')
@@ -67,8 +75,7 @@ final class StackTraces {
   }
 
   static void write(ByteWriter out, Throwable thrown) {
-    extend(thrown, null);
-    StackTraceElement[] lines = thrown.getStackTrace();
+    StackTraceElement[] lines = linesOf(thrown, null);
     out.writeUnsigned(lines.length);
     Arrays.stream(lines).forEach(line -> ProgramIndex.writePlace(out, line));
   }
@@ -76,6 +83,8 @@ final class StackTraces {
   static void read(ByteReader in, Throwable thrown) {
     StackTraceElement[] lines = new StackTraceElement[(int) in.readUnsigned()];
     Arrays.setAll(lines, _ -> ProgramIndex.readPlace(in));
-    thrown.setStackTrace(lines);
+    if (!Execution.current().values.isConstant(thrown)) {
+      thrown.setStackTrace(lines);
+    }
   }
 }

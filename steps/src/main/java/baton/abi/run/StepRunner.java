@@ -4,6 +4,7 @@ import baton.Abort;
 import baton.Entity;
 import baton.LimitExceeded;
 import baton.abi.EntityType;
+import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.Unencodable;
 import baton.abi.meter.Meter;
 import baton.abi.values.BorrowedOriginals;
@@ -18,6 +19,7 @@ import baton.steps.Runner;
 import baton.steps.Undo;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -228,8 +230,26 @@ final class StepRunner implements Runner {
     return execution.journal;
   }
 
+  /**
+   * An entity that has not changed keeps the bytes that an earlier version stored. Hosts encode
+   * whatever the journal has an entry for, and entries for temporary objects depend on placement,
+   * so encoding alone must not bring an entity up to date.
+   */
   @Override
   public byte[] encode(Entity entity) {
+    CompiledEntity compiled = (CompiledEntity) entity;
+    byte[] stored = encodeAfresh(entity);
+    if (compiled.batonEarlierForm instanceof byte[] earlier) {
+      Entity original = decode(execution.typeOf(entity), entity.key(), earlier, null);
+      if (Arrays.equals(stored, encodeAfresh(original))) {
+        return earlier;
+      }
+      compiled.batonEarlierForm = null;
+    }
+    return stored;
+  }
+
+  private byte[] encodeAfresh(Entity entity) {
     byte[] stored;
     Context outer = Context.install(execution);
     try {

@@ -20,6 +20,11 @@ public interface Program {
 
   Runner newRunner(Host host);
 
+  /** Whether the reply to an abort has a stack trace, as under {@code baton dev}. */
+  default boolean isTracing() {
+    return false;
+  }
+
   /** The workflows that clients may call. A program written by hand for a test has none. */
   default Catalogue catalogue() {
     return Catalogue.of(List.of(), List.of());

@@ -47,6 +47,7 @@ public final class StepExecutor {
   }
 
   private final List<EntityType> types;
+  private final boolean isTracing;
   private final Runner runner;
   private final Undo undo;
   private final Runner.Parking emptyParking;
@@ -64,6 +65,7 @@ public final class StepExecutor {
   /** The worker's number is the address to which answers for frames parked here come back. */
   public StepExecutor(Program program, int worker) {
     types = program.entityTypes();
+    isTracing = program.isTracing();
     runner = program.newRunner(new Tracker(worker));
     undo = runner.undo();
     emptyParking = runner.newParking();
@@ -109,6 +111,14 @@ public final class StepExecutor {
    */
   public byte[] encode(ObjectSlot slot) {
     return slot.encode(runner);
+  }
+
+  /**
+   * Whether the outcome may count only if its run was not split into visits. A stack trace that is
+   * pieced together can differ from that of one stack, which is what a replay has.
+   */
+  public boolean needsOneStack(Outcome outcome) {
+    return isTracing && outcome instanceof Outcome.Aborted;
   }
 
   public Runner.Parking newParking() {

@@ -184,8 +184,24 @@ final class Rehearsal {
         allocatedBytes += usage.allocatedBytes();
         return false;
       }
+      if (waiting != null && executor.needsOneStack(outcome)) {
+        rewind();
+        return proceed();
+      }
       finish(outcome);
       return true;
+    }
+
+    /** Goes back to the start. All its objects are here now, so it will not wait again. */
+    private void rewind() {
+      parking.clear();
+      for (ObjectSlot copy : touched) {
+        copy.load(copy.storedOrNull());
+        copy.endBatch();
+      }
+      touched.clear();
+      executor.undo().clear();
+      waiting = null;
     }
 
     /**
