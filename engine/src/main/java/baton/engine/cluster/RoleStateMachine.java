@@ -232,7 +232,9 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       if (!warm.partitions().isEmpty()) {
         services.localStore().hurryOthers();
       }
-    } else if (joiner != null && membership.isNew(warm.generation())) {
+    } else if (joiner != null
+        && membership.hasAcceptedLog()
+        && membership.isNew(warm.generation())) {
       membership.heardOf(warm.generation());
       services.localStore().want(new BitSet(), warm.partitions());
       services.localStore().follow(warm.snapshot());

@@ -31,6 +31,11 @@ public record TimedLog(Log log, DelayReporter delays) implements Log {
   }
 
   @Override
+  public void confirmEnd(int stream) {
+    log.confirmEnd(stream);
+  }
+
+  @Override
   public void trim(int stream, long beforeOffset) {
     log.trim(stream, beforeOffset);
   }

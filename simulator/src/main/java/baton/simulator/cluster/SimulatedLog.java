@@ -55,6 +55,19 @@ final class SimulatedLog {
     downUntil[stream] = Math.max(downUntil[stream], eventLoop.now() + micros);
   }
 
+  /** Returns what puts the log back as it is now, as old copies of all its folders would. */
+  Runnable copy() {
+    List<List<byte[]>> copies = streams.stream().map(List::copyOf).toList();
+    long[] copiedStarts = starts.clone();
+    return () -> {
+      for (int stream = 0; stream < Streams.COUNT; stream++) {
+        streams.get(stream).clear();
+        streams.get(stream).addAll(copies.get(stream));
+        starts[stream] = copiedStarts[stream];
+      }
+    };
+  }
+
   /** The record as it was written, trimmed or not. */
   byte[] archived(int stream, long offset) {
     return streams.get(stream).get((int) offset);
@@ -88,6 +101,7 @@ final class SimulatedLog {
   private final class Connection implements Log {
     private final BooleanSupplier isCutOff;
     private final Runnable timedOut;
+    private final long[] confirmedEnds = new long[Streams.COUNT];
 
     Connection(BooleanSupplier isCutOff, Runnable timedOut) {
       this.isCutOff = isCutOff;
@@ -135,9 +149,18 @@ final class SimulatedLog {
       long end =
           streams.get(stream).size()
               - (eventLoop.chance(flakiness) ? eventLoop.random.nextInt(4) : 0);
-      return LongStream.range(Math.max(offset, starts[stream]), end)
+      return LongStream.range(
+              Math.max(offset, starts[stream]), Math.max(end, confirmedEnds[stream]))
           .mapToObj(at -> new Entry(at, fetch(stream, at)))
           .toList();
+    }
+
+    @Override
+    public void confirmEnd(int stream) {
+      if (fails(stream)) {
+        throw timeout();
+      }
+      confirmedEnds[stream] = streams.get(stream).size();
     }
 
     @Override

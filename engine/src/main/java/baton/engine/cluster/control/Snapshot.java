@@ -69,6 +69,11 @@ public record Snapshot(
         List.of());
   }
 
+  /** Whether its cluster began with a restore from a backup. */
+  public boolean isOfRestoredCluster() {
+    return clusterId != fingerprintKey;
+  }
+
   /** The log keeps every base and delta of this number or a later one. */
   public long oldestKeptNumber() {
     return checkpoints.isEmpty()

@@ -102,10 +102,10 @@ public final class Joiner {
         }
         joinProbe.nextRound();
       }
-      frameSender.send(leader, application());
+      apply();
     }
     if (!busy && clock.now() >= readAt && (joinProbe == null || leaderIsGone || isSilent())) {
-      consult(() -> ControlLogState.read(log));
+      consult();
     }
   }
 
@@ -119,7 +119,7 @@ public final class Joiner {
       joinProbe = null;
       isEager = false;
       membership.heardOf(itsGeneration);
-      frameSender.send(leader, application());
+      apply();
     }
   }
 
@@ -146,6 +146,12 @@ public final class Joiner {
 
   public void close() {
     jobs.close();
+  }
+
+  private void apply() {
+    if (membership.hasAcceptedLog()) {
+      frameSender.send(leader, application());
+    }
   }
 
   private WireFrame application() {
@@ -180,11 +186,12 @@ public final class Joiner {
     return joinProbe.isPrompt() && (joinProbe.isNear() || !membership.wasDismissed());
   }
 
-  private void consult(Supplier<ControlLogState> work) {
+  private void consult() {
     busy = true;
     jobs.attempt(
-        work,
+        localStore.witness()::readLog,
         logState -> {
+          membership.logAccepted();
           rest();
           judge(logState);
         },
@@ -254,7 +261,6 @@ public final class Joiner {
 
   private void appendAndRead(ControlRecord record) {
     busy = true;
-    jobs.attempt(
-        () -> record.appendTo(log), _ -> consult(() -> ControlLogState.read(log)), this::rest);
+    jobs.attempt(() -> record.appendTo(log), _ -> consult(), this::rest);
   }
 }

@@ -46,6 +46,7 @@ public final class MembershipState {
   private LifecycleEvent dismissal;
   private SeenLeaderProbe leaderProbe;
   private boolean hasServed;
+  private boolean hasAcceptedLog;
 
   public MembershipState(ClusterMember self, WorkerClock clock) {
     this.self = self;
@@ -74,6 +75,15 @@ public final class MembershipState {
   public void use(long generation) {
     heardOf(generation);
     latestUsed = generation;
+  }
+
+  void logAccepted() {
+    hasAcceptedLog = true;
+  }
+
+  /** Whether this process has found its disk to agree with the log. Until then it joins nothing. */
+  public boolean hasAcceptedLog() {
+    return hasAcceptedLog;
   }
 
   public void served() {

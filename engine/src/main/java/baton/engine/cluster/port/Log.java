@@ -26,9 +26,17 @@ public interface Log {
 
   /**
    * Every durable record from that offset, or from the first untrimmed one if that is later, to the
-   * present end. It does not wait for more. Used only on the control stream, which is short.
+   * end as far as it is {@linkplain #confirmEnd known}. It does not wait for more. Used only on the
+   * control stream, which is short.
    */
   List<Entry> readFrom(int stream, long offset);
+
+  /**
+   * Makes later reads of that stream hold all that anybody had been acknowledged before this call,
+   * or fail. Without it they may end early, as when a deposed broker answers. A log that has only
+   * one copy need do nothing.
+   */
+  default void confirmEnd(int stream) {}
 
   /** Allows the records before that offset to be dropped, oldest first. */
   void trim(int stream, long beforeOffset);

@@ -23,9 +23,16 @@ public record DiskMetadata(long clusterId, List<Group> groups) {
     return new DiskMetadata(clusterId, List.of());
   }
 
-  /** Empties the disk unless it is that cluster's, and returns the metadata that it had. */
+  static Optional<DiskMetadata> readFrom(Disk disk) {
+    return Optional.ofNullable(disk.read(KEY)).map(CODEC::decode);
+  }
+
+  /**
+   * Empties the disk unless it is that cluster's, and returns the metadata that it had. The {@link
+   * Witness} must have accepted the log.
+   */
   static Optional<DiskMetadata> claim(Disk disk, long clusterId) {
-    Optional<DiskMetadata> found = Optional.ofNullable(disk.read(KEY)).map(CODEC::decode);
+    Optional<DiskMetadata> found = readFrom(disk);
     if (found.isEmpty() || found.get().clusterId() != clusterId) {
       blank(~clusterId).writeTo(disk); // So that after a crash half-way it belongs to no cluster.
       disk.erase(0, Partitions.COUNT);

@@ -56,6 +56,7 @@ final class RestoreRunner {
   private final Telemetry telemetry;
   private final Log log;
   private final Disk disk;
+  private final Witness witness;
   private final Jobs jobs;
   private final Consumer<Restore> restored;
   private final Consumer<Restore> dropped;
@@ -80,6 +81,7 @@ final class RestoreRunner {
       Telemetry telemetry,
       Log log,
       Disk disk,
+      Witness witness,
       Jobs jobs,
       Consumer<Restore> restored,
       Consumer<Restore> dropped) {
@@ -88,6 +90,7 @@ final class RestoreRunner {
     this.telemetry = telemetry;
     this.log = log;
     this.disk = disk;
+    this.witness = witness;
     this.jobs = jobs;
     this.restored = restored;
     this.dropped = dropped;
@@ -155,7 +158,10 @@ final class RestoreRunner {
     Restore running = restore;
     readCount++;
     jobs.attempt(
-        () -> running.plan(log, disk, maxUncutBytes),
+        () -> {
+          witness.stamp(running.target);
+          return running.plan(log, disk, maxUncutBytes);
+        },
         (List<Restore.Step> steps) -> {
           unbegun = new ArrayDeque<>(steps);
           readSucceeded();

@@ -1,0 +1,152 @@
+package baton.engine.cluster.storage;
+
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.Disk;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Streams;
+import baton.engine.state.Change;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
+ * log is empty, has gone back or tells another history, the disk may be the last copy of what was
+ * acknowledged, so the worker stops before it appends or erases anything.
+ *
+ * <p>Only jobs call it, several at once, and every method blocks.
+ */
+public final class Witness {
+  private static final byte[] STAMP_KEY = {(byte) 0xFF, (byte) 0xFF, 'h'};
+
+  /** Holds the cluster's ID from when its log is seen to have lost records until they are back. */
+  private static final byte[] LOSS_KEY = {(byte) 0xFF, (byte) 0xFF, 'l'};
+
+  private static final String ADVICE =
+      " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
+          + " address, topic and folders, or fill a new log with `baton restore`. To give up this"
+          + " disk's data instead, delete the folder `store` in the worker's data folder.";
+
+  /**
+   * The latest snapshot of which the disk may hold anything.
+   *
+   * @param stamp empty on a disk that 0.2.0 wrote
+   */
+  private record Held(long clusterId, long number, Optional<SnapshotStamp> stamp) {}
+
+  private final Log log;
+  private final Disk disk;
+
+  Witness(Log log, Disk disk) {
+    this.log = log;
+    this.disk = disk;
+  }
+
+  /** Reads the control log. Throws {@link FatalException} if that lacks what the disk holds. */
+  public ControlLogState readLog() {
+    Optional<Held> held = held(); // First, since the disk goes on following the log.
+    ControlLogState logState = ControlLogState.read(log);
+    if (held.isEmpty() || objection(held.get(), logState).isEmpty()) {
+      return logState;
+    }
+    log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
+    logState = ControlLogState.read(log);
+    Optional<String> objection = objection(held.get(), logState);
+    if (objection.isEmpty()) {
+      return logState;
+    }
+    long clusterId = held.get().clusterId();
+    if (logState.snapshot().filter(latest -> latest.clusterId() == clusterId).isPresent()) {
+      disk.write(List.of(new Change(LOSS_KEY, bytesOf(clusterId))));
+    }
+    throw new FatalException(
+        "This worker's disk holds snapshot %d, but %s.%s"
+            .formatted(held.get().number(), objection.get(), ADVICE));
+  }
+
+  /**
+   * Call it before writing any change up to that snapshot. Watermarks cannot serve, since they
+   * follow the data: a crash may leave changes of a snapshot that none of them names.
+   */
+  synchronized void stamp(Snapshot snapshot) {
+    if (stampOf(snapshot.clusterId()).filter(old -> old.number() >= snapshot.number()).isEmpty()) {
+      disk.write(
+          List.of(new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot)))));
+    }
+  }
+
+  /** Empty if the disk has no state. */
+  private Optional<Held> held() {
+    return DiskMetadata.readFrom(disk).map(this::heldBy).filter(held -> held.number() > 0);
+  }
+
+  private Held heldBy(DiskMetadata metadata) {
+    long watermark = new PartitionWatermarks(metadata).highest();
+    Optional<SnapshotStamp> stamp =
+        stampOf(metadata.clusterId()).filter(found -> found.number() >= watermark);
+    return new Held(
+        metadata.clusterId(), stamp.map(SnapshotStamp::number).orElse(watermark), stamp);
+  }
+
+  private Optional<SnapshotStamp> stampOf(long clusterId) {
+    return Optional.ofNullable(disk.read(STAMP_KEY))
+        .map(SnapshotStamp.CODEC::decode)
+        .filter(stamp -> stamp.clusterId() == clusterId);
+  }
+
+  private Optional<String> objection(Held held, ControlLogState logState) {
+    if (logState.snapshot().isEmpty()) {
+      return Optional.of("the log is empty");
+    }
+    Snapshot latest = logState.snapshot().get();
+    if (latest.clusterId() != held.clusterId()) {
+      return isRestoredFrom(held, latest)
+          ? Optional.empty()
+          : Optional.of("the log is that of another cluster");
+    }
+    if (latest.number() < held.number()) {
+      return Optional.of("the log has gone back to snapshot " + latest.number());
+    }
+    boolean hasSeenLoss = Arrays.equals(disk.read(LOSS_KEY), bytesOf(held.clusterId()));
+    if (held.stamp().isEmpty() || held.number() < latest.spare().number()) {
+      // There is nothing to compare, as is usual for a worker that was away for long.
+      return hasSeenLoss
+          ? Optional.of("the log had gone back at an earlier start, and has moved on since")
+          : Optional.empty();
+    }
+    if (!SnapshotStamp.of(snapshotAt(held.number(), latest)).equals(held.stamp().get())) {
+      return Optional.of("the log has gone back, and now has another snapshot of that number");
+    }
+    if (hasSeenLoss) {
+      disk.write(List.of(new Change(LOSS_KEY, null)));
+    }
+    return Optional.empty();
+  }
+
+  /** By a restore, the operator has chosen to give up whatever came after the backup. */
+  private static boolean isRestoredFrom(Held held, Snapshot latest) {
+    return latest.isOfRestoredCluster()
+        && held.stamp()
+            .map(stamp -> stamp.fingerprintKey() == latest.fingerprintKey())
+            .orElse(true);
+  }
+
+  /** Each delta's index names the snapshot before it. */
+  private Snapshot snapshotAt(long number, Snapshot latest) {
+    Snapshot found = latest;
+    while (found.number() > number) {
+      int steps = (int) Math.min(found.number() - number, found.recentIndexes().size());
+      byte[] index = Blobs.read(log, found.recentIndexes().get(steps - 1));
+      found = SnapshotIndex.CODEC.decode(index).previous();
+    }
+    return found;
+  }
+
+  private static byte[] bytesOf(long clusterId) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(clusterId).array();
+  }
+}

@@ -1,0 +1,22 @@
+# log-11 and log-12: a worker erased the last copy, or mixed two histories
+
+**How it showed.** In log-12 all log nodes started on empty folders. The worker founded a new cluster, erased its disk, and served with no data.
+In log-11 old copies of the log were put back. A worker that kept its disk stopped at first, but joined once the new history had reached its snapshot's number.
+
+**Cause.** A disk was taken for a mere cache. Any other cluster ID erased it, and within one cluster only numbers were compared, after the worker had already claimed.
+
+**Fix.** Before it writes any change, a worker stores a stamp of the snapshot that the change belongs to. Watermarks would not do, since they follow the data.
+`Witness` checks each read of the log by an outsider against that stamp, and a worker claims or joins nothing until one has passed.
+It stops if the log is empty, is another cluster's, ends before that snapshot, or has another of that number. It first has the log's end confirmed, so a stale read stops nobody.
+It appends nothing, so an empty log can still be restored into, and it starts as usual once the right log is back.
+
+- A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the disk is erased as before.
+- A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start.
+- `KafkaLog` stops a running worker whose append lands below an offset that was acknowledged to it.
+
+**What it cannot see.** Requests since the disk's last snapshot, which is at most about 0.7 s of them. A worker on an empty disk has nothing to compare, and serves whatever the log has.
+A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
+
+**Test.** `WitnessTest` and `KnownEndsTest`.
+
+**Cost.** One small write for each snapshot, and a few reads of the catalog at a start. A disk of an unrelated cluster must now be emptied by hand.

@@ -1,0 +1,165 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.batch.Submission;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.state.Change;
+import baton.engine.state.Partitions;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A worker keeps its disk while the log loses what it had acknowledged. */
+class WitnessTest {
+  private final EventLoop eventLoop = new EventLoop(1, null);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          eventLoop, Settings.DEFAULT, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+  private final Runnable emptyTheLog = cluster.log.copy();
+  private final SimulatedMachine witness = cluster.addMachine();
+  private Runnable putTheLogBack;
+  private int sentCount;
+
+  @BeforeEach
+  void runPastACopyOfTheLog() {
+    serve(witness, 2);
+    putTheLogBack = cluster.log.copy();
+    serve(witness, 3);
+  }
+
+  @Test
+  void itFoundsNoClusterOnAnEmptyLogAndServesOnceTheLogIsBack() {
+    Runnable mountTheLog = cluster.log.copy();
+    emptyTheLog.run();
+    long appendCount = cluster.log.appendCount();
+
+    assertStops("the log is empty");
+    assertThat(cluster.log.appendCount()).as("a restore needs an empty log").isEqualTo(appendCount);
+
+    mountTheLog.run();
+    serve(witness, 1);
+  }
+
+  @Test
+  void itDoesNotEraseItselfForAClusterThatAnotherWorkerFounded() {
+    emptyTheLog.run();
+    serve(cluster.addMachine(), 1);
+
+    assertStops("another cluster");
+  }
+
+  @Test
+  void itAppendsNothingToALogThatHasGoneBackAndServesOnceTheLogIsWhole() {
+    Runnable mendTheLog = cluster.log.copy();
+    putTheLogBack.run();
+    long appendCount = cluster.log.appendCount();
+
+    assertStops("gone back to snapshot");
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  @Test
+  void itNeverJoinsAnotherHistoryHoweverFarThatHasGot() {
+    long held = latest().number();
+    putTheLogBack.run();
+    SimulatedMachine other = cluster.addMachine();
+
+    while (latest().number() < held + 40) {
+      serve(other, latest().number() < held + 2 ? 1 : 19);
+      assertStops("gone back");
+    }
+  }
+
+  @Test
+  void itRemembersALossAfterTheLogHasBeenTrimmedPastItsSnapshot() {
+    long held = latest().number();
+    putTheLogBack.run();
+    assertStops("gone back");
+
+    cluster.settings = cluster.settings.with("minBytesBetweenBases", 1024);
+    SimulatedMachine other = cluster.addMachine();
+    while (latest().spare().number() <= held) {
+      serve(other, 10);
+    }
+
+    assertStops("at an earlier start");
+  }
+
+  /** Its watermarks follow its data, so a crash may leave them at the log's last snapshot. */
+  @Test
+  void itSeesALossWhereverACrashHasCutItsWritesShort() {
+    Runnable loseOneSnapshot = cluster.log.copy();
+    List<String> before = state();
+    serve(witness, 1);
+    loseOneSnapshot.run();
+
+    while (!state().equals(before)) {
+      int stepCount = witness.disk.stepCount();
+      assertStops("gone back");
+      witness.disk.goBack(witness.disk.stepCount() - stepCount + 1);
+    }
+  }
+
+  @Test
+  void aWorkerThatWasAwayForLongCatchesUp() {
+    long held = latest().number();
+    SimulatedMachine other = cluster.addMachine();
+    serve(other, 40);
+    serve(witness, 1);
+
+    cluster.settings = cluster.settings.with("minBytesBetweenBases", 1024);
+    while (latest().spare().number() <= held + 50) {
+      serve(other, 10);
+    }
+    serve(witness, 1);
+  }
+
+  /** Starts that machine alone, commits a request for each of so many snapshots, and stops it. */
+  private void serve(SimulatedMachine machine, int snapshotCount) {
+    machine.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    for (int i = 0; i < snapshotCount; i++) {
+      byte[] message = RelayProgram.message(sentCount, List.of("post-" + sentCount % 3));
+      Submission call = new Submission.Call("call-" + sentCount++, message);
+      machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
+      eventLoop.runFor(2 * SECOND);
+    }
+    machine.stop();
+  }
+
+  private void assertStops(String why) {
+    List<String> before = state();
+    witness.start();
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .isInstanceOf(FatalException.class)
+        .hasMessageContainingAll(why, "baton restore");
+    witness.stop();
+    assertThat(state()).isNotEmpty().isEqualTo(before);
+  }
+
+  private List<String> state() {
+    List<Change> changes = new ArrayList<>();
+    witness.disk.scan(0, Partitions.COUNT, changes::add);
+    HexFormat hex = HexFormat.of();
+    return changes.stream()
+        .map(change -> hex.formatHex(change.key()) + "=" + hex.formatHex(change.value()))
+        .toList();
+  }
+
+  private Snapshot latest() {
+    return ControlLogState.read(cluster.log.connect(() -> false, () -> {}))
+        .snapshot()
+        .orElseThrow();
+  }
+}
