@@ -104,6 +104,25 @@ class ControlLogTest {
   }
 
   @Test
+  void aGapInAReadIsNeverBelieved() {
+    ControlLogState before = ControlLogState.read(log);
+    long skipped = link(link(founded, manifest(0, 5)), manifest(5, 9));
+    link(skipped, manifest(9, 12));
+    Log skipping =
+        new MemoryLog() {
+          @Override
+          public List<Entry> readFrom(int stream, long offset) {
+            return log.readFrom(stream, offset).stream()
+                .filter(entry -> entry.offset() != skipped)
+                .toList();
+          }
+        };
+
+    assertThatThrownBy(() -> ControlLogState.read(skipping)).hasMessageContaining("skipped");
+    assertThatThrownBy(() -> before.readOn(skipping)).hasMessageContaining("skipped");
+  }
+
+  @Test
   void aBlobLargerThanARecordIsCheckedWhole() {
     byte[] blob = new byte[2 * Log.MAX_RECORD_BYTES + 1];
     new Random(1).nextBytes(blob);

@@ -9,6 +9,7 @@ import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
@@ -129,6 +130,7 @@ public final class LogReader {
   private synchronized LogHead headSince(long nanos) {
     if (logState == null || readAtNanos - nanos < 0) {
       long startNanos = System.nanoTime();
+      log.confirmEnd(Streams.CONTROL);
       logState = logState == null ? ControlLogState.read(log) : logState.readOn(log);
       readAtNanos = startNanos;
     }

@@ -50,7 +50,7 @@ final class BrokerConnections implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
   private final Consumer<View> heard;
-  private Collection<Node> nodes = new ArrayList<>();
+  private Collection<Node> nodes;
   private Node bestInformed;
 
   /** Who answered, and the latest that any of them knew. No streams if nobody did. */
@@ -63,28 +63,42 @@ final class BrokerConnections implements AutoCloseable {
   BrokerConnections(KafkaSettings settings, Consumer<View> heard) {
     this.heard = heard;
     topic = settings.topic();
-    var config = new AdminClientConfig(settings.forAdmin());
-    List<String> servers = config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG);
-    for (String server : servers) {
-      nodes.add(new Node(-1 - nodes.size(), Utils.getHost(server), Utils.getPort(server)));
+    nodes = listedIn(settings);
+    client = newClient(settings, "broker-prober", metrics);
+  }
+
+  /** The addresses to begin with. Their brokers' IDs are not known, so these are negative. */
+  static List<Node> listedIn(KafkaSettings settings) {
+    List<Node> listed = new ArrayList<>();
+    for (String server : serversIn(new AdminClientConfig(settings.forAdmin()))) {
+      listed.add(new Node(-1 - listed.size(), Utils.getHost(server), Utils.getPort(server)));
     }
-    client =
-        ClientUtils.createNetworkClient(
-            config,
-            servers,
-            "broker-prober",
-            metrics,
-            "broker-prober",
-            new LogContext(),
-            new ApiVersions(),
-            Time.SYSTEM,
-            1,
-            REQUEST_MILLIS,
-            null,
-            new ManualMetadataUpdater(),
-            new DefaultHostResolver(),
-            null,
-            null);
+    return listed;
+  }
+
+  /** A client that talks only to the brokers that it is told to, a request at a time. */
+  static NetworkClient newClient(KafkaSettings settings, String name, Metrics metrics) {
+    var config = new AdminClientConfig(settings.forAdmin());
+    return ClientUtils.createNetworkClient(
+        config,
+        serversIn(config),
+        name,
+        metrics,
+        name,
+        new LogContext(),
+        new ApiVersions(),
+        Time.SYSTEM,
+        1,
+        REQUEST_MILLIS,
+        null,
+        new ManualMetadataUpdater(),
+        new DefaultHostResolver(),
+        null,
+        null);
+  }
+
+  private static List<String> serversIn(AdminClientConfig config) {
+    return config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG);
   }
 
   /** Asks every broker about the topic, and takes that long however soon they answer. */

@@ -19,6 +19,7 @@ final class KafkaClients implements AutoCloseable {
   private static final int MAX_IDLE_READERS = 4;
 
   private final KafkaSettings settings;
+  private final ReplicaClient replicas;
   private final Runnable late;
   private final BlockingDeque<KafkaReader> idleReaders =
       new LinkedBlockingDeque<>(MAX_IDLE_READERS);
@@ -31,7 +32,8 @@ final class KafkaClients implements AutoCloseable {
   private volatile boolean closed;
 
   /** Runs {@code late} when a call is slow or has failed. */
-  KafkaClients(KafkaSettings settings, Runnable late) {
+  KafkaClients(KafkaSettings settings, ReplicaClient replicas, Runnable late) {
+    this.replicas = replicas;
     this.settings = settings;
     this.late = late;
     control = new KafkaAppender(settings, ProducerProfile.URGENT, late);
@@ -51,7 +53,7 @@ final class KafkaClients implements AutoCloseable {
     KafkaReader reader = idleReaders.pollFirst();
     boolean answered = false;
     try {
-      reader = reader == null ? new KafkaReader(settings, late) : reader;
+      reader = reader == null ? new KafkaReader(settings, replicas, late) : reader;
       busyReaders.add(reader);
       if (closed) {
         throw new LogUnavailable("The connections to the log were closed");

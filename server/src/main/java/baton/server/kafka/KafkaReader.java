@@ -13,21 +13,29 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One Kafka consumer, with no group, used for reads at chosen offsets. One thread at a time. */
 final class KafkaReader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaReader.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LATE = Duration.ofMillis(100);
 
   private final Consumer<byte[], byte[]> consumer;
   private final List<TopicPartition> partitions;
+  private final ReplicaClient replicas;
   private final Runnable late;
 
   /** Runs {@code late} when an answer is slow to come. */
-  KafkaReader(KafkaSettings settings, Runnable late) {
+  KafkaReader(KafkaSettings settings, ReplicaClient replicas, Runnable late) {
+    this.replicas = replicas;
     this.late = late;
     var bytes = new ByteArrayDeserializer();
     consumer = new KafkaConsumer<>(settings.forConsumer(), bytes, bytes);
@@ -41,28 +49,37 @@ final class KafkaReader implements AutoCloseable {
     TopicPartition partition = turnTo(stream);
     List<byte[]> records = new ArrayList<>(offsets.length);
     while (records.size() < offsets.length) {
-      int before = records.size();
-      consumer.seek(partition, offsets[before]);
-      for (ConsumerRecord<byte[], byte[]> record : poll()) {
-        while (records.size() < offsets.length && record.offset() == offsets[records.size()]) {
-          records.add(record.value());
-        }
+      long next = offsets[records.size()];
+      List<Entry> entries;
+      try {
+        entries = recordsAt(partition, next);
+      } catch (OffsetOutOfRangeException notOnTheLeader) {
+        entries = replicas.fetch(stream, next);
       }
-      if (records.size() == before) {
-        throw new LogUnavailable("There is no record " + offsets[before] + " in " + partition);
+      for (Entry entry : entries) {
+        while (records.size() < offsets.length && entry.offset() == offsets[records.size()]) {
+          records.add(entry.bytes());
+        }
       }
     }
     return records;
   }
 
-  List<Entry> readFrom(int stream, long offset) {
+  /** Fails if the broker shows less than the known end. */
+  List<Entry> readFrom(int stream, long offset, long knownEnd) {
     TopicPartition partition = turnTo(stream);
     long end = endOf(partition);
+    if (end < knownEnd) {
+      throw new LogUnavailable(
+          "A log node ends %s at offset %d, although it has reached %d"
+              .formatted(partition, end, knownEnd));
+    }
     try {
       return readRange(partition, offset, end);
     } catch (OffsetOutOfRangeException trimmed) {
       long first = consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition);
-      return readRange(partition, Math.max(offset, first), end);
+      // The trim may have gone past the end that was read before it.
+      return readRange(partition, Math.max(offset, first), Math.max(end, endOf(partition)));
     }
   }
 
@@ -78,10 +95,30 @@ final class KafkaReader implements AutoCloseable {
   private List<Entry> readRange(TopicPartition partition, long from, long end) {
     List<Entry> entries = new ArrayList<>();
     for (long next = from; next < end; next = entries.getLast().offset() + 1) {
-      consumer.seek(partition, next);
-      poll().forEach(record -> entries.add(new Entry(record.offset(), record.value())));
+      entries.addAll(recordsAt(partition, next));
     }
     return entries;
+  }
+
+  /**
+   * At least the record at that offset, and those after it up to any gap. Streams have no gaps, so
+   * if the leader skips that record or cannot give it, its files are damaged and a follower must.
+   */
+  private List<Entry> recordsAt(TopicPartition partition, long offset) {
+    consumer.seek(partition, offset);
+    List<Entry> entries = new ArrayList<>();
+    try {
+      for (ConsumerRecord<byte[], byte[]> record : poll()) {
+        if (record.offset() == offset + entries.size()) {
+          entries.add(new Entry(record.offset(), record.value()));
+        }
+      }
+    } catch (OffsetOutOfRangeException | WakeupException | InterruptException notDamage) {
+      throw notDamage;
+    } catch (KafkaException damaged) {
+      LOG.warn("Cannot read {} from its leader: {}", partition, damaged.getMessage());
+    }
+    return entries.isEmpty() ? replicas.fetch(partition.partition(), offset) : entries;
   }
 
   /** Connects to the leader of every stream. */
@@ -99,9 +136,6 @@ final class KafkaReader implements AutoCloseable {
     if (records.isEmpty()) {
       late.run();
       records = consumer.poll(TIMEOUT.minus(LATE));
-    }
-    if (records.isEmpty()) {
-      throw new LogUnavailable("No answer from Kafka for " + consumer.assignment());
     }
     return records;
   }

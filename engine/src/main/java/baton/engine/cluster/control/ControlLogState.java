@@ -35,7 +35,7 @@ public final class ControlLogState {
 
   /** Blocks. */
   public static ControlLogState read(Log log) {
-    List<Log.Entry> logged = log.readFrom(Streams.CONTROL, 0);
+    List<Log.Entry> logged = entriesFrom(log, 0);
     ControlLogState logState = new ControlLogState();
     if (logged.isEmpty()) {
       return logState;
@@ -55,7 +55,7 @@ public final class ControlLogState {
    * if the log has been trimmed past its end.
    */
   public ControlLogState readOn(Log log) {
-    List<Log.Entry> logged = log.readFrom(Streams.CONTROL, nextOffset);
+    List<Log.Entry> logged = entriesFrom(log, nextOffset);
     if (!logged.isEmpty() && logged.getFirst().offset() != nextOffset) {
       return read(log);
     }
@@ -64,6 +64,18 @@ public final class ControlLogState {
       nextOffset++;
     }
     return this;
+  }
+
+  /** Blocks. A record that is missing between two others may have been committed. */
+  static List<Log.Entry> entriesFrom(Log log, long offset) {
+    List<Log.Entry> logged = log.readFrom(Streams.CONTROL, offset);
+    for (int i = 1; i < logged.size(); i++) {
+      long expected = logged.get(i - 1).offset() + 1;
+      if (logged.get(i).offset() != expected) {
+        throw new LogUnavailable("a read of the control log skipped offset " + expected);
+      }
+    }
+    return logged;
   }
 
   public long generation() {

@@ -1,0 +1,18 @@
+# log-4, log-20, log-21 and promises-2: a deposed broker's end was taken for the present
+
+**How it showed.** The leader of the control stream was cut off from its peers, but not from clients. Workers read its old log for ever and served nobody (log-4).
+Lists (log-20), backups and exports (log-21) left out acknowledged writes, and the feed refused a true mark with a 409 (promises-2).
+
+**Cause.** Such a broker believes that it leads, and answers reads promptly. Kafka's consumer gets no error, so it never looks for another.
+
+**Fix.** `KafkaLog` remembers the furthest end that it knows of each stream. A read that ends before it fails, which drops that consumer and wakes the prober.
+Appends raise that end, and so does `Log.confirmEnd`, which `LogReader` calls before each look. A worker that only reads does the same in the background, at most every 2 s.
+
+To confirm, `ReplicaClient` asks the replicas who leads until all but one have answered, and asks the leader of the latest epoch for its end in that epoch.
+An acknowledged record is on two replicas that both know its epoch, so one of them is among those that answered. A new leader gives no end until it has committed all that it inherited.
+
+We did not confirm by an append, since readers would then need the right to write, and would make an idle control stream grow without end.
+
+**Test.** `UntrustedBrokerTest.aDeposedLeadersEndIsNotTakenForThePresent` on real nodes, `LogReaderTest` and `ReplicaQuorumTest`.
+
+**Cost.** Two round trips for each look at the log by a backup, export, list or feed. These now fail where only one log node can be reached.

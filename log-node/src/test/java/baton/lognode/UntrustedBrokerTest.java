@@ -1,0 +1,137 @@
+package baton.lognode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
+import baton.server.kafka.KafkaLog;
+import baton.server.kafka.Topic;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real broker answers promptly, but wrongly, and its clients must not believe it. */
+@Timeout(300)
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
+class UntrustedBrokerTest {
+  private static final int STREAM = Streams.CONTROL;
+  private static final int INDEX_ENTRY_BYTES = 8;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  private final Random random = new Random(1);
+  private LogNodes nodes;
+  private KafkaLog log;
+
+  @BeforeEach
+  void start() throws Exception {
+    nodes = new LogNodes(folder);
+    nodes.startAll();
+    Topic.prepare(nodes.settings());
+    log = new KafkaLog(nodes.settings());
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+    log.close();
+  }
+
+  @Test
+  void recordsThatADamagedIndexSkipsAreRead() throws Exception {
+    long last = 0;
+    while (last < 100) {
+      last = append();
+    }
+    Path replica = folder.resolve("log-" + leader()).resolve("baton-" + STREAM);
+    try (var index =
+        new RandomAccessFile(replica.resolve("0".repeat(20) + ".index").toFile(), "rw")) {
+      // Every read from the second record to the sixtieth now begins at the sixtieth.
+      index.seek(60 * INDEX_ENTRY_BYTES + Integer.BYTES);
+      int position = index.readInt();
+      for (int entry = 0; entry < 60; entry++) {
+        index.seek((long) entry * INDEX_ENTRY_BYTES + Integer.BYTES);
+        index.writeInt(position);
+      }
+    }
+
+    long[] all = LongStream.rangeClosed(0, last).toArray();
+    List<Log.Entry> read = patiently(() -> log.readFrom(STREAM, 0));
+    assertThat(read.stream().mapToLong(Log.Entry::offset).toArray()).startsWith(all);
+    assertThat(patiently(() -> log.read(STREAM, new long[] {30})).getFirst())
+        .isEqualTo(read.get(30).bytes());
+  }
+
+  @Test
+  void aDeposedLeadersEndIsNotTakenForThePresent() throws Exception {
+    try (KafkaLog reader = new KafkaLog(nodes.settings())) {
+      append();
+      patiently(() -> readToTheEnd(reader));
+      int deposed = leader();
+      int[] others = IntStream.range(0, 3).filter(node -> node != deposed).toArray();
+      nodes.signal(deposed, "STOP");
+      append();
+      long last = append(); // The first may have been waiting for the frozen node too.
+      for (int node : others) {
+        nodes.signal(node, "STOP");
+      }
+      nodes.signal(deposed, "CONT"); // Nobody can tell it that it leads no more.
+
+      assertThatThrownBy(() -> readToTheEnd(reader)).isInstanceOf(LogUnavailable.class);
+      for (int tries = 0; tries < 3; tries++) {
+        assertThatThrownBy(() -> log.readFrom(STREAM, 0)).isInstanceOf(LogUnavailable.class);
+      }
+
+      for (int node : others) {
+        nodes.signal(node, "CONT");
+      }
+      assertThat(patiently(() -> readToTheEnd(reader))).map(Log.Entry::offset).contains(last);
+    }
+  }
+
+  private static List<Log.Entry> readToTheEnd(Log reader) {
+    reader.confirmEnd(STREAM);
+    return reader.readFrom(STREAM, 0);
+  }
+
+  /** Each record is large enough to get an entry in the index. */
+  private long append() throws InterruptedException {
+    byte[] bytes = new byte[6_000];
+    random.nextBytes(bytes);
+    return patiently(() -> log.append(STREAM, List.of(bytes)))[0];
+  }
+
+  private int leader() throws Exception {
+    try (Admin admin =
+        Admin.create(Map.of("bootstrap.servers", nodes.settings().bootstrapServers()))) {
+      var topic = admin.describeTopics(List.of("baton")).allTopicNames().get().get("baton");
+      return topic.partitions().get(STREAM).leader().id();
+    }
+  }
+
+  private static <T> T patiently(Supplier<T> call) throws InterruptedException {
+    for (; ; Thread.sleep(50)) {
+      try {
+        return call.get();
+      } catch (LogUnavailable notYet) {
+        // The test's timeout ends this.
+      }
+    }
+  }
+}

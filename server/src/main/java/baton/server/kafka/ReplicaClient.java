@@ -1,0 +1,284 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.port.Log.Entry;
+import baton.engine.cluster.port.LogUnavailable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Asks the replicas of a stream themselves. Kafka's consumer believes whichever broker it takes for
+ * the leader, although that one may have been deposed, or have a damaged copy. Calls take turns,
+ * and throw {@link LogUnavailable}.
+ */
+final class ReplicaClient implements AutoCloseable {
+  private static final int TIMEOUT_MILLIS = 2_000;
+  private static final int POLL_MILLIS = 10;
+  private static final int FETCH_BYTES = 1 << 20;
+
+  /** The fate of one request. The response stays null if there is none. */
+  private static final class Answer {
+    boolean isOver;
+    AbstractResponse response;
+  }
+
+  private final KafkaSettings settings;
+  private final ReentrantLock turn = new ReentrantLock(true);
+  private final Map<Integer, Node> brokers = new HashMap<>();
+  private Metrics metrics;
+  private NetworkClient client;
+  private Uuid topicId;
+  private long deadlineMillis;
+  private volatile boolean closed;
+
+  ReplicaClient(KafkaSettings settings) {
+    this.settings = settings;
+  }
+
+  /** An offset beyond every record that had been acknowledged when this was called. */
+  long trueEnd(int stream) {
+    return inTurn(() -> endAtLeader(latestView(stream)));
+  }
+
+  /** The committed records from that offset on, at least one, from any replica that has them. */
+  List<Entry> fetch(int stream, long offset) {
+    return inTurn(
+        () -> {
+          PartitionMetadata view = latestView(stream);
+          List<Answer> answers = new ArrayList<>();
+          List<Integer> unasked = new ArrayList<>(view.replicaIds);
+          unasked.retainAll(brokers.keySet());
+          while (!unasked.isEmpty() || !answers.isEmpty()) {
+            unasked.removeIf(
+                replica ->
+                    send(brokers.get(replica), fetchRequest(stream, offset))
+                        .map(answers::add)
+                        .orElseGet(() -> client.connectionFailed(brokers.get(replica))));
+            poll("no log node gives record " + offset + " of stream " + stream);
+            for (Answer answer : answers) {
+              if (answer.response instanceof FetchResponse response) {
+                List<Entry> entries = wholeRecords(response, offset);
+                if (!entries.isEmpty()) {
+                  return entries;
+                }
+              }
+            }
+            answers.removeIf(answer -> answer.isOver);
+          }
+          throw new LogUnavailable("no log node has record " + offset + " of stream " + stream);
+        });
+  }
+
+  private PartitionMetadata latestView(int stream) {
+    Map<Integer, PartitionMetadata> views = new HashMap<>();
+    Map<Node, Answer> answers = new HashMap<>();
+    Set<Node> nodes = new HashSet<>(brokers.values());
+    if (nodes.isEmpty()) {
+      nodes.addAll(BrokerConnections.listedIn(settings));
+    }
+    while (true) {
+      for (Node node : nodes) {
+        if (!answers.containsKey(node)) {
+          send(node, new MetadataRequest.Builder(List.of(settings.topic()), false))
+              .ifPresent(answer -> answers.put(node, answer));
+        }
+      }
+      try {
+        poll("too few log nodes answer to confirm where the log ends");
+      } catch (LogUnavailable late) {
+        brokers.clear(); // They may have moved, so the next call begins with the listed addresses.
+        throw late;
+      }
+      answers.values().removeIf(answer -> answer.isOver && answer.response == null);
+      answers.forEach(
+          (node, answer) -> {
+            if (answer.response instanceof MetadataResponse metadata) {
+              nodes.addAll(metadata.brokers());
+              learn(metadata, stream).ifPresent(view -> views.put(node.id(), view));
+            }
+          });
+      Optional<PartitionMetadata> latest = ReplicaQuorum.latest(views);
+      if (latest.isPresent()) {
+        return latest.get();
+      }
+    }
+  }
+
+  private Optional<PartitionMetadata> learn(MetadataResponse metadata, int stream) {
+    brokers.putAll(metadata.brokersById());
+    for (MetadataResponse.TopicMetadata topic : metadata.topicMetadata()) {
+      for (PartitionMetadata view : topic.partitionMetadata()) {
+        if (view.partition() == stream) {
+          topicId = topic.topicId();
+          return Optional.of(view);
+        }
+      }
+      if (topic.error() == Errors.TOPIC_AUTHORIZATION_FAILED) {
+        throw new LogUnavailable(topic.error().message());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A broker refuses this unless it leads in that very epoch, and has all earlier records. */
+  private long endAtLeader(PartitionMetadata view) {
+    String failure = "the leader of stream " + view.partition() + " does not confirm its end";
+    Node leader = view.leaderId.map(brokers::get).orElseThrow(() -> new LogUnavailable(failure));
+    var partition =
+        new ListOffsetsPartition()
+            .setPartitionIndex(view.partition())
+            .setCurrentLeaderEpoch(view.leaderEpoch.orElse(-1))
+            .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+    var topic = new ListOffsetsTopic().setName(settings.topic()).setPartitions(List.of(partition));
+    var request =
+        ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+            .setTargetTimes(List.of(topic));
+    Optional<Answer> answer = Optional.empty();
+    while (answer.filter(sent -> sent.isOver).isEmpty()) {
+      answer = answer.or(() -> send(leader, request));
+      poll(failure);
+      if (client.connectionFailed(leader)) {
+        throw new LogUnavailable(failure);
+      }
+    }
+    if (answer.get().response instanceof ListOffsetsResponse response) {
+      ListOffsetsPartitionResponse end = response.topics().getFirst().partitions().getFirst();
+      if (end.errorCode() == Errors.NONE.code() && end.offset() >= 0) {
+        return end.offset();
+      }
+    }
+    throw new LogUnavailable(failure);
+  }
+
+  /** A follower serves this too, as far as it knows records to be committed. */
+  private FetchRequest.Builder fetchRequest(int stream, long offset) {
+    var wanted = new FetchRequest.PartitionData(topicId, offset, -1, FETCH_BYTES, Optional.empty());
+    return FetchRequest.Builder.forConsumer(
+        ApiKeys.FETCH.latestVersion(),
+        0,
+        0,
+        Map.of(new TopicPartition(settings.topic(), stream), wanted));
+  }
+
+  /** Those from that offset up to the first gap or damage. */
+  private static List<Entry> wholeRecords(FetchResponse response, long offset) {
+    List<Entry> entries = new ArrayList<>();
+    try {
+      for (FetchResponseData.FetchableTopicResponse topic : response.data().responses()) {
+        for (RecordBatch batch :
+            FetchResponse.recordsOrFail(topic.partitions().getFirst()).batches()) {
+          batch.ensureValid();
+          for (Record record : batch) {
+            if (record.offset() == offset + entries.size()) {
+              entries.add(new Entry(record.offset(), Utils.toArray(record.value())));
+            }
+          }
+        }
+      }
+    } catch (KafkaException damaged) {
+      // The records before it are good.
+    }
+    return entries;
+  }
+
+  /** Empty while there is no free connection to that broker. */
+  private Optional<Answer> send(Node node, AbstractRequest.Builder<?> request) {
+    long now = Time.SYSTEM.milliseconds();
+    if (!client.ready(node, now)) {
+      return Optional.empty();
+    }
+    Answer answer = new Answer();
+    ClientRequest addressed =
+        client.newClientRequest(
+            node.idString(),
+            request,
+            now,
+            true,
+            TIMEOUT_MILLIS,
+            response -> {
+              answer.isOver = true;
+              answer.response = response.responseBody();
+            });
+    client.send(addressed, now);
+    return Optional.of(answer);
+  }
+
+  private void poll(String failure) {
+    if (closed || Time.SYSTEM.hiResClockMs() >= deadlineMillis) {
+      throw new LogUnavailable(failure);
+    }
+    client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds());
+  }
+
+  private <T> T inTurn(Supplier<T> work) {
+    try {
+      if (!turn.tryLock(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+        throw new LogUnavailable("the log nodes are slow to answer");
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new LogUnavailable("Interrupted", interrupted);
+    }
+    try {
+      if (closed) {
+        throw new LogUnavailable("The connections to the log were closed");
+      }
+      if (client == null) {
+        metrics = metrics == null ? new Metrics() : metrics;
+        client = BrokerConnections.newClient(settings, "replica-client", metrics);
+      }
+      deadlineMillis = Time.SYSTEM.hiResClockMs() + TIMEOUT_MILLIS;
+      return work.get();
+    } catch (KafkaException failure) {
+      throw new LogUnavailable("Cannot read: " + failure.getMessage(), failure);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    turn.lock();
+    try {
+      Utils.closeQuietly(client, "the connections to the replicas");
+      Utils.closeQuietly(metrics, "their metrics");
+    } finally {
+      turn.unlock();
+    }
+  }
+}
