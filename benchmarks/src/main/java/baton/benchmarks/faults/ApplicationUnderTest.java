@@ -8,6 +8,7 @@ import baton.workloads.profiles.Profile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,6 +40,12 @@ final class ApplicationUnderTest {
       description = "Accept LimitExceeded and Unsupported, which the plain classes never give.")
   boolean trustsLimits;
 
+  @Option(
+      names = "--keep-replies-seconds",
+      paramLabel = "N",
+      description = "The cluster's keepRepliesSeconds. Without it, any 410 fails the check.")
+  long keepRepliesSeconds;
+
   private PlainApplication plain;
 
   /** No profile sets a timer or sends an effect, though its example might. */
@@ -67,7 +74,8 @@ final class ApplicationUnderTest {
       throw new IOException(history + " is empty, so there is nothing to judge.");
     }
     List<Checker.Violation> violations =
-        new Checker(plain().newTestkit(), trustsLimits).check(recorded);
+        new Checker(plain().newTestkit(), trustsLimits, Duration.ofSeconds(keepRepliesSeconds))
+            .check(recorded);
     for (Promise promise : recorded.hasFeed() ? List.of(Promise.values()) : Promise.OF_REQUESTS) {
       boolean suspect =
           violations.stream().anyMatch(violation -> violation.promises().contains(promise));

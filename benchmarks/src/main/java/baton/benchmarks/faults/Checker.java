@@ -8,6 +8,7 @@ import baton.testkit.Reply;
 import baton.testkit.Testkit;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,15 +35,26 @@ public final class Checker {
   private static final Comparator<JsonNode> BY_POSITION =
       Comparator.comparingLong(Checker::positionOf);
 
+  /** How far the cluster's clock may have run ahead of the client's during a history. */
+  private static final long CLOCK_ERROR_MILLIS = 1_000;
+
   private final Testkit oracle;
   private final boolean trustsLimits;
+  private final Duration repliesKept;
   private final List<Violation> violations = new ArrayList<>();
+
+  /** For a cluster whose replies never expire. */
+  public Checker(Testkit oracle, boolean trustsLimits) {
+    this(oracle, trustsLimits, Duration.ZERO);
+  }
 
   /**
    * @param oracle the uncompiled application, still empty
    * @param trustsLimits whether to accept Baton's own aborts, which uncompiled classes never give
+   * @param repliesKept the cluster's {@code keepRepliesSeconds}, or zero if nothing may expire
    */
-  public Checker(Testkit oracle, boolean trustsLimits) {
+  Checker(Testkit oracle, boolean trustsLimits, Duration repliesKept) {
+    this.repliesKept = repliesKept;
     this.oracle = oracle;
     this.trustsLimits = trustsLimits;
   }
@@ -61,6 +73,7 @@ public final class Checker {
             .sorted(BY_POSITION)
             .toList());
     checkHorizons(replies, serial);
+    checkRetention(replies, serial);
     replies.stream().filter(Observation::isRead).forEach(serial::add);
     // A read follows the request at its position. Among reads as of one position, any order is
     // right.
@@ -139,6 +152,47 @@ public final class Checker {
         return;
       }
     }
+  }
+
+  /**
+   * A history may end with its 410s, and then no later reply can refute their horizon. So each is
+   * also held against the time that has really passed.
+   */
+  private void checkRetention(List<Observation> replies, List<Observation> firsts) {
+    long offsetMillis = clockOffsetMillis(firsts);
+    for (Observation seen : replies.stream().filter(Observation::isRightlyExpired).toList()) {
+      long nowMillis = millisOf(seen.answeredNanos()) + offsetMillis + CLOCK_ERROR_MILLIS;
+      if (repliesKept.isZero()) {
+        broken(seen.id() + " got a 410, though replies are kept for ever", Promise.ONCE);
+        return;
+      } else if (seen.horizonMillis() > nowMillis - repliesKept.toMillis()) {
+        broken(
+            "%s got a 410 with the horizon %d, which is under %d s old"
+                .formatted(seen.id(), seen.horizonMillis(), repliesKept.toSeconds()),
+            Promise.ONCE);
+        return;
+      }
+    }
+  }
+
+  /**
+   * The most by which the cluster's time can be ahead of the client's. A request ran after it was
+   * sent, which bounds that from above. It ran before it was answered, which shows a later jump.
+   */
+  private static long clockOffsetMillis(List<Observation> firsts) {
+    return Math.max(
+        firsts.stream()
+            .mapToLong(seen -> seen.timeMillis() - millisOf(seen.sentNanos()))
+            .min()
+            .orElse(0),
+        firsts.stream()
+            .mapToLong(seen -> seen.timeMillis() - millisOf(seen.answeredNanos()))
+            .max()
+            .orElse(0));
+  }
+
+  private static long millisOf(long nanos) {
+    return Duration.ofNanos(nanos).toMillis();
   }
 
   private void checkPositionsAndTimes(List<JsonNode> replies) {

@@ -7,6 +7,7 @@ import baton.benchmarks.drive.HttpEncoding;
 import baton.workloads.WorkloadCall;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ class CheckerTest {
               new Observation(MOVE, 20, 30, committed(MOVE, 2, null)),
               new Observation(READ, 40, 50, committed(READ, 5, List.of(70, 130))),
               new Observation(MOVE, 60, 70, committed(MOVE, 2, null))));
+  private Duration repliesKept = Duration.ofMillis(1);
 
   @Test
   void acceptsTheSoundHistory() {
@@ -158,6 +160,27 @@ class CheckerTest {
     assertBroken(Promise.ONCE, "ahead of the time");
   }
 
+  @Test
+  void catchesAnExpiryWhereRepliesAreKeptForEver() {
+    history.add(new Observation(READ.withId(DATED_AT_500), 80, 90, expiredAt(600)));
+    repliesKept = Duration.ZERO;
+    assertBroken(Promise.ONCE, "kept for ever");
+  }
+
+  @Test
+  void catchesAnEarlyExpiryThatNoLaterReplyRefutes() {
+    WorkloadCall dated = READ.withId(DATED_AT_500);
+    repliesKept = Duration.ofSeconds(60);
+    long minute = repliesKept.toNanos();
+    history.add(new Observation(dated, minute, minute, expiredAt(600)));
+    assertThat(violations()).isEmpty();
+
+    history.set(4, new Observation(dated, minute / 2, minute / 2, expiredAt(600)));
+    assertBroken(Promise.ONCE, "under 60 s old");
+    history.set(4, new Observation(dated, minute, minute, expiredAt(253_370_764_800_000L)));
+    assertBroken(Promise.ONCE, "under 60 s old");
+  }
+
   private static ObjectNode expiredAt(long horizon) {
     return HttpEncoding.JSON.createObjectNode().put("status", "expired").put("horizon", horizon);
   }
@@ -171,7 +194,7 @@ class CheckerTest {
   }
 
   private List<Checker.Violation> violations() {
-    return new Checker(PlainCluster.emptyExample("transfers"), false).check(history);
+    return new Checker(PlainCluster.emptyExample("transfers"), false, repliesKept).check(history);
   }
 
   private void read(int first, int second) {
