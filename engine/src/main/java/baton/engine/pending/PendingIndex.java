@@ -14,6 +14,9 @@ public final class PendingIndex {
     default void timerSet(StateKey name, long dueMillis) {}
 
     default void sent(StateKey name, long position) {}
+
+    /** An entity that had pending effects was written, so some of them may have been answered. */
+    default void senderChanged(StateKey name) {}
   }
 
   private final Overlay overlay;
@@ -51,6 +54,9 @@ public final class PendingIndex {
     move(senders, name, before.oldestSendMillis(), after.oldestSendMillis());
     if (after.dueMillis() != before.dueMillis() && after.dueMillis() != PendingSummary.NONE) {
       observer.timerSet(name, after.dueMillis());
+    }
+    if (before.oldestSendMillis() != PendingSummary.NONE) {
+      observer.senderChanged(name);
     }
     if (after.lastSendPosition() > before.lastSendPosition()) {
       observer.sent(name, after.lastSendPosition());

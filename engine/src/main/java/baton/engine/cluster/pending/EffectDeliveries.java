@@ -53,6 +53,9 @@ final class EffectDeliveries {
     long retryAt;
     String lastError;
 
+    /** The latest of its sender's readings in which the effect was pending. */
+    long pendingInReading;
+
     Delivery(StateKey sender, PendingEffect effect) {
       this.sender = sender;
       this.effect = effect;
@@ -61,6 +64,13 @@ final class EffectDeliveries {
     long sizeBytes() {
       return OVERHEAD_BYTES + (long) effect.json().length();
     }
+  }
+
+  /** An entity for which deliveries are held. */
+  private static final class HeldSender {
+    int deliveryCount;
+    long readingCount;
+    boolean isChanged;
   }
 
   /** The deliveries of one class of effect. */
@@ -92,6 +102,7 @@ final class EffectDeliveries {
 
   private final ArrayDeque<Sender> senders = new ArrayDeque<>();
   private final Map<String, Delivery> deliveriesById = new HashMap<>();
+  private final Map<StateKey, HeldSender> heldSenders = new HashMap<>();
   private final Map<String, Lane> lanes = new TreeMap<>();
   private long durablePosition;
   private int workLeft;
@@ -134,6 +145,12 @@ final class EffectDeliveries {
       senders.add(new Sender(name, position));
     } else {
       sweepWithin(MIN_MILLIS_BETWEEN_SWEEPS);
+    }
+  }
+
+  void changed(StateKey name) {
+    if (heldSenders.get(name) instanceof HeldSender sender) {
+      sender.isChanged = true;
     }
   }
 
@@ -235,12 +252,18 @@ final class EffectDeliveries {
       lane.heldBytes += delivery.sizeBytes();
       lane.fresh.add(delivery);
       deliveriesById.put(delivery.effect.id(), delivery);
+      HeldSender sender = heldSenders.computeIfAbsent(delivery.sender, _ -> new HeldSender());
+      sender.deliveryCount++;
+      delivery.pendingInReading = sender.readingCount;
     }
   }
 
   private void release(Lane lane, Delivery delivery) {
     lane.heldBytes -= delivery.sizeBytes();
     deliveriesById.remove(delivery.effect.id());
+    if (--heldSenders.get(delivery.sender).deliveryCount == 0) {
+      heldSenders.remove(delivery.sender);
+    }
     if (lane.hasOverflowed && lane.heldBytes < MAX_BYTES_IN_A_LANE * 3 / 4) {
       lane.hasOverflowed = false;
       sweepWithin(MIN_MILLIS_BETWEEN_SWEEPS);
@@ -252,8 +275,7 @@ final class EffectDeliveries {
         && lane.answeringCount < mostAnswering
         && lane.answeringBytes < MAX_BYTES_IN_A_LANE / 2
         && next(lane) instanceof Delivery delivery) {
-      // An operator may have answered it since it last failed.
-      if (delivery.failures > 0 && !effectsOf(delivery.sender).contains(delivery.effect)) {
+      if (delivery.failures > 0 && !isStillPending(delivery)) {
         release(lane, delivery);
       } else {
         lane.postedCount++;
@@ -262,6 +284,24 @@ final class EffectDeliveries {
             delivery.sender, delivery.effect, response -> responded(lane, delivery, response));
       }
     }
+  }
+
+  /**
+   * An operator may have answered it since it last failed. The sender is decoded once after each
+   * change, and not for each retry, since it may have tens of thousands of effects.
+   */
+  private boolean isStillPending(Delivery delivery) {
+    HeldSender sender = heldSenders.get(delivery.sender);
+    if (sender.isChanged) {
+      sender.isChanged = false;
+      sender.readingCount++;
+      for (PendingEffect effect : effectsOf(delivery.sender)) {
+        if (deliveriesById.get(effect.id()) instanceof Delivery held) {
+          held.pendingInReading = sender.readingCount;
+        }
+      }
+    }
+    return delivery.pendingInReading == sender.readingCount;
   }
 
   /** Fresh ones and retries take turns. Null if nothing is ready. */
