@@ -44,9 +44,15 @@ final class OutcomeFrame extends Frame {
   }
 
   static Outcome aborted(Execution execution, Throwable thrown) {
+    int maxBytes = execution.meter.limits().valueBytes();
     byte[] json;
     try {
-      json = Errors.json(thrown);
+      json = Errors.json(thrown, maxBytes);
+    } catch (ResultTooLarge _) {
+      json =
+          Errors.json(
+              "baton.LimitExceeded",
+              "the exception's message is over " + maxBytes + " bytes of JSON");
     } catch (Throwable fromGetMessage) {
       if (execution.mustRethrow(fromGetMessage)) {
         throw fromGetMessage;

@@ -6,17 +6,32 @@ public final class Errors {
 
   /** Calls {@code getMessage}, which an application may have overridden. */
   public static byte[] json(Throwable error) {
+    return write(new JsonWriter(), error).toByteArray();
+  }
+
+  /**
+   * @throws ResultTooLarge if it is over {@code maxBytes}
+   */
+  public static byte[] json(Throwable error, int maxBytes) {
+    return write(new JsonWriter(128, maxBytes), error).toByteArray();
+  }
+
+  static JsonWriter write(JsonWriter out, Throwable error) {
     String type =
         switch (error) {
           case StaleCall _ -> "baton.Unsupported";
           case ResultTooLarge _ -> "baton.LimitExceeded";
           default -> error.getClass().getName();
         };
-    return json(type, error.getMessage());
+    return write(out, type, error.getMessage());
   }
 
   public static byte[] json(String type, String message) {
-    JsonWriter out = new JsonWriter().ascii("{\"type\":").string(type);
-    return out.ascii(",\"message\":").string(message).mark('}').toByteArray();
+    return write(new JsonWriter(), type, message).toByteArray();
+  }
+
+  private static JsonWriter write(JsonWriter out, String type, String message) {
+    out.ascii("{\"type\":").string(type);
+    return out.ascii(",\"message\":").string(message).mark('}');
   }
 }

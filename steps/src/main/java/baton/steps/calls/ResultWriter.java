@@ -3,8 +3,10 @@ package baton.steps.calls;
 import baton.Entity;
 import baton.abi.CompiledRecord;
 import baton.abi.JdkNames;
+import baton.abi.charges.Numbers;
 import baton.abi.codec.Sizes;
 import baton.abi.values.Barriers;
+import baton.abi.values.Context;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.net.URI;
@@ -92,7 +94,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     Shape actual = shapeOf(value, declared);
     switch (actual.form) {
       case BYTE, SHORT, INT, LONG -> out.number(((Number) value).longValue());
-      case BOOLEAN, BIG_INTEGER, BIG_DECIMAL -> out.ascii(value.toString());
+      case BOOLEAN, BIG_INTEGER, BIG_DECIMAL -> out.ascii(text(value, declared));
       case FLOAT, DOUBLE -> fraction((Number) value);
       case CHAR, STRING, UUID, TIME, ENUM, ENTITY -> out.string(text(value, declared));
       case OPTIONAL -> write(Optionals.valueIn(value), declared.element());
@@ -120,6 +122,10 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   private static String text(Object value, Shape declared) {
     if (value instanceof Entity entity && declared.form == JsonKind.ENTITY) {
       return entity.key();
+    }
+    // The digits of a large number take as long here as in the application's own toString.
+    if (value instanceof Number && Context.current() instanceof Context running) {
+      Numbers.converted(value, running.meter);
     }
     return value instanceof Enum<?> constant ? constant.name() : value.toString();
   }
@@ -217,7 +223,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       case Number number -> fraction(number);
       case BitSet bits -> array(bits.stream().toArray(), any);
       case Map.Entry<?, ?> entry -> entry(entry, any, any);
-      case Throwable error -> out.raw(Errors.json(error));
+      case Throwable error -> Errors.write(out, error);
       default -> out.ascii("null");
     }
   }
