@@ -44,7 +44,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       if (frame == null) {
         return;
       } else if (link == null) {
-        link = transport.linkFor(frame);
+        link = transport.linkFor(context.channel(), frame);
         link.calledOn(context.channel());
       } else {
         link.received(context.channel(), frame);

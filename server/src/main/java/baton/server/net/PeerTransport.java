@@ -37,6 +37,7 @@ public final class PeerTransport {
   private final int portOffset;
   private final Listener listener;
   private final Map<String, PeerLink> links = new HashMap<>();
+  private final UnidentifiedCallers unidentified = new UnidentifiedCallers();
   private boolean warnedSinceSweep;
 
   /** Workers are named by their address, and this transport is that many ports above it. */
@@ -77,8 +78,10 @@ public final class PeerTransport {
     return new Hello(self).encode(peer, identity.clusterKey());
   }
 
-  PeerLink linkFor(byte[] hello) {
-    return linkTo(Hello.decode(hello, self, identity.clusterKey()).from());
+  PeerLink linkFor(Channel caller, byte[] hello) {
+    String from = Hello.decode(hello, self, identity.clusterKey()).from();
+    unidentified.remove(caller);
+    return linkTo(from);
   }
 
   void connect(String peer, PeerLink link, ChannelFutureListener outcome) {
@@ -121,6 +124,9 @@ public final class PeerTransport {
       @Override
       protected void initChannel(Channel channel) {
         Sockets.tune(channel);
+        if (link == null) {
+          unidentified.add(channel);
+        }
         if (identity.tls().orElse(null) instanceof PeerTls tls) {
           if (link == null) {
             HandshakeGate.addWith(tls.callee().newHandler(channel.alloc()), channel);

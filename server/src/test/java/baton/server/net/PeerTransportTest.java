@@ -134,6 +134,29 @@ class PeerTransportTest {
   }
 
   @Test
+  void silentStrangersAreBoundedAndCostNoFriendItsConnection() throws Exception {
+    Party worker = new Party();
+    Party friend = new Party();
+    friend.send(worker, "before");
+    assertThat(worker.heard.take()).endsWith("before");
+
+    List<Socket> strangers = new ArrayList<>();
+    try {
+      while (strangers.size() <= UnidentifiedCallers.MAX_COUNT) {
+        strangers.add(new Socket(worker.address.host(), worker.address.port()));
+      }
+      strangers.getFirst().setSoTimeout(10_000); // Half of the time that each has to say hello.
+      assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
+      friend.send(worker, "after");
+      assertThat(worker.heard.take()).endsWith("after");
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
+  }
+
+  @Test
   void tlsAdmitsOnlyCertificatesFromTheAuthority(@TempDir Path folder) throws Exception {
     Certificates ours = Certificates.selfSigned(folder, "ours");
     Certificates theirs = Certificates.selfSigned(folder, "theirs");
