@@ -64,7 +64,7 @@ class FeedAndBackupTest {
   void anExportAndTheFeedAfterItGiveTheSerialState() throws Exception {
     Path data = folder.resolve("data");
     start(data, "one", 600);
-    addUntilBases(1);
+    addUntilBases(2);
     add(List.of("long"), 5_000); // An inspection would cut this short.
 
     long mark =
@@ -121,7 +121,7 @@ class FeedAndBackupTest {
     addSome();
     run("backup", "--log", data, "-o", backup);
     Map<Path, Object> firstFiles = modifiedTimes(backup);
-    addUntilBases(1);
+    addUntilBases(2);
     addSome();
     List<Long> batch =
         adds.subList(adds.size() - 30, adds.size()).stream().map(Add::position).sorted().toList();
