@@ -94,7 +94,8 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--expect-workers",
       paramLabel = "N",
-      description = "A cold start waits a little longer while there are fewer. Default: 1.")
+      description =
+          "A cold start waits a little longer while there are fewer. Above 1, a lone worker doubts a clock that is far ahead of the log. Default: 1.")
   int expectedWorkers = 1;
 
   @Override

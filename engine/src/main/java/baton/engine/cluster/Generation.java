@@ -104,7 +104,8 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
             self,
             failover);
     memberRole = new MemberRole(services, jobs, this, this, snapshot);
-    clusterClock = new ClusterClock(clock);
+    clusterClock = services.clusterClock();
+    clusterClock.generationBegan(roster.size());
     monitor =
         new HealthMonitor(
             settings.membership(),
@@ -358,6 +359,11 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
       case Message.Dismiss(List<Integer> workers, LifecycleEvent why) ->
           failover.dismissed(workers, why);
       default -> memberRole.receive(from, message);
+    }
+    if (message instanceof Message.OpenBatch open) {
+      clusterClock.announced(open.timeMillis());
+    } else if (message instanceof Message.Clock(long millis)) {
+      clusterClock.announced(millis);
     }
     if (message instanceof Message.SnapshotCommitted) {
       asLeader(LeaderRole::snapshotCommitted);

@@ -107,6 +107,8 @@ final class LeaderRole {
             settings.membership(), clock, telemetry, channel, services.membership().dismissals());
     handover = new Periodic(clock);
     this.clusterClock = clusterClock;
+    clusterClock.leadFrom(
+        sequencer.firstServed().timeMillis(), settings.membership().expectedWorkers() > 1);
     announcement = new Periodic(clock);
   }
 

@@ -20,6 +20,7 @@ import baton.engine.cluster.quarantine.CrashReports;
 import baton.engine.cluster.quarantine.ReleaseResult;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
@@ -95,6 +96,7 @@ public final class Worker {
             self,
             settings,
             clock,
+            new ClusterClock(clock, telemetry),
             telemetry,
             deferred,
             newJobs,

@@ -8,6 +8,7 @@ import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.quarantine.CrashReports;
 import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
@@ -24,6 +25,7 @@ record WorkerServices(
     ClusterMember self,
     SettingsInForce settings,
     WorkerClock clock,
+    ClusterClock clusterClock,
     Telemetry telemetry,
     DeferredEvents deferred,
     Supplier<Jobs> newJobs,

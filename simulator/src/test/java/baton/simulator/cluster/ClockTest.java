@@ -4,6 +4,7 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import baton.engine.cluster.port.LifecycleEvent;
 import org.junit.jupiter.api.Test;
 
 class ClockTest extends ClusterFixture {
@@ -31,5 +32,40 @@ class ClockTest extends ClusterFixture {
                 () -> eventLoop.now() > 3 * SECOND && clients.openCount() == 0, LONG_FAULT))
         .isTrue();
     assertThat(oracle.timeMillis()).isCloseTo(right.wallMillis(), within(60_000L));
+  }
+
+  @Test
+  void aWorkerThatWasOutvotedDoesNotBelieveItsClockOnceItIsAlone() {
+    form(3);
+    SimulatedMachine right = machineOf(0);
+    SimulatedMachine wrong = machineOf(2);
+    wrong.wallSkewMillis = HOUR_MILLIS / 60;
+    clients.sendOver(20 * SECOND);
+    eventLoop.runFor(2 * SECOND);
+    cluster.machines.stream().filter(machine -> machine != wrong).forEach(SimulatedMachine::stop);
+
+    eventLoop.runFor(18 * SECOND);
+    assertThat(memberNames()).containsExactly(wrong.name());
+    assertThat(oracle.timeMillis()).isCloseTo(right.wallMillis(), within(3_000L));
+    assertThat(notices).contains(LifecycleEvent.DOUBTED_OWN_CLOCK);
+  }
+
+  @Test
+  void aWorkerThatStartsAloneWaitsForASecondClockBeforeALongStep() {
+    form(3);
+    SimulatedMachine first = machineOf(2);
+    clients.sendOver(40 * SECOND);
+    eventLoop.runFor(2 * SECOND);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    long stoppedMillis = oracle.timeMillis();
+    cluster.machines.forEach(machine -> machine.wallSkewMillis = HOUR_MILLIS);
+
+    first.start();
+    eventLoop.runFor(20 * SECOND);
+    assertThat(oracle.timeMillis()).isBetween(stoppedMillis + 1_000, stoppedMillis + 20_000);
+
+    cluster.machines.stream().filter(machine -> machine != first).forEach(SimulatedMachine::start);
+    eventLoop.runFor(15 * SECOND);
+    assertThat(oracle.timeMillis()).isCloseTo(first.wallMillis(), within(3_000L));
   }
 }

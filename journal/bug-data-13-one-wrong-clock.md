@@ -1,0 +1,19 @@
+# data-13: one wrong clock moved the cluster's time
+
+**How it showed.** One worker of three had a clock that was a year ahead, and was rightly outvoted. The other two were killed and started again. A hold of a month was released at once,
+and the time then stood still, so that no timer woke.
+
+**Cause.** Each generation had a new `ClusterClock`. For a moment that worker was the only member, and so believed itself. The log's time never goes back.
+
+**Fix.** A leader that hears no second clock takes no long step forward. It goes on by its monotonic clock from the last time that it knows to be the cluster's:
+
+| it knows | it believes its own clock up to |
+| --- | --- |
+| what a leader announced while there were other members | 10 s ahead of that |
+| only the log's last batch, and `--expect-workers` is above 1 | 10 minutes ahead of that |
+| neither | any time, since there is no other clock |
+
+**Test.** `ClockTest.aWorkerThatWasOutvotedDoesNotBelieveItsClockOnceItIsAlone` and `aWorkerThatStartsAloneWaitsForASecondClockBeforeALongStep`.
+
+**Cost.** One clock cannot tell a long outage from its own error. So a worker that starts alone over 10 minutes after the last batch serves with a time that is behind, and wakes timers late,
+until a second joins. It says so. An error of under 10 minutes still gets through at such a start.
