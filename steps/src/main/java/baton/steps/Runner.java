@@ -62,7 +62,11 @@ public interface Runner {
   /** The entity's stored form, which later versions of the program can read too. */
   byte[] encode(Entity entity);
 
-  /** Journals nothing and enters no cell. It may be called in the middle of a visit. */
+  /**
+   * Journals nothing and enters no cell. It may be called in the middle of a visit.
+   *
+   * @throws UnreadableState which a {@link Host} lets pass, without changing the current cell
+   */
   Entity decode(EntityType type, String key, byte[] state);
 
   /**

@@ -16,11 +16,14 @@ import baton.compiler.code.ReachingDefinitions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
  * Puts a write barrier before every write to an array, and before every call of a JDK method that
@@ -157,17 +160,46 @@ public final class ArrayBarriers {
         .call(Barriers.class, writer.storesNewValues ? "beforeReplacing" : "beforeWriting")
         .loadAll(parameters, firstSlot);
     code.instructions.insertBefore(call, before.instructions());
-    if (call.desc.contains("Comparator") || call.desc.contains("/function/")) {
+    if (writer.storesNewValues || takesFunction(call)) {
+      addFinally(call, () -> after(call, writer, arraySlot));
+    }
+  }
+
+  private static boolean takesFunction(MethodInsnNode call) {
+    return call.desc.contains("Comparator") || call.desc.contains("/function/");
+  }
+
+  private static Code after(MethodInsnNode call, Writer writer, int arraySlot) {
+    Code after = new Code();
+    if (writer.storesNewValues) {
+      range(after, arraySlot, writer.extent).call(Barriers.class, "afterWriting");
+    }
+    if (takesFunction(call)) {
       // The barrier is repeated after the call. A function that it was given may call other
       // entities, so the call may end in a later visit, whose writes need entries of their own.
-      Code again =
-          range(new Code(), arraySlot, writer.extent).call(Barriers.class, "beforeWriting");
-      code.instructions.insert(call, again.instructions());
+      range(after, arraySlot, writer.extent).call(Barriers.class, "beforeWriting");
     }
-    if (writer.storesNewValues) {
-      Code after = range(new Code(), arraySlot, writer.extent).call(Barriers.class, "afterWriting");
-      code.instructions.insert(call, after.instructions());
-    }
+    return after;
+  }
+
+  /**
+   * Runs that code after the call, even if it throws: it may have written part of the array by
+   * then, and the application may catch the exception and commit. The handler stands next to the
+   * call, so the handlers that cover the call also cover its rethrow.
+   */
+  private void addFinally(MethodInsnNode call, Supplier<Code> after) {
+    LabelNode start = new LabelNode();
+    LabelNode end = new LabelNode();
+    LabelNode handler = new LabelNode();
+    LabelNode returned = new LabelNode();
+    code.instructions.insertBefore(call, start);
+    Code rest = new Code().add(end).jump(GOTO, returned).add(handler);
+    rest.op(DUP).call(Barriers.class, "rethrowIfFinal");
+    rest.instructions().add(after.get().instructions());
+    rest.op(ATHROW).add(returned);
+    rest.instructions().add(after.get().instructions());
+    code.instructions.insert(call, rest.instructions());
+    code.tryCatchBlocks.addFirst(new TryCatchBlockNode(start, end, handler, null));
   }
 
   private static boolean isUseOfADigest(MethodInsnNode call) {

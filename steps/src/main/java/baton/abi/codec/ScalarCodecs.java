@@ -37,7 +37,7 @@ final class ScalarCodecs {
     addNumbers(codecs);
     addTimes(codecs);
     addCalendarParts(codecs);
-    addText(codecs, 29, URI.class, URI::create);
+    codecs.<URI>add(29, URI.class, UriCodec::write, UriCodec::read);
     addText(codecs, 30, ZonedDateTime.class, ZonedDateTime::parse);
     addText(codecs, 31, OffsetDateTime.class, OffsetDateTime::parse);
     addText(codecs, 32, OffsetTime.class, OffsetTime::parse);
@@ -156,9 +156,12 @@ final class ScalarCodecs {
     String tag = locale.toLanguageTag();
     if (Locale.forLanguageTag(tag).equals(locale)) {
       out.writeString(tag);
-    } else {
+    } else if (Locale.of(locale.getLanguage(), locale.getCountry(), locale.getVariant())
+        .equals(locale)) {
       List.of("", locale.getLanguage(), locale.getCountry(), locale.getVariant())
           .forEach(out::writeString);
+    } else {
+      out.refuse(locale, "Locale that neither its tag nor its parts give back");
     }
   }
 

@@ -16,8 +16,9 @@ import java.util.Optional;
 final class ThrowableCodec extends TypeCodec {
   private static final int BY_MESSAGE = 0;
   private static final int SERIALISED = 1;
-  private static final int UNCHECKED_IO = 2;
+  private static final int UNCHECKED_IO_IN_0_2_0 = 2;
   private static final int PARSE_FAILURE = 3;
+  private static final int UNCHECKED_IO = 4;
 
   /** The constructor that makes an equal exception from the message, if the class has one. */
   private static final ClassValue<Optional<Constructor<?>>> FROM_MESSAGE =
@@ -46,7 +47,7 @@ final class ThrowableCodec extends TypeCodec {
     } else if (thrown instanceof UncheckedIOException) {
       out.writeByte(UNCHECKED_IO);
       out.writeValue(thrown.getMessage());
-      out.writeValue(thrown.getCause());
+      out.writeWithBodyLater(thrown.getCause());
     } else if (canRemakeFromMessage(thrown)) {
       out.writeByte(BY_MESSAGE);
       out.writeClass(thrown.getClass());
@@ -63,7 +64,12 @@ final class ThrowableCodec extends TypeCodec {
   Object readHead(ValueReader in) {
     return switch (in.readByte()) {
       case PARSE_FAILURE -> new DateTimeParseException(in.read(), in.<String>read(), in.readInt());
-      case UNCHECKED_IO -> new UncheckedIOException(in.read(), in.<IOException>read());
+      case UNCHECKED_IO ->
+          new UncheckedIOException(in.read(), (IOException) in.readWithBodyLater());
+      case UNCHECKED_IO_IN_0_2_0 -> {
+        in.noteEarlierForm();
+        yield new UncheckedIOException(in.read(), in.<IOException>read());
+      }
       case BY_MESSAGE -> make(in.readClass(), in.read());
       default -> SerialisedThrowables.read(in.bytes.readBytes());
     };

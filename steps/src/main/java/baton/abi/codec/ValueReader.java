@@ -80,6 +80,11 @@ public final class ValueReader {
     return apart.readValue();
   }
 
+  /** Says that the value which is being read would now be written in another form. */
+  void noteEarlierForm() {
+    hasEarlierName = true;
+  }
+
   void noteMigration() {
     migrated = true;
   }
@@ -113,6 +118,13 @@ public final class ValueReader {
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   public <T> T read() {
     return (T) readValue();
+  }
+
+  Object readWithBodyLater() {
+    depth += ValueWriter.DEEPEST_BODY;
+    Object value = readValue();
+    depth -= ValueWriter.DEEPEST_BODY;
+    return value;
   }
 
   public boolean readBoolean() {

@@ -4,6 +4,7 @@ import baton.NotFound;
 import baton.abi.values.Borrows;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
+import baton.steps.UnreadableState;
 
 /**
  * The last part of a transaction, after its workflow has ended. It runs none of the application's
@@ -16,9 +17,13 @@ record Completion(Execution execution, Messages messages) {
   Outcome close(Outcome ending) {
     UnverifiedArguments unverified = execution.unverified;
     while (!unverified.isEmpty()) {
-      if (!execution.arriveAt(unverified.firstType(), unverified.firstKey())) {
-        return new Outcome.Call(
-            unverified.firstType(), unverified.firstKey(), messages.ending(ending));
+      try {
+        if (!execution.arriveAt(unverified.firstType(), unverified.firstKey())) {
+          return new Outcome.Call(
+              unverified.firstType(), unverified.firstKey(), messages.ending(ending));
+        }
+      } catch (UnreadableState existsAllTheSame) {
+        unverified.remove(0);
       }
     }
     if (unverified.failure() instanceof NotFound missing) {

@@ -11,6 +11,7 @@ import baton.abi.codec.StubFactory;
 import baton.abi.values.Context;
 import baton.steps.Facts;
 import baton.steps.Host;
+import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -227,6 +228,8 @@ public final class Execution extends Context {
       if (arriveAt(creates ? host.enterToCreate(type, key) : host.enter(type, key))) {
         return true;
       }
+    } catch (UnreadableState problem) {
+      throw meter.unsupported(problem.getMessage());
     } catch (RuntimeException | Error failure) {
       throw failed(failure);
     }

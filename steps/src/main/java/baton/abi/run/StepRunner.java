@@ -17,6 +17,7 @@ import baton.steps.Outcome;
 import baton.steps.PendingEffect;
 import baton.steps.Runner;
 import baton.steps.Undo;
+import baton.steps.UnreadableState;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
 import java.util.Arrays;
@@ -72,7 +73,12 @@ final class StepRunner implements Runner {
       execution.readOnly.watch(execution.program.endpoint(execution.transaction.endpoint));
       allocatedBeforeVisit = execution.meter.allocatedBytes();
       if (rest.top != null) {
-        enterTarget();
+        try {
+          enterTarget();
+        } catch (UnreadableState problem) {
+          Abort abort = execution.meter.unsupported(problem.getMessage());
+          return completion.close(OutcomeFrame.aborted(execution, abort));
+        }
       }
       return run((ParkedFrames) parking);
     } finally {
@@ -288,6 +294,8 @@ final class StepRunner implements Runner {
       execution.stubs.replaceKeys(referenceKey);
       execution.values.decode(entity, state);
       return entity;
+    } catch (RuntimeException problem) {
+      throw new UnreadableState(type.name() + "/" + key, problem);
     } finally {
       execution.stubs.replaceKeys(null);
       execution.depth = depth;

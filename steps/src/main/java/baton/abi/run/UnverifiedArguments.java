@@ -65,12 +65,17 @@ final class UnverifiedArguments {
         count = i;
         endsInMissing = true;
       } else {
-        int laterCount = size() - i - 1;
-        System.arraycopy(types, i + 1, types, i, laterCount);
-        System.arraycopy(keys, i + 1, keys, i, laterCount);
-        count--;
+        remove(i);
       }
     }
+  }
+
+  /** Notes that the entity at that index exists. */
+  void remove(int index) {
+    int laterCount = size() - index - 1;
+    System.arraycopy(types, index + 1, types, index, laterCount);
+    System.arraycopy(keys, index + 1, keys, index, laterCount);
+    count--;
   }
 
   /** Once all are checked: what the request must abort with, or null. */

@@ -1,5 +1,6 @@
 package baton.abi.values;
 
+import baton.Abort;
 import baton.abi.codec.CompiledEntity;
 import baton.abi.journal.AddedValues;
 import baton.abi.journal.Journal;
@@ -230,6 +231,18 @@ public final class Barriers {
       for (int i = Math.max(from, 0); i < Math.min(to, references.length); i++) {
         additions.addInArray(references[i]);
       }
+    }
+  }
+
+  /**
+   * Precedes the barriers that follow a JDK call that has thrown. They must not run if the visit is
+   * over, since the journal may be another transaction's by then.
+   */
+  public static void rethrowIfFinal(Throwable thrown) throws Throwable {
+    if (thrown instanceof Abort
+        || thrown instanceof StackOverflowError
+        || thrown instanceof OutOfMemoryError) {
+      throw thrown;
     }
   }
 

@@ -13,6 +13,7 @@ import baton.engine.state.StateKey;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import baton.steps.Runner;
+import baton.steps.UnreadableState;
 import baton.steps.calls.BadCall;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
@@ -170,7 +171,14 @@ final class EffectDeliveries {
   }
 
   List<OverdueWork> describe(StateKey sender) {
-    return effectsOf(sender).stream().map(effect -> describe(sender, effect)).toList();
+    try {
+      return effectsOf(sender).stream().map(effect -> describe(sender, effect)).toList();
+    } catch (UnreadableState problem) {
+      long sinceMillis = PendingSummary.in(index.read(sender)).oldestSendMillis();
+      return List.of(
+          new OverdueWork(
+              sender.toString(), "unknown", "unknown", sinceMillis, 0, problem.getMessage()));
+    }
   }
 
   private OverdueWork describe(StateKey sender, PendingEffect effect) {
@@ -227,13 +235,23 @@ final class EffectDeliveries {
 
   private void examine(StateKey sender) {
     workLeft--;
-    for (PendingEffect effect : effectsOf(sender)) {
+    for (PendingEffect effect : readableEffectsOf(sender)) {
       workLeft--;
       if (EffectIds.positionOf(effect.id()) < durablePosition
           && receivers.has(effect.name())
           && !deliveriesById.containsKey(effect.id())) {
         hold(new Delivery(sender, effect));
       }
+    }
+  }
+
+  /** The effects of an entity that cannot be decoded stay pending, and hold up no others. */
+  private List<PendingEffect> readableEffectsOf(StateKey sender) {
+    try {
+      return effectsOf(sender);
+    } catch (UnreadableState problem) {
+      telemetry.count("effects_failed", 1);
+      return List.of();
     }
   }
 
@@ -295,7 +313,7 @@ final class EffectDeliveries {
     if (sender.isChanged) {
       sender.isChanged = false;
       sender.readingCount++;
-      for (PendingEffect effect : effectsOf(delivery.sender)) {
+      for (PendingEffect effect : readableEffectsOf(delivery.sender)) {
         if (deliveriesById.get(effect.id()) instanceof Delivery held) {
           held.pendingInReading = sender.readingCount;
         }

@@ -247,8 +247,8 @@ public final class StepExecutor {
 
     private ObjectSlot entered(ObjectSlot slot) {
       if (slot != null) {
-        switchTo(slot);
         slot.decode(runner);
+        switchTo(slot);
       }
       return slot;
     }
