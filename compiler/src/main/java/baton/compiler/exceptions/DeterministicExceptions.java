@@ -22,6 +22,9 @@ public final class DeterministicExceptions {
       List.of(
           "java/lang/NullPointerException",
           "java/lang/ClassCastException",
+          "java/lang/ArrayStoreException",
+          "java/util/IllegalFormatConversionException",
+          "java/time/format/DateTimeParseException",
           "java/lang/LinkageError");
 
   private DeterministicExceptions() {}

@@ -3,6 +3,7 @@ package baton.compiler.jdk;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 
+import baton.abi.charges.Printing;
 import baton.abi.util.Equality;
 import baton.abi.util.Hashes;
 import baton.compiler.application.Application;
@@ -21,11 +22,13 @@ import org.objectweb.asm.tree.MethodNode;
  * Fixes the methods that an application's collection inherits from {@code AbstractList} and its
  * like. Those call the elements' own {@code equals} and {@code hashCode}, and so take an array and
  * its copy for two. The class gets overrides that call {@code super} by way of {@link Equality} or
- * {@link Hashes}. The bulk searches, such as {@code containsAll}, are built on these.
+ * {@link Hashes}. The bulk searches, such as {@code containsAll}, are built on these. Its {@code
+ * toString} goes by way of {@link Printing}, which keeps addresses out.
  */
 public final class InheritedSearches {
   private static final String SKELETON =
       "java/util/Abstract(Collection|List|SequentialList|Set|Queue|Map)";
+  private static final String ENTRY = "java/util/AbstractMap$SimpleImmutableEntry";
   private static final String MAP = "java/util/Map";
   private static final String ONE = "(Ljava/lang/Object;)";
 
@@ -45,6 +48,10 @@ public final class InheritedSearches {
 
   private static final Map<String, Replacement> REPLACED =
       Map.of(
+          "java/util/AbstractCollection.toString()Ljava/lang/String;",
+          new Replacement(Printing.class, "ofCollection"),
+          "java/util/AbstractMap.toString()Ljava/lang/String;",
+          new Replacement(Printing.class, "ofMap"),
           "java/util/AbstractList.equals" + ONE + "Z",
           new Replacement(Equality.class, "inheritedByList"),
           "java/util/AbstractMap.equals" + ONE + "Z",
@@ -59,6 +66,11 @@ public final class InheritedSearches {
           new Replacement(Hashes.class, "ofSet"),
           "java/util/AbstractMap.hashCode()I",
           new Replacement(Hashes.class, "ofMap"));
+
+  private static final Map<String, Replacement> REPLACED_IN_ENTRIES =
+      Map.of(
+          "toString()Ljava/lang/String;", new Replacement(Printing.class, "ofEntry"),
+          "hashCode()I", new Replacement(Hashes.class, "ofEntry"));
 
   private InheritedSearches() {}
 
@@ -75,7 +87,13 @@ public final class InheritedSearches {
             .methods
             .forEach(inherited -> overrideDefault(type, inherited, hierarchy));
       }
-      if (type.superName.matches(SKELETON)) {
+      if (type.superName.startsWith(RenameLibrary.STAND_INS)) {
+        // The stand-ins do their own searches, but print as the skeletons do.
+        override(
+            type,
+            hierarchy.resolveMethod(Hierarchy.OBJECT, "toString", "()Ljava/lang/String;").node(),
+            application);
+      } else if (type.superName.matches(SKELETON) || type.superName.equals(ENTRY)) {
         hierarchy.supertypes(type.superName).stream()
             .flatMap(name -> hierarchy.find(name).methods.stream())
             .forEach(inherited -> override(type, inherited, application));
@@ -129,6 +147,9 @@ public final class InheritedSearches {
   }
 
   private static Replacement replacementOf(Method method) {
-    return REPLACED.get(method.owner().name + "." + method.node().name + method.node().desc);
+    String signature = method.node().name + method.node().desc;
+    return method.owner().name.equals(ENTRY)
+        ? REPLACED_IN_ENTRIES.get(signature)
+        : REPLACED.get(method.owner().name + "." + signature);
   }
 }

@@ -20,6 +20,7 @@ import baton.abi.jdk.Exceptions;
 import baton.abi.jdk.Factories;
 import baton.abi.jdk.IdentityMethods;
 import baton.abi.jdk.RawBits;
+import baton.abi.jdk.Repeatable;
 import baton.abi.util.Equality;
 import baton.abi.util.Hashes;
 import baton.abi.util.Identity;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -62,6 +64,12 @@ public final class RedirectCalls {
       int firstSlot = Instructions.freeSlot(method.node());
       Instructions.calls(method.node())
           .forEach(call -> pass.redirect(method.node(), call, firstSlot));
+      for (FieldInsnNode read : Instructions.of(method.node(), FieldInsnNode.class)) {
+        if (read.name.equals("SHORT_IDS") && read.owner.startsWith("java/time/")) {
+          Code sort = new Code().call(Repeatable.class, "sortedByKey");
+          method.node().instructions.insert(read, sort.instructions());
+        }
+      }
     }
   }
 
@@ -152,6 +160,7 @@ public final class RedirectCalls {
             Composing.class,
             Defaults.class,
             RawBits.class,
+            Repeatable.class,
             Exceptions.class,
             Views.class,
             Loading.class)

@@ -5,6 +5,7 @@ import baton.abi.JdkNames;
 import baton.abi.MethodTest;
 import baton.abi.meter.Meter;
 import java.lang.reflect.Array;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -23,7 +24,13 @@ public final class Nesting {
   private enum Purpose {
     COMPARE,
     HASH,
-    PRINT
+    PRINT,
+    /** As {@link #PRINT}, but what would show an identity is only noted. */
+    TRY_TO_PRINT;
+
+    boolean prints() {
+      return this == PRINT || this == TRY_TO_PRINT;
+    }
   }
 
   private static final int TICKS_PER_ELEMENT = 8;
@@ -38,6 +45,7 @@ public final class Nesting {
   private final boolean entersArrays;
   private long characters;
   private long ticks;
+  private boolean hasMetIdentity;
 
   private Nesting(Meter meter, Purpose purpose, boolean entersArrays) {
     this.meter = meter;
@@ -78,6 +86,15 @@ public final class Nesting {
     }
   }
 
+  /** Like {@link #printed}, but answers false if the text would differ between workers. */
+  static boolean isPrintable(Object value, Meter meter) {
+    Nesting nesting = new Nesting(meter, Purpose.TRY_TO_PRINT, false);
+    if (!isFlat(value) && !(value instanceof CharSequence)) {
+      nesting.walk(value, null, 0);
+    }
+    return !nesting.hasMetIdentity;
+  }
+
   public static void deepElements(Object array, Meter meter) {
     new Nesting(meter, Purpose.COMPARE, true).walk(array, null, 0);
   }
@@ -109,7 +126,7 @@ public final class Nesting {
 
   private void walk(Object value, Object parent, int depth) {
     spend(TICKS_PER_ELEMENT + JdkLoops.extraTicks(value));
-    if (purpose == Purpose.PRINT) {
+    if (purpose.prints()) {
       Numbers.converted(value instanceof Number ? value : null, meter);
       characters += value instanceof CharSequence ? LibrarySizes.count(value) + 1 : 2;
       meter.requireRoom(characters);
@@ -123,7 +140,7 @@ public final class Nesting {
     if (entersArrays && value.getClass().isArray()) {
       elements(value, depth);
     } else {
-      refuseIdentity(value.getClass());
+      refuseIdentity(value);
       refuseStandIn(value);
       parts(value).forEach(part -> walk(part, value, depth + 1));
     }
@@ -141,7 +158,7 @@ public final class Nesting {
       }
     } else if (array != null) {
       meter.spendTicks(Array.getLength(array));
-      characters += purpose == Purpose.PRINT ? 3L * Array.getLength(array) : 0;
+      characters += purpose.prints() ? 3L * Array.getLength(array) : 0;
       meter.requireRoom(characters);
     }
   }
@@ -159,21 +176,44 @@ public final class Nesting {
     };
   }
 
-  private void refuseIdentity(Class<?> type) {
-    boolean showsHash =
-        purpose == Purpose.HASH || (purpose == Purpose.PRINT && PRINTS_HASH.get(type));
+  private void refuseIdentity(Object value) {
+    Class<?> type = value.getClass();
+    boolean showsHash = purpose == Purpose.HASH || (purpose.prints() && PRINTS_HASH.get(type));
     if (showsHash && HASHES_IDENTITY.get(type)) {
       String method = purpose == Purpose.HASH ? "hashCode" : "toString";
-      throw meter.unsupported(
+      refuse(
           "the default "
               + method
               + " of an object shows its identity, which differs on every worker");
+    } else if (purpose.prints() && hasUnsteadyText(value)) {
+      refuse("the text of a " + type.getSimpleName() + " differs on every worker");
     }
   }
 
+  /**
+   * The JDK's objects whose own {@code toString} shows an address, or the order of identity hashes.
+   * Its records are collectors and gatherers, which print their lambdas.
+   */
+  private static boolean hasUnsteadyText(Object value) {
+    Class<?> type = value.getClass();
+    return type.getClassLoader() == null
+        && (value instanceof Record
+            || type.getName().equals("java.time.format.Parsed")
+            || (value instanceof DateTimeFormatter && value.toString().contains("java.time.")));
+  }
+
+  private void refuse(String reason) {
+    if (purpose != Purpose.TRY_TO_PRINT) {
+      throw meter.unsupported(reason);
+    }
+    hasMetIdentity = true;
+  }
+
   private void refuseStandIn(Object value) {
-    if (purpose == Purpose.PRINT && value instanceof Class<?> type && JdkNames.isStandIn(type)) {
-      throw meter.unsupported("printing the Class of a collection. Print its getName()");
+    if (purpose.prints() && value instanceof Class<?> type && JdkNames.isStandIn(type)) {
+      refuse("printing the Class of a collection. Print its getName()");
+    } else if (purpose.prints() && value instanceof Class<?> type && type.isHidden()) {
+      refuse("printing the Class of a lambda, whose name differs on every worker");
     }
   }
 }

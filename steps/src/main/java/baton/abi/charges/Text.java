@@ -3,10 +3,15 @@ package baton.abi.charges;
 import static baton.abi.charges.LibrarySizes.count;
 import static baton.abi.charges.LibrarySizes.times;
 
+import baton.Entity;
+import baton.abi.codec.Encodable;
+import baton.abi.journal.Leaves;
 import baton.abi.meter.Meter;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** Charges for building text, at one byte for each character. */
 public final class Text {
@@ -21,6 +26,8 @@ public final class Text {
 
   private static final Set<String> COMMON_CHARSETS =
       Set.of("UTF-8", "utf-8", "UTF8", "utf8", "US-ASCII", "ISO-8859-1", "UTF-16");
+
+  private static final Pattern HASH_OR_PERCENT = Pattern.compile("%[-#+ ,(<$.\\d]*+(?:([hH])|%)");
 
   private Text() {}
 
@@ -122,6 +129,27 @@ public final class Text {
       long repeats = pattern.chars().filter(c -> c == '$' || c == '<' || c == '{').count();
       meter.requireRoom(widthsIn(pattern) + times(longest, repeats + 1));
     }
+  }
+
+  /** {@code %h} prints the JDK's own hash of an argument, which may be built from an address. */
+  public static void hashesShown(Object format, Object arguments, Meter meter) {
+    if (format instanceof String pattern
+        && arguments instanceof Object[] all
+        && !Arrays.stream(all).allMatch(Text::hasSteadyHash)
+        && HASH_OR_PERCENT.matcher(pattern).results().anyMatch(found -> found.start(1) >= 0)) {
+      throw meter.unsupported(
+          "%h beside an argument whose hash may differ on every worker. Format its hashCode()");
+    }
+  }
+
+  private static boolean hasSteadyHash(Object value) {
+    return value == null
+        || value instanceof String
+        || value instanceof Integer
+        || value instanceof Long
+        || value instanceof Entity
+        || value instanceof Encodable
+        || Leaves.sizeBound(value) < Leaves.UNKNOWN_SIZE;
   }
 
   private static long widthsIn(String format) {

@@ -1,6 +1,7 @@
 package baton.abi.jdk;
 
 import baton.abi.Replaces;
+import baton.abi.charges.Printing;
 import baton.abi.util.ArrayList;
 import baton.abi.util.HashMap;
 import baton.abi.util.HashSet;
@@ -92,7 +93,13 @@ public final class Collecting {
     V earlier = map.putIfAbsent(key, Objects.requireNonNull(value));
     if (earlier != null) {
       throw new IllegalStateException(
-          "Duplicate key " + key + " (attempted merging values " + earlier + " and " + value + ")");
+          "Duplicate key "
+              + Printing.inMessage(key)
+              + " (attempted merging values "
+              + Printing.inMessage(earlier)
+              + " and "
+              + Printing.inMessage(value)
+              + ")");
     }
   }
 }

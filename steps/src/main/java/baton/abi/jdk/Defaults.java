@@ -103,7 +103,11 @@ public final class Defaults {
   }
 
   private static Class<?> requireNamed(Class<?> type) {
-    if (Views.isNameless(type)) {
+    if (type.isHidden()) {
+      throw Context.current()
+          .meter
+          .unsupported("the name of the class of a lambda, which differs on every worker");
+    } else if (Views.isNameless(type)) {
       throw Context.current()
           .meter
           .unsupported(

@@ -2,6 +2,7 @@ package baton.abi.jdk;
 
 import baton.abi.Replaces;
 import baton.abi.charges.Chains;
+import baton.abi.charges.Printing;
 import baton.abi.util.ArrayList;
 import baton.abi.util.ArrayView;
 import baton.abi.util.HashMap;
@@ -46,7 +47,7 @@ public final class Factories {
     Set<Object> set = new HashSet<>();
     for (Object element : elements) {
       if (!set.add(Objects.requireNonNull(element))) {
-        throw new IllegalArgumentException("duplicate element: " + element);
+        throw new IllegalArgumentException("duplicate element: " + Printing.inMessage(element));
       }
     }
     return new ReadOnlySet<>(set, Style.IMMUTABLE);
@@ -57,7 +58,7 @@ public final class Factories {
     Map<Object, Object> map = new HashMap<>();
     for (int i = 0; i < parts.length; i += 2) {
       if (map.put(Objects.requireNonNull(parts[i]), Objects.requireNonNull(parts[i + 1])) != null) {
-        throw new IllegalArgumentException("duplicate key: " + parts[i]);
+        throw new IllegalArgumentException("duplicate key: " + Printing.inMessage(parts[i]));
       }
     }
     return new ReadOnlyMap<>(map, true);

@@ -1,6 +1,8 @@
 package baton.abi.run;
 
 import baton.Abort;
+import java.util.IllegalFormatConversionException;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,6 +21,9 @@ public final class JvmExceptions {
 
   private static final Pattern FAILED_CAST =
       Pattern.compile("(class \\S+ cannot be cast to class \\S+) \\(.*' @.*");
+
+  /** The class of one of the JDK's lambdas has its address in its name. */
+  private static final Pattern LAMBDA_ADDRESS = Pattern.compile("(\\$\\$Lambda)/0x\\p{XDigit}+");
 
   private JvmExceptions() {}
 
@@ -51,9 +56,22 @@ public final class JvmExceptions {
       return action == null ? thrown : inPlaceOf(thrown, new NullPointerException(action));
     } else if (thrown.getClass() == ClassCastException.class) {
       String cast = steadyPart(FAILED_CAST, thrown);
-      return cast == null ? thrown : inPlaceOf(thrown, new ClassCastException(cast));
+      Throwable shorter = cast == null ? thrown : inPlaceOf(thrown, new ClassCastException(cast));
+      return withoutAddresses(shorter, ClassCastException::new);
+    } else if (thrown.getClass() == ArrayStoreException.class) {
+      return withoutAddresses(thrown, ArrayStoreException::new);
+    } else if (thrown instanceof IllegalFormatConversionException wrong
+        && wrong.getClass() == IllegalFormatConversionException.class
+        && wrong.getArgumentClass().isHidden()) {
+      return inPlaceOf(
+          thrown, new IllegalFormatConversionException(wrong.getConversion(), Object.class));
     }
-    return thrown;
+    return DateFailures.normalised(thrown);
+  }
+
+  private static Throwable withoutAddresses(Throwable thrown, Function<String, Throwable> remake) {
+    Matcher address = LAMBDA_ADDRESS.matcher(String.valueOf(thrown.getMessage()));
+    return address.find() ? inPlaceOf(thrown, remake.apply(address.replaceAll("$1"))) : thrown;
   }
 
   private static String steadyPart(Pattern wording, Throwable thrown) {
@@ -61,7 +79,7 @@ public final class JvmExceptions {
     return message.matches() ? message.group(1) : null;
   }
 
-  private static Throwable inPlaceOf(Throwable original, Throwable replacement) {
+  static Throwable inPlaceOf(Throwable original, Throwable replacement) {
     if (Execution.wantsStackTraces()) {
       replacement.setStackTrace(original.getStackTrace());
     }
