@@ -171,7 +171,13 @@ final class PlainTestkit extends Testkit {
           call.key() == null
               ? null
               : Arguments.entity(application.entityClass(call.className()), call.key());
-      Object result = workflow.invoke(target, arguments.read(workflow, call.argumentsJson()));
+      Object result =
+          workflow.invoke(
+              target,
+              arguments.read(
+                  target == null ? workflow.getDeclaringClass() : target.getClass(),
+                  workflow,
+                  call.argumentsJson()));
       return new Reply(true, results.write(result, workflow.getGenericReturnType()));
     } catch (InvocationTargetException thrown) {
       return Reply.aborted(thrown.getCause().getClass().getName(), thrown.getCause().getMessage());

@@ -4,6 +4,8 @@ import baton.Entity;
 import baton.abi.jar.ResourceLoader;
 import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
+import baton.compiler.application.JsonMembers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.objectweb.asm.ClassReader;
@@ -59,29 +61,51 @@ final class WatchingLoader extends ResourceLoader {
             .map(field -> field.name)
             .toList();
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    reader.accept(
-        new ClassVisitor(Opcodes.ASM9, writer) {
-          /** A cache is no part of a reply or of the state, and both leave out synthetic fields. */
-          @Override
-          public FieldVisitor visitField(
-              int access, String name, String descriptor, String signature, Object value) {
-            return super.visitField(
-                access | (caches.contains(name) ? Opcodes.ACC_SYNTHETIC : 0),
-                name,
-                descriptor,
-                signature,
-                value);
-          }
+    withJsonMembersMarked(reader)
+        .accept(
+            new ClassVisitor(Opcodes.ASM9, writer) {
+              /**
+               * A cache is no part of a reply or of the state, and both leave out synthetic fields.
+               */
+              @Override
+              public FieldVisitor visitField(
+                  int access, String name, String descriptor, String signature, Object value) {
+                return super.visitField(
+                    access | (caches.contains(name) ? Opcodes.ACC_SYNTHETIC : 0),
+                    name,
+                    descriptor,
+                    signature,
+                    value);
+              }
 
-          @Override
-          public MethodVisitor visitMethod(
-              int access, String name, String descriptor, String signature, String[] exceptions) {
-            MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
-            return new Watcher(next, name.equals("<init>") ? reader.getClassName() : null);
-          }
-        },
-        0);
+              @Override
+              public MethodVisitor visitMethod(
+                  int access,
+                  String name,
+                  String descriptor,
+                  String signature,
+                  String[] exceptions) {
+                MethodVisitor next =
+                    super.visitMethod(access, name, descriptor, signature, exceptions);
+                return new Watcher(next, name.equals("<init>") ? reader.getClassName() : null);
+              }
+            });
     return writer.toByteArray();
+  }
+
+  /** Any class may turn out to be an argument's. The marks do nothing unless it is. */
+  private ClassNode withJsonMembersMarked(ClassReader reader) {
+    List<ClassNode> lineage = new ArrayList<>();
+    for (ClassReader each = reader; each != null; ) {
+      lineage.add(new ClassNode());
+      each.accept(lineage.getLast(), 0);
+      each =
+          classFiles.get(each.getSuperName()) instanceof byte[] parent
+              ? new ClassReader(parent)
+              : null;
+    }
+    JsonMembers.mark(lineage);
+    return lineage.getFirst();
   }
 
   private boolean isEntity(String internalName) {

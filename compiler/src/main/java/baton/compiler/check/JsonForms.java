@@ -7,11 +7,15 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Substitutes;
+import baton.compiler.check.reach.ArgumentTypes;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.code.Names;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -35,9 +39,11 @@ final class JsonForms {
   private static final Pattern MAPS =
       Pattern.compile("java/util/(Sequenced|Sorted|Navigable|Hash|LinkedHash|Tree)?Map");
 
+  private static final int MOST_VARIABLES = 32;
+
   private final Application application;
   private final Hierarchy hierarchy;
-  private final Set<String> seen = new HashSet<>();
+  private final Set<List<String>> seen = new HashSet<>();
 
   JsonForms(Application application) {
     this.application = application;
@@ -75,18 +81,18 @@ final class JsonForms {
     if (declared == null) {
       return Optional.of(Names.qualified(name) + " cannot be written as JSON");
     }
-    return firstIn(type.arguments()).or(() -> inClass(declared));
+    return firstIn(type.arguments()).or(() -> inClass(declared, type));
   }
 
-  private Optional<String> inClass(ClassNode type) {
-    if (!seen.add(type.name)) {
+  private Optional<String> inClass(ClassNode type, TypeUse use) {
+    if (!seen.add(ArgumentTypes.keyOf(use))) {
       return Optional.empty();
     }
     List<ClassNode> variants = variantsOf(type);
     if (!variants.isEmpty()) {
       return variants.stream().map(Application::simpleName).distinct().count() < variants.size()
           ? Optional.of("two records of " + Names.simple(type.name) + " have the same simple name")
-          : variants.stream().flatMap(variant -> inClass(variant).stream()).findFirst();
+          : variants.stream().flatMap(variant -> inVariant(variant).stream()).findFirst();
     }
     if ((type.access & ACC_ABSTRACT) != 0) {
       return hierarchy.mayBeEntity(type.name)
@@ -98,16 +104,37 @@ final class JsonForms {
         return Optional.of(Names.simple(type.name) + " extends " + Names.qualified(parent.name));
       }
     }
-    for (Field field : TypeUse.instanceFields(application, type.name)) {
+    for (Map.Entry<Field, TypeUse> typed : ArgumentTypes.fieldsOf(application, use).entrySet()) {
+      Field field = typed.getKey();
       if (field.is(ACC_SYNTHETIC)) {
         return Optional.of(Names.simple(type.name) + " is an inner class");
       }
-      Optional<String> why = field.is(ACC_TRANSIENT) ? Optional.empty() : within(TypeUse.of(field));
+      Optional<String> why = field.is(ACC_TRANSIENT) ? Optional.empty() : within(typed.getValue());
       if (why.isPresent()) {
         return Optional.of("in " + field + ", " + why.get());
       }
     }
-    return Optional.empty();
+    return type.superName.equals("java/lang/Record") ? Optional.empty() : inMaking(type);
+  }
+
+  /** Its type arguments are the sealed interface's, which have been checked. */
+  private Optional<String> inVariant(ClassNode variant) {
+    TypeUse unknown = new TypeUse(TypeUse.VARIABLE, List.of());
+    return inClass(
+        variant, new TypeUse(variant.name, Collections.nCopies(MOST_VARIABLES, unknown)));
+  }
+
+  private Optional<String> inMaking(ClassNode type) {
+    String name = Names.simple(type.name);
+    if (!JsonMembers.hasMaker(type)) {
+      return Optional.of(
+          name
+              + " has no constructor, other than private, whose parameters are named after its fields");
+    }
+    return JsonMembers.takesAnyField(ArgumentTypes.lineageOf(application, type.name))
+        ? Optional.empty()
+        : Optional.of(
+            name + " has only private fields, and no constructor or setter that takes one");
   }
 
   /** The records of a sealed interface, or none if it permits anything else. */

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.check.reach.ArgumentTypes;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.check.reach.ViolationReporter;
 import baton.compiler.code.Names;
@@ -50,7 +51,11 @@ final class WorkflowCheck {
   }
 
   private void checkParameters(Method workflow) {
-    List<TypeUse> parameters = TypeUse.parametersOf(workflow);
+    ArgumentTypes.parametersOf(application, workflow)
+        .forEach(each -> checkParameters(workflow, each));
+  }
+
+  private void checkParameters(Method workflow, List<TypeUse> parameters) {
     for (int index = 0; index < parameters.size(); index++) {
       var names = workflow.node().parameters;
       String name = names == null ? String.valueOf(index + 1) : names.get(index).name;

@@ -2,6 +2,7 @@ package baton.compiler.split;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
@@ -40,12 +41,18 @@ public final class Splitter {
     Set<MethodNode> wrappers =
         Callbacks.wrap(application, new RemoteCalls(application, gates, Set.of()));
     Set<MethodNode> unsplittable = new HashSet<>(wrappers);
+    // Reflection calls these to make an argument, and its frames cannot be split.
+    application.methods().stream()
+        .map(Method::node)
+        .filter(JsonMembers::isMarked)
+        .forEach(unsplittable::add);
+    int knownCount = unsplittable.size();
     List<SplitMethod> methods =
         splitAll(application, new RemoteCalls(application, gates, unsplittable));
     methods.stream()
         .filter(MethodSizes::isTooLarge)
         .forEach(each -> unsplittable.add(each.method().node()));
-    if (unsplittable.size() > wrappers.size()) {
+    if (unsplittable.size() > knownCount) {
       methods = splitAll(application, new RemoteCalls(application, gates, unsplittable));
     }
     return new SplitProgram(methods, wrappers);

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import baton.abi.values.MovableArguments;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
@@ -125,12 +126,19 @@ public final class MarkMovableArguments {
     }
     boolean owns =
         !hierarchy.isCallback(method)
+            && !mayMakeAnArgument(method)
             && callers.getOrDefault(method, List.of()).stream()
                 .allMatch(site -> letsGoOfAll(site, assumed));
     if (isOutermost || !owns) {
       ownsParameters.put(method, owns);
     }
     return owns;
+  }
+
+  /** Its caller is then reflection, which goes on to give the object to a workflow. */
+  private static boolean mayMakeAnArgument(Method method) {
+    return JsonMembers.isMarked(method.node())
+        || (method.isConstructor() && method.owner().superName.equals("java/lang/Record"));
   }
 
   private boolean letsGoOfAll(Site site, Set<Method> assumed) {

@@ -13,6 +13,8 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Checks one call's JSON against the declared types, and writes its {@link CallBytes}. Each method
@@ -86,6 +88,16 @@ final class ArgumentEncoder {
       if (!given[i]
           && (owner == null || (owner.form == JsonKind.RECORD && !isNullable(members[i])))) {
         throw BadCall.malformed("'" + members[i].name() + "' is missing");
+      }
+    }
+    if (owner != null && owner.plainClass() instanceof PlainClass plainClass) {
+      Set<String> names =
+          IntStream.range(0, members.length)
+              .filter(i -> given[i])
+              .mapToObj(i -> members[i].name())
+              .collect(Collectors.toSet());
+      if (plainClass.problemWith(names) instanceof String problem) {
+        throw BadCall.malformed(problem);
       }
     }
     sortByRank(base, starts, ends);

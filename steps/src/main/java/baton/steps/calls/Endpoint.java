@@ -108,9 +108,7 @@ public final class Endpoint {
 
   /** The application's constructors that building the arguments may run. */
   public List<Constructor<?>> constructors() {
-    Set<Shape> reached = new LinkedHashSet<>();
-    Arrays.stream(parameters).forEach(parameter -> reach(parameter.shape(), reached));
-    return reached.stream()
+    return reached().stream()
         .filter(shape -> shape.form == JsonKind.RECORD || shape.form == JsonKind.PLAIN)
         .flatMap(shape -> shape.declaredConstructor().stream())
         .distinct()
@@ -120,9 +118,17 @@ public final class Endpoint {
   /** Whether the arguments may hold more than the client sent. */
   public boolean runsConstructors() {
     if (runsConstructors == null) {
-      runsConstructors = !constructors().isEmpty();
+      runsConstructors =
+          !constructors().isEmpty()
+              || reached().stream().anyMatch(shape -> shape.plainClass() != null);
     }
     return runsConstructors;
+  }
+
+  private Set<Shape> reached() {
+    Set<Shape> reached = new LinkedHashSet<>();
+    Arrays.stream(parameters).forEach(parameter -> reach(parameter.shape(), reached));
+    return reached;
   }
 
   private static void reach(Shape shape, Set<Shape> reached) {
@@ -130,6 +136,7 @@ public final class Endpoint {
       switch (shape.form) {
         case RECORD, PLAIN -> shape.fields().forEach(field -> reach(field.shape(), reached));
         case OPTIONAL, ARRAY, COLLECTION, MAP -> reach(shape.element(), reached);
+        case SEALED -> shape.variants().values().forEach(variant -> reach(variant, reached));
         default -> {}
       }
     }

@@ -8,8 +8,10 @@ import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** A logged call whose workflow has been found, and whose arguments can now be built. */
 public final class ResolvedCall {
@@ -179,6 +181,22 @@ public final class ResolvedCall {
     int[] offsets = readSimpleFields(in, shape, values);
     int end = in.position();
     try {
+      if (shape.plainClass() instanceof PlainClass plainClass) {
+        SequencedMap<String, Object> given = new LinkedHashMap<>();
+        for (int i = 0; i < members.length; i++) {
+          if (offsets[i] >= 0) {
+            in.moveTo(offsets[i]);
+            given.put(members[i].name(), value(in, members[i].shape(), resolver));
+          } else if (offsets[i] == READ) {
+            given.put(members[i].name(), values[i]);
+          }
+        }
+        in.moveTo(end);
+        if (plainClass.problemWith(given.keySet()) instanceof String problem) {
+          throw new StaleCall(problem);
+        }
+        return plainClass.make(given);
+      }
       Object plain = shape.form == JsonKind.PLAIN ? shape.constructor().newInstance() : null;
       for (int i = 0; i < members.length; i++) {
         if (offsets[i] >= 0) {

@@ -44,6 +44,7 @@ public final class Shape {
   private volatile Map<String, Object> constantsByName;
   private volatile Shapes.EntityClass entityClass;
   private volatile Constructor<?> constructor;
+  private volatile PlainClass plainClass;
 
   Shape(Shapes shapes, Class<?> raw, List<Shape> arguments) {
     this.shapes = shapes;
@@ -190,8 +191,17 @@ public final class Shape {
     }
   }
 
+  /** Null for a record, and in a jar without {@link Shapes#hasMarks}. */
+  PlainClass plainClass() {
+    if (plainClass == null && form == JsonKind.PLAIN && shapes.hasMarks) {
+      plainClass = new PlainClass(raw, fields().stream().map(member -> member.field).toList());
+    }
+    return plainClass;
+  }
+
   /**
-   * A record's canonical constructor, or a class's without parameters, or one that does nothing.
+   * A record's canonical constructor. For a plain class in a jar of 0.2.0, the one without
+   * parameters, or else one that does nothing.
    */
   Constructor<?> constructor() {
     if (constructor == null) {

@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.abi.EntityType;
+import baton.abi.FromJson;
 import baton.abi.JdkNames;
 import baton.abi.Memoising;
 import java.lang.reflect.GenericArrayType;
@@ -23,6 +24,12 @@ final class Shapes {
 
   private record Generic(Class<?> raw, List<Shape> arguments) {}
 
+  /**
+   * Whether the compiler has marked how plain classes are made. The jars of 0.2.0 have no marks,
+   * and must replay as they first ran.
+   */
+  final boolean hasMarks;
+
   private final Set<Class<?>> applicationClasses;
   private final Map<String, EntityClass> entityClasses = new HashMap<>();
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
@@ -30,6 +37,7 @@ final class Shapes {
 
   Shapes(Collection<? extends Class<?>> classes, List<EntityType> types) {
     applicationClasses = Set.copyOf(classes);
+    hasMarks = classes.stream().anyMatch(type -> type.isAnnotationPresent(FromJson.class));
     Map<String, EntityType> typesByName = new HashMap<>();
     types.forEach(type -> typesByName.put(type.name(), type));
     for (Class<?> candidate : classes) {

@@ -4,6 +4,7 @@ import baton.Effect;
 import baton.Entity;
 import baton.NotFound;
 import baton.World;
+import baton.steps.calls.PlainClass;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,13 +29,13 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Reads a workflow's arguments, left to right. What the application or a missing entity throws
@@ -59,7 +60,9 @@ public final class Arguments {
     this.entityClasses = entityClassesBySimpleName;
   }
 
-  public Object[] read(Method method, String json) throws ReflectiveOperationException {
+  /** The owner is the class that the call names, which may have inherited the method. */
+  public Object[] read(Class<?> owner, Method method, String json)
+      throws ReflectiveOperationException {
     JsonNode given = Json.parse(json);
     Parameter[] parameters = method.getParameters();
     if (given.isArray() && given.size() != parameters.length) {
@@ -69,7 +72,13 @@ public final class Arguments {
     Object[] values = new Object[parameters.length];
     for (int i = 0; i < values.length; i++) {
       JsonNode node = given.isArray() ? given.get(i) : given.path(parameters[i].getName());
-      values[i] = value(node, types.of(parameters[i].getParameterizedType()));
+      values[i] =
+          value(
+              node,
+              types.within(
+                  types.of(owner),
+                  method.getDeclaringClass(),
+                  parameters[i].getParameterizedType()));
     }
     return values;
   }
@@ -198,34 +207,18 @@ public final class Arguments {
   }
 
   private Object plainObject(JsonNode node, JavaType type) throws ReflectiveOperationException {
-    Object object = blank(type.getRawClass());
-    for (Field field : Fields.of(type.getRawClass())) {
+    List<Field> fields =
+        Fields.of(type.getRawClass()).stream().filter(field -> !field.isSynthetic()).toList();
+    SequencedMap<String, Object> given = new LinkedHashMap<>();
+    for (Field field : fields) {
       if (node.has(field.getName())) {
-        field.set(object, value(node.get(field.getName()), types.ofField(type, field)));
+        given.put(field.getName(), value(node.get(field.getName()), types.ofField(type, field)));
       }
     }
-    return object;
-  }
-
-  /** An instance from the constructor without parameters if there is one, else from none at all. */
-  private static Object blank(Class<?> type) throws ReflectiveOperationException {
-    Constructor<?> constructor =
-        Stream.of(type.getDeclaredConstructors())
-            .filter(candidate -> candidate.getParameterCount() == 0)
-            .findFirst()
-            .orElse(null);
-    if (constructor == null) {
-      Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
-      constructor =
-          (Constructor<?>)
-              factory
-                  .getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                  .invoke(
-                      factory.getMethod("getReflectionFactory").invoke(null),
-                      type,
-                      Object.class.getConstructor());
+    PlainClass plainClass = new PlainClass(type.getRawClass(), fields);
+    if (plainClass.problemWith(given.keySet()) instanceof String problem) {
+      throw new IllegalArgumentException(problem);
     }
-    constructor.setAccessible(true);
-    return constructor.newInstance();
+    return plainClass.make(given);
   }
 }

@@ -25,10 +25,13 @@ final class DeclaredTypes {
   }
 
   JavaType ofField(JavaType owner, Field field) {
-    JavaType declaring = owner.findSuperType(field.getDeclaringClass());
-    return declaring == null
-        ? of(field.getGenericType())
-        : factory.resolveMemberType(field.getGenericType(), declaring.getBindings());
+    return within(owner, field.getDeclaringClass(), field.getGenericType());
+  }
+
+  /** What a type that is written in {@code declaringClass} means for its subtype {@code owner}. */
+  JavaType within(JavaType owner, Class<?> declaringClass, Type type) {
+    JavaType declaring = owner.findSuperType(declaringClass);
+    return declaring == null ? of(type) : factory.resolveMemberType(type, declaring.getBindings());
   }
 
   /**

@@ -12,6 +12,7 @@ import static org.objectweb.asm.Opcodes.NEW;
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
+import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.CompileFailed;
@@ -75,7 +76,10 @@ public final class Reachability {
     List<Method> workflows = application.workflows();
     for (Method workflow : workflows) {
       root(workflow);
-      TypeUse.parametersOf(workflow).forEach(type -> arrivesAsJson(type, new HashSet<>()));
+      JsonMembers.markOwnerOfWorkflow(workflow.owner());
+      ArgumentTypes.parametersOf(application, workflow).stream()
+          .flatMap(List::stream)
+          .forEach(type -> arrivesAsJson(type, new HashSet<>()));
     }
     drain();
     // These roots are followed second, so that the chain of calls in an error begins at a workflow
@@ -322,21 +326,37 @@ public final class Reachability {
             .anyMatch(component -> component.name.equals(method.node().name));
   }
 
-  private void arrivesAsJson(TypeUse use, Set<String> seen) {
+  private void arrivesAsJson(TypeUse use, Set<List<String>> seen) {
     use.arguments().forEach(argument -> arrivesAsJson(argument, seen));
     ClassNode type = application.find(use.name());
-    if (type == null || !seen.add(type.name)) {
+    if (type == null || !seen.add(ArgumentTypes.keyOf(use))) {
       return;
     }
     initialise(type, Step.ROOT);
     if (!hierarchy.isEntity(type.name) && !isEnum(type)) {
       if ((type.access & ACC_ABSTRACT) == 0) {
         construct(type);
+        followJsonMembers(type);
       }
       Objects.requireNonNullElse(type.permittedSubclasses, List.<String>of())
           .forEach(name -> arrivesAsJson(new TypeUse(name, List.of()), seen));
-      TypeUse.instanceFields(application, type.name)
-          .forEach(field -> arrivesAsJson(TypeUse.of(field), seen));
+      ArgumentTypes.fieldsOf(application, use)
+          .values()
+          .forEach(field -> arrivesAsJson(field, seen));
+    }
+  }
+
+  private void followJsonMembers(ClassNode type) {
+    if (!type.superName.equals("java/lang/Record") && canBeUsed(type)) {
+      List<ClassNode> lineage = ArgumentTypes.lineageOf(application, type.name);
+      JsonMembers.mark(lineage);
+      for (Method method : methodsOf(lineage)) {
+        if (JsonMembers.isMarked(method.node()) && !method.isConstructor()) {
+          // A setter is found by its mark, and so must be kept even if it is overridden.
+          visit(method, false, Step.ROOT);
+          visit(method.isStatic() ? null : hierarchy.select(type.name, method), false, Step.ROOT);
+        }
+      }
     }
   }
 

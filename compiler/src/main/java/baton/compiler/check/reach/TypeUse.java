@@ -9,6 +9,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.objectweb.asm.signature.SignatureReader;
 import org.objectweb.asm.signature.SignatureVisitor;
@@ -24,12 +25,21 @@ public record TypeUse(String name, List<TypeUse> arguments) {
   }
 
   public static TypeUse of(String signature) {
+    return of(signature, Map.of());
+  }
+
+  /** With those type variables filled in. */
+  static TypeUse of(String signature, Map<String, TypeUse> variables) {
     List<TypeUse> found = new ArrayList<>();
-    new SignatureReader(signature).acceptType(new Reader(found::add));
+    new SignatureReader(signature).acceptType(new Reader(found::add, variables));
     return found.getFirst();
   }
 
   public static List<TypeUse> parametersOf(Method method) {
+    return parametersOf(method, Map.of());
+  }
+
+  static List<TypeUse> parametersOf(Method method, Map<String, TypeUse> variables) {
     List<TypeUse> found = new ArrayList<>();
     String signature = method.node().signature;
     new SignatureReader(signature != null ? signature : method.node().desc)
@@ -37,7 +47,7 @@ public record TypeUse(String name, List<TypeUse> arguments) {
             new SignatureVisitor(ASM9) {
               @Override
               public SignatureVisitor visitParameterType() {
-                return new Reader(found::add);
+                return new Reader(found::add, variables);
               }
             });
     return found;
@@ -52,13 +62,15 @@ public record TypeUse(String name, List<TypeUse> arguments) {
         .toList();
   }
 
-  private static final class Reader extends SignatureVisitor {
+  static final class Reader extends SignatureVisitor {
     private final Consumer<TypeUse> result;
     private final List<TypeUse> arguments = new ArrayList<>();
+    private final Map<String, TypeUse> variables;
     private String name;
 
-    Reader(Consumer<TypeUse> result) {
+    Reader(Consumer<TypeUse> result, Map<String, TypeUse> variables) {
       super(ASM9);
+      this.variables = variables;
       this.result = result;
     }
 
@@ -69,12 +81,12 @@ public record TypeUse(String name, List<TypeUse> arguments) {
 
     @Override
     public void visitTypeVariable(String variable) {
-      result.accept(new TypeUse(VARIABLE, List.of()));
+      result.accept(variables.getOrDefault(variable, new TypeUse(VARIABLE, List.of())));
     }
 
     @Override
     public SignatureVisitor visitArrayType() {
-      return new Reader(element -> result.accept(new TypeUse(ARRAY, List.of(element))));
+      return new Reader(element -> result.accept(new TypeUse(ARRAY, List.of(element))), variables);
     }
 
     @Override
@@ -94,7 +106,7 @@ public record TypeUse(String name, List<TypeUse> arguments) {
 
     @Override
     public SignatureVisitor visitTypeArgument(char wildcard) {
-      return new Reader(arguments::add);
+      return new Reader(arguments::add, variables);
     }
 
     @Override

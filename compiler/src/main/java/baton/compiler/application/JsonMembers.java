@@ -1,0 +1,284 @@
+package baton.compiler.application;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import baton.abi.FromJson;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.AnnotationNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Finds the ways that other code has to make an object of a plain class, and marks them with {@link
+ * FromJson}. A client gets no others, so it cannot pass by a constructor's or a setter's checks.
+ */
+public final class JsonMembers {
+  private static final String MARKS = "L" + Type.getInternalName(FromJson.class);
+  private static final String KOTLIN_MARKER = "Lkotlin/jvm/internal/DefaultConstructorMarker;";
+
+  /** Each of its parameters stands for the field at the same index. */
+  private record Maker(MethodNode method, List<String> fields) {}
+
+  private final ClassNode type;
+  private final Map<String, FieldNode> fields = new HashMap<>();
+
+  private JsonMembers(List<ClassNode> lineage) {
+    type = lineage.getFirst();
+    lineage.forEach(
+        each -> instanceFields(each).forEach(field -> fields.putIfAbsent(field.name, field)));
+  }
+
+  /** Takes a class and then its superclasses in the application. Marking twice is harmless. */
+  public static void mark(List<ClassNode> lineage) {
+    lineage.forEach(each -> instanceFields(each).forEach(field -> markField(each, field)));
+    if (!hasMaker(lineage.getFirst())) {
+      JsonMembers members = new JsonMembers(lineage);
+      members.makers().forEach(members::markMaker);
+    }
+  }
+
+  public static void markOwnerOfWorkflow(ClassNode type) {
+    type.visibleAnnotations = with(type.visibleAnnotations, FromJson.class);
+  }
+
+  /** Whether Baton may call it by reflection, to make an argument. */
+  public static boolean isMarked(MethodNode method) {
+    return hasMark(method.visibleAnnotations);
+  }
+
+  public static boolean hasMaker(ClassNode type) {
+    return type.methods.stream()
+        .anyMatch(method -> has(method.visibleAnnotations, FromJson.Makes.class));
+  }
+
+  /** False if a client could say nothing about an object that has fields. */
+  public static boolean takesAnyField(List<ClassNode> lineage) {
+    List<FieldNode> all = lineage.stream().flatMap(each -> instanceFields(each).stream()).toList();
+    return all.isEmpty()
+        || all.stream().anyMatch(field -> hasMark(field.visibleAnnotations))
+        || lineage.stream()
+            .flatMap(each -> each.methods.stream())
+            .anyMatch(method -> isMarked(method) && Type.getArgumentCount(method.desc) > 0);
+  }
+
+  private static void markField(ClassNode owner, FieldNode field) {
+    MethodNode setter =
+        owner.methods.stream().filter(method -> isSetter(method, field)).findFirst().orElse(null);
+    if (setter != null) {
+      setter.visibleAnnotations =
+          with(setter.visibleAnnotations, FromJson.Sets.class, "value", field.name);
+    } else if ((field.access & (ACC_PRIVATE | ACC_FINAL)) == 0) {
+      field.visibleAnnotations =
+          with(field.visibleAnnotations, FromJson.Sets.class, "value", field.name);
+    } else if ((field.access & ACC_PRIVATE) == 0) {
+      field.visibleAnnotations = with(field.visibleAnnotations, FromJson.Exposed.class);
+    }
+  }
+
+  /** Kotlin's setter of {@code isOpen} is {@code setOpen}. */
+  private static boolean isSetter(MethodNode method, FieldNode field) {
+    String name = field.name.substring(0, 1).toUpperCase(Locale.ROOT) + field.name.substring(1);
+    return (method.name.equals("set" + name)
+            || method.name.equals("set" + name.replaceFirst("^Is(?=[A-Z])", "")))
+        && (method.access & (ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC)) == 0
+        && Type.getArgumentCount(method.desc) == 1
+        && accepts(Type.getArgumentTypes(method.desc)[0], field);
+  }
+
+  /** A constructor that is less visible than a factory may leave its checks to that factory. */
+  private List<Maker> makers() {
+    List<Maker> all =
+        type.methods.stream()
+            .filter(method -> (method.access & ACC_SYNTHETIC) == 0)
+            .filter(method -> method.name.equals("<init>") || isFactory(method))
+            .map(this::match)
+            .filter(Objects::nonNull)
+            .toList();
+    List<Maker> constructors =
+        all.stream()
+            .filter(each -> !isFactory(each.method) && visibility(each.method) > 0)
+            .toList();
+    List<Maker> factories =
+        all.stream()
+            .filter(
+                each ->
+                    isFactory(each.method) && visibility(each.method) > 0 && !each.fields.isEmpty())
+            .toList();
+    if (factories.size() > 1) {
+      factories =
+          factories.stream().filter(each -> each.method.name.matches("of|valueOf")).toList();
+    }
+    if (constructors.stream().noneMatch(each -> each.fields.isEmpty())
+        && visibility(factories) > visibility(constructors)) {
+      return factories;
+    }
+    // A private class's constructor is private unless it says otherwise.
+    boolean isPrivate =
+        type.innerClasses.stream()
+            .anyMatch(inner -> inner.name.equals(type.name) && (inner.access & ACC_PRIVATE) != 0);
+    return constructors.isEmpty() && isPrivate && type.methods.stream().noneMatch(this::isFactory)
+        ? all
+        : constructors;
+  }
+
+  private boolean isFactory(MethodNode method) {
+    return (method.access & (ACC_STATIC | ACC_SYNTHETIC)) == ACC_STATIC
+        && method.desc.endsWith(")L" + type.name + ";");
+  }
+
+  private static int visibility(List<Maker> makers) {
+    return makers.stream().mapToInt(each -> visibility(each.method)).max().orElse(0);
+  }
+
+  private static int visibility(MethodNode method) {
+    return (method.access & ACC_PRIVATE) != 0 ? 0 : (method.access & ACC_PUBLIC) != 0 ? 2 : 1;
+  }
+
+  /** Null unless each parameter has a field's name, or is assigned to a field as it is. */
+  private Maker match(MethodNode method) {
+    List<String> names = new ArrayList<>();
+    int slot = isFactory(method) ? 0 : 1;
+    for (Type parameter : Type.getArgumentTypes(method.desc)) {
+      String name = nameOf(method, names.size(), slot);
+      FieldNode field = fields.get(fields.containsKey(name) ? name : assignedFrom(method, slot));
+      if (field == null || !accepts(parameter, field) || names.contains(field.name)) {
+        return null;
+      }
+      names.add(field.name);
+      slot += parameter.getSize();
+    }
+    return new Maker(method, names);
+  }
+
+  private static String nameOf(MethodNode method, int index, int slot) {
+    if (method.parameters != null
+        && index < method.parameters.size()
+        && method.parameters.get(index).name != null) {
+      return method.parameters.get(index).name;
+    }
+    return method.localVariables == null
+        ? null
+        : method.localVariables.stream()
+            .filter(local -> local.index == slot)
+            .map(local -> local.name)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private String assignedFrom(MethodNode method, int slot) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof FieldInsnNode write
+          && write.getOpcode() == PUTFIELD
+          && write.owner.equals(type.name)
+          && isLoad(write.getPrevious(), slot)) {
+        return write.name;
+      }
+    }
+    return null;
+  }
+
+  /** The field's own type, or one of the JDK's above it, as {@code Collection} is for a list. */
+  private static boolean accepts(Type parameter, FieldNode field) {
+    Type held = Type.getType(field.desc);
+    try {
+      return parameter.equals(held)
+          || (held.getClassName().startsWith("java.")
+              && Class.forName(parameter.getClassName(), false, null)
+                  .isAssignableFrom(Class.forName(held.getClassName(), false, null)));
+    } catch (ClassNotFoundException notOfTheJdk) {
+      return false;
+    }
+  }
+
+  private void markMaker(Maker maker) {
+    MethodNode method = maker.method;
+    List<String> optional = new ArrayList<>();
+    int maskCount = Math.ceilDiv(maker.fields.size(), Integer.SIZE);
+    String withDefaults = method.desc.replace(")V", "I".repeat(maskCount) + KOTLIN_MARKER + ")V");
+    for (MethodNode other : type.methods) {
+      if (maskCount > 0
+          && other.name.equals(method.name)
+          && other.desc.equals(withDefaults)
+          && !isFactory(method)) {
+        other.visibleAnnotations =
+            with(other.visibleAnnotations, FromJson.FillsDefaults.class, "value", maker.fields);
+        int firstMaskSlot = Type.getArgumentsAndReturnSizes(method.desc) >> 2;
+        for (int i = 0; i < maker.fields.size(); i++) {
+          if (testsBit(other, firstMaskSlot + i / Integer.SIZE, 1 << (i % Integer.SIZE))) {
+            optional.add(maker.fields.get(i));
+          }
+        }
+      }
+    }
+    method.visibleAnnotations =
+        with(
+            method.visibleAnnotations,
+            FromJson.Makes.class,
+            "value",
+            maker.fields,
+            "optional",
+            optional);
+  }
+
+  /** Kotlin's constructor tests one bit of a mask for each parameter that has a default. */
+  private static boolean testsBit(MethodNode method, int maskSlot, int bit) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (isLoad(instruction, maskSlot) && pushes(instruction.getNext(), bit)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean pushes(AbstractInsnNode instruction, int value) {
+    return switch (instruction) {
+      case IntInsnNode small -> small.operand == value;
+      case LdcInsnNode large -> large.cst.equals(value);
+      default -> value >= 0 && value <= 5 && instruction.getOpcode() == ICONST_0 + value;
+    };
+  }
+
+  private static boolean isLoad(AbstractInsnNode instruction, int slot) {
+    return instruction instanceof VarInsnNode local
+        && local.var == slot
+        && local.getOpcode() <= ALOAD;
+  }
+
+  private static List<FieldNode> instanceFields(ClassNode type) {
+    return type.fields.stream()
+        .filter(field -> (field.access & (ACC_STATIC | ACC_SYNTHETIC)) == 0)
+        .toList();
+  }
+
+  private static boolean hasMark(List<AnnotationNode> annotations) {
+    return annotations != null
+        && annotations.stream().anyMatch(each -> each.desc.startsWith(MARKS));
+  }
+
+  private static boolean has(List<AnnotationNode> annotations, Class<?> mark) {
+    return annotations != null
+        && annotations.stream().anyMatch(each -> each.desc.equals(Type.getDescriptor(mark)));
+  }
+
+  private static List<AnnotationNode> with(
+      List<AnnotationNode> annotations, Class<?> mark, Object... namesAndValues) {
+    List<AnnotationNode> all = new ArrayList<>(Objects.requireNonNullElse(annotations, List.of()));
+    if (!has(all, mark)) {
+      all.add(new AnnotationNode(Type.getDescriptor(mark)));
+      all.getLast().values = List.of(namesAndValues);
+    }
+    return all;
+  }
+}

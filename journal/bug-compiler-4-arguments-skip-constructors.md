@@ -1,0 +1,15 @@
+# compiler-4, compiler-6: an argument could skip its constructor
+
+**How it showed.** A client sent `{"cents": -5000}` for an `Amount` whose only constructor refuses that, and took another's money. A Kotlin data class lost its checks and defaults in the same way.
+A `Line` that was reached only through `Order extends Batch<Line>` lost the initial values of its fields.
+
+**Cause.** A plain class without a constructor that takes nothing was made without running any, and JSON then set private and final fields. The search for the classes that arrive as JSON
+did not fill in type variables, so their constructors were pruned.
+
+**Fix.** `JsonMembers` marks the constructors, factories, setters and fields that other code could use, and `PlainClass` uses only those, on workers and in the testkit.
+A class that has none is B014. `ArgumentTypes` fills in type variables for the search and for B014. If the compiler misses a class all the same, it has no marks, and the call is refused.
+
+**Test.** `PlainArgumentsTest`, which runs plain and compiled.
+
+**Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. A jar of 0.2.0 has no marks, and makes its arguments as before,
+since its log must replay alike. So the fix takes a deploy.

@@ -1,0 +1,39 @@
+package baton.abi;
+
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+
+/**
+ * The compiler's marks on the members by which an argument of a plain class may be made from JSON.
+ * They must be marks, since later stages open up private and final fields.
+ *
+ * <p>This one itself is on each class that declares a workflow. A jar without it was compiled by
+ * 0.2.0, and has none of the others.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+public @interface FromJson {
+  /** A constructor or static factory, and the field that each of its parameters stands for. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Makes {
+    String[] value();
+
+    /** The parameters that have one of Kotlin's default values. */
+    String[] optional() default {};
+  }
+
+  /** Kotlin's constructor that fills in the defaults, for the one that makes these fields. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface FillsDefaults {
+    String[] value();
+  }
+
+  /** The setter of that field, or the field itself if other classes may assign it. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Sets {
+    String value();
+  }
+
+  /** A final field that other classes can see. If it is a collection, they can fill it. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Exposed {}
+}

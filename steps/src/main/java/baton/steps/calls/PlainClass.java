@@ -1,0 +1,224 @@
+package baton.steps.calls;
+
+import baton.abi.FromJson;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Makes arguments of a class that is not a record, in the ways that other code could: by a
+ * constructor or factory, and then by setters and visible fields. {@link FromJson} marks those.
+ */
+public final class PlainClass {
+  /** {@code fillsDefaults} is null unless some fields are optional. */
+  private record Maker(
+      Executable code, List<String> fields, List<String> optional, Constructor<?> fillsDefaults) {
+    /** The indexes of the parameters that would be null or zero. */
+    IntStream missing(Set<String> given) {
+      return IntStream.range(0, fields.size())
+          .filter(i -> !given.contains(fields.get(i)) && !optional.contains(fields.get(i)));
+    }
+
+    Stream<String> missingPrimitives(Set<String> given) {
+      return missing(given)
+          .filter(i -> code.getParameterTypes()[i].isPrimitive())
+          .mapToObj(fields::get);
+    }
+  }
+
+  private final Class<?> type;
+  private final Map<String, Field> fields = new HashMap<>();
+  private final Map<String, Method> setters = new HashMap<>();
+  private final List<Maker> makers = new ArrayList<>();
+
+  /** The fields are those of its JSON form, and must be accessible. */
+  public PlainClass(Class<?> type, List<Field> fields) {
+    this.type = type;
+    for (Field field : fields) {
+      this.fields.put(field.getName(), field);
+      setters.remove(field.getName()); // A subclass's field hides one of the same name.
+      for (Method method : field.getDeclaringClass().getDeclaredMethods()) {
+        if (method.getAnnotation(FromJson.Sets.class) instanceof FromJson.Sets sets
+            && sets.value().equals(field.getName())) {
+          method.setAccessible(true);
+          setters.put(field.getName(), method);
+        }
+      }
+    }
+    Stream.<Executable>concat(
+            Arrays.stream(type.getDeclaredConstructors()), Arrays.stream(type.getDeclaredMethods()))
+        .filter(code -> code.isAnnotationPresent(FromJson.Makes.class))
+        .forEach(code -> makers.add(maker(code)));
+    // Reflection's order is unspecified, and the first of equally good makers is the one used.
+    makers.sort(
+        Comparator.comparingInt(this::preference).thenComparing(maker -> maker.code.toString()));
+  }
+
+  private Maker maker(Executable code) {
+    FromJson.Makes makes = code.getAnnotation(FromJson.Makes.class);
+    Constructor<?> fillsDefaults = null;
+    for (Constructor<?> other : type.getDeclaredConstructors()) {
+      if (other.getAnnotation(FromJson.FillsDefaults.class) instanceof FromJson.FillsDefaults fills
+          && Arrays.equals(fills.value(), makes.value())) {
+        other.setAccessible(true);
+        fillsDefaults = other;
+      }
+    }
+    code.setAccessible(true);
+    return new Maker(code, List.of(makes.value()), List.of(makes.optional()), fillsDefaults);
+  }
+
+  /**
+   * First a maker that decides every field. Then the one without parameters, whose values are what
+   * a client expects for the fields that it leaves out. Then the longest.
+   */
+  private int preference(Maker maker) {
+    if (maker.fields.size() == fields.size() || !maker.optional.isEmpty()) {
+      return 0;
+    }
+    return maker.fields.isEmpty() ? 1 : 2 + fields.size() - maker.fields.size();
+  }
+
+  /** Why no object can be made from the fields of these names, or null if one may be. */
+  public String problemWith(Set<String> given) {
+    if (makers.isEmpty()) {
+      return type.getSimpleName() + " has no constructor that takes its fields";
+    }
+    return makerFor(given)
+        .missingPrimitives(given)
+        .map(name -> "'" + name + "' is missing")
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Maker makerFor(Set<String> given) {
+    if (makers.size() == 1) {
+      return makers.getFirst();
+    }
+    Comparator<Maker> fit =
+        Comparator.<Maker>comparingLong(maker -> maker.missingPrimitives(given).count())
+            .thenComparingLong(maker -> given.stream().filter(name -> !covers(maker, name)).count())
+            .thenComparingLong(maker -> maker.missing(given).count());
+    return makers.stream().sorted(fit).findFirst().orElseThrow();
+  }
+
+  private boolean covers(Maker maker, String name) {
+    return maker.fields.contains(name)
+        || setters.containsKey(name)
+        || isAssignable(maker, fields.get(name));
+  }
+
+  /** A factory may return a shared object, and reflection would pass by its write barriers. */
+  private static boolean isAssignable(Maker maker, Field field) {
+    return maker.code instanceof Constructor && field.isAnnotationPresent(FromJson.Sets.class);
+  }
+
+  /**
+   * Takes the values by their fields' names, in the order of declaration. There must be no {@link
+   * #problemWith} those.
+   *
+   * @throws InvocationTargetException with what the request must abort with
+   */
+  public Object make(SequencedMap<String, Object> given) throws ReflectiveOperationException {
+    Maker maker = makerFor(given.keySet());
+    Object made = call(maker, given);
+    if (made == null) {
+      return null;
+    }
+    List<String> unassigned = new ArrayList<>();
+    for (String name : given.keySet()) {
+      if (maker.fields.contains(name)) {
+        continue;
+      } else if (setters.get(name) instanceof Method setter) {
+        setter.invoke(made, given.get(name));
+      } else if (isAssignable(maker, fields.get(name))) {
+        fields.get(name).set(made, given.get(name));
+      } else {
+        unassigned.add(name);
+      }
+    }
+    try {
+      for (String name : unassigned) {
+        fillOrCompare(fields.get(name), made, given.get(name));
+      }
+    } catch (RuntimeException refusal) {
+      throw new InvocationTargetException(refusal);
+    }
+    return made;
+  }
+
+  private static Object call(Maker maker, Map<String, Object> given)
+      throws ReflectiveOperationException {
+    int count = maker.fields.size();
+    Class<?>[] types = maker.code.getParameterTypes();
+    List<Object> arguments = new ArrayList<>();
+    int[] masks = new int[Math.ceilDiv(count, Integer.SIZE)];
+    for (int i = 0; i < count; i++) {
+      String name = maker.fields.get(i);
+      arguments.add(given.containsKey(name) ? given.get(name) : absent(types[i]));
+      if (!given.containsKey(name) && maker.optional.contains(name)) {
+        masks[i / Integer.SIZE] |= 1 << (i % Integer.SIZE);
+      }
+    }
+    if (Arrays.stream(masks).anyMatch(mask -> mask != 0)) {
+      Arrays.stream(masks).forEach(arguments::add);
+      arguments.add(null);
+      return maker.fillsDefaults.newInstance(arguments.toArray());
+    }
+    return switch (maker.code) {
+      case Constructor<?> constructor -> constructor.newInstance(arguments.toArray());
+      case Method factory -> factory.invoke(null, arguments.toArray());
+    };
+  }
+
+  /** Zero, null or an empty optional. */
+  private static Object absent(Class<?> type) {
+    return JsonKind.of(type, false) == JsonKind.OPTIONAL
+        ? Optionals.of(type, null)
+        : Array.get(Array.newInstance(type, 1), 0);
+  }
+
+  /**
+   * A result has every field, so a client may well send one back that the class works out by
+   * itself. That is accepted if it is right.
+   */
+  @SuppressWarnings("unchecked") // Both have the field's type.
+  private void fillOrCompare(Field field, Object made, Object given) throws IllegalAccessException {
+    Object present = field.get(made);
+    boolean isExposed = field.isAnnotationPresent(FromJson.Exposed.class);
+    if (Objects.deepEquals(present, given)) {
+      return;
+    } else if (isExposed
+        && present instanceof Collection<?> own
+        && given instanceof Collection<?> elements) {
+      own.clear();
+      ((Collection<Object>) own).addAll(elements);
+    } else if (isExposed
+        && present instanceof Map<?, ?> own
+        && given instanceof Map<?, ?> entries) {
+      own.clear();
+      ((Map<Object, Object>) own).putAll(entries);
+    } else {
+      throw new IllegalArgumentException(
+          type.getSimpleName()
+              + "."
+              + field.getName()
+              + " cannot be given, since no constructor or setter takes it");
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package baton.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.ApplicationReader;
+import baton.steps.program.Program;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client can send only such objects as the application's own code could have made. */
+class PlainArgumentsTest {
+  private static final String SHOP =
+      """
+      import baton.*;
+      import java.util.*;
+      public class Shop {
+        static long positive(long n) { if (n <= 0) throw new IllegalArgumentException("not positive"); return n; }
+        static final class Amount {
+          private final long cents;
+          Amount(long value) { positive(value); cents = value; }
+        }
+        static final class Price {
+          private final long cents;
+          private final long withFee;
+          Price() { this(1); }
+          Price(long cents) { this.cents = positive(cents); withFee = cents + 30; }
+        }
+        static final class Tip {
+          private final long cents;
+          private Tip(long cents) { this.cents = cents; }
+          static Tip of(long cents) { return new Tip(positive(cents)); }
+        }
+        static class Bean {
+          private long cents = 5;
+          private boolean approved;
+          public void setCents(long cents) { this.cents = positive(cents); }
+          public void setHome(Home home) { this.home = home; visits = home.visit(); }
+          private Home home;
+          private int visits;
+          void approve() { approved = true; }
+        }
+        static class Line {
+          String sku;
+          int quantity = 1;
+          final List<String> notes = new ArrayList<>();
+          Line() {}
+          Line(String sku, int quantity) { this.sku = sku; this.quantity = quantity; }
+        }
+        // This is how Kotlin compiles `class Transfer(val cents: Long, val fee: Long = 30)`.
+        static final class Transfer {
+          private final long cents;
+          private final long fee;
+          Transfer(long cents, long fee) { this.cents = positive(cents); this.fee = fee; }
+          Transfer(long cents, long fee, int mask, kotlin.jvm.internal.DefaultConstructorMarker marker) {
+            this(cents, (mask & 2) != 0 ? 30 : fee);
+          }
+        }
+        static class Item { int quantity = 1; }
+        static class Part { int quantity = 2; }
+        static class Batch<T> { List<T> items; }
+        static class Order extends Batch<Item> {}
+        record Deep(Map<String, List<Optional<Amount>>> amounts) {}
+        record Address(String street) {}
+        abstract static class Document<T> extends Entity {
+          Document(String key) { super(key); }
+          @Workflow public String set(T next) { return "" + next; }
+        }
+        static final class Home extends Document<Address> {
+          int visits;
+          Home(String key) { super(key); }
+          int visit() { return ++visits; }
+        }
+        @Workflow public static void open() { new Home("h"); }
+        @Workflow public static Amount amount(Amount it) { return it; }
+        @Workflow public static Price price(Price it) { return it; }
+        @Workflow public static Tip tip(Tip it) { return it; }
+        @Workflow public static Bean bean(Bean it) { return it; }
+        @Workflow public static Line line(Line it) { return it; }
+        @Workflow public static Transfer transfer(Transfer it) { return it; }
+        @Workflow public static Deep deep(Deep it) { return it; }
+        @Workflow public static int order(Order it) { return it.items.getFirst().quantity; }
+        @Workflow public static <T extends Part> int part(T it) { return it.quantity; }
+      }
+      """;
+  private static final PlainApplication PLAIN = new PlainApplication(shop());
+  private static final Program PROGRAM = Testkit.compile(shop());
+
+  private static Application shop() {
+    return ApplicationReader.fromSources(
+        Map.of(
+            "Shop.java",
+            SHOP,
+            "kotlin/jvm/internal/DefaultConstructorMarker.java",
+            "package kotlin.jvm.internal; public final class DefaultConstructorMarker {}"));
+  }
+
+  private static List<Testkit> testkits() {
+    return List.of(
+        PLAIN.newTestkit(),
+        new CompiledTestkit(PROGRAM, Mode.LOCAL),
+        new CompiledTestkit(PROGRAM, Mode.REMOTE));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Shop.amount [{"cents": 7}]                          | {"cents":7}
+          Shop.amount [{"cents": -7}]                         | not positive
+          Shop.deep [{"amounts": {"a": [{"cents": -7}]}}]     | not positive
+          Shop.price [{}]                                     | {"cents":1,"withFee":31}
+          Shop.price [{"cents": 7}]                           | {"cents":7,"withFee":37}
+          Shop.price [{"cents": 7, "withFee": 37}]            | {"cents":7,"withFee":37}
+          Shop.price [{"cents": 7, "withFee": 0}]             | Price.withFee cannot be given
+          Shop.price [{"cents": -7}]                          | not positive
+          Shop.tip [{"cents": 7}]                             | {"cents":7}
+          Shop.tip [{"cents": -7}]                            | not positive
+          Shop.bean [{"cents": 7, "home": "h"}]               | {"cents":7,"approved":false,"home":"h","visits":1}
+          Shop.bean [{"cents": -7}]                           | not positive
+          Shop.bean [{"approved": true}]                      | Bean.approved cannot be given
+          Shop.line [{"sku": "tea", "notes": ["hot"]}]        | {"sku":"tea","quantity":1,"notes":["hot"]}
+          Shop.transfer [{"cents": 7}]                        | {"cents":7,"fee":30}
+          Shop.transfer [{"cents": 7, "fee": 0}]              | {"cents":7,"fee":0}
+          Shop.transfer [{"cents": -7}]                       | not positive
+          Shop.order [{"items": [{}]}]                        | committed 1
+          Shop.part [{}]                                      | committed 2
+          Home/h.set [{"street": "High"}]                     | Address[street=High]
+          """)
+  void anArgumentIsMadeAsCodeWouldMakeIt(String call, String expected) {
+    for (Testkit testkit : testkits()) {
+      testkit.run(Call.of("Shop", "open"));
+      assertThat(testkit.run(Call.parse(call)).toString()).contains(expected);
+    }
+  }
+
+  @Test
+  void aNumberThatTheConstructorNeedsMustBeGiven() {
+    for (Testkit testkit : testkits()) {
+      assertThatThrownBy(() -> testkit.run(Call.parse("Shop.transfer [{\"fee\": 1}]")))
+          .hasMessageContaining("'cents' is missing");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "private final long cents; Money(long euros) { cents = 100 * euros; }",
+        "final long cents; private Money(long cents) { this.cents = cents; }",
+        "private long cents; long cents() { return cents; }"
+      })
+  void aClassThatJsonCannotMakeIsACompileError(String members) {
+    String source =
+        "public class Shop { @baton.Workflow public static void pay(Order order) {} }"
+            + "class Batch<T> { T item; } class Order extends Batch<Money> {} class Money { %s }";
+    assertThatThrownBy(
+            () -> Testkit.compile(ApplicationReader.fromSources(source.formatted(members))))
+        .hasMessageContaining("B014");
+  }
+}
