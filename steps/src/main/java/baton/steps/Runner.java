@@ -15,6 +15,11 @@ import java.util.List;
  * two entities.
  */
 public interface Runner {
+  /**
+   * Budgets and caches are set in stored bytes, and leave room for this much growth in decoding.
+   */
+  int HEAP_BYTES_FOR_A_STORED_BYTE = 4;
+
   /** What one transaction has left on this worker for its later visits, such as parked frames. */
   interface Parking {
     /** Forgets every frame, and frees what they hold. The parking may then be used afresh. */
@@ -68,6 +73,14 @@ public interface Runner {
    * @throws UnreadableState which a {@link Host} lets pass, without changing the current cell
    */
   Entity decode(EntityType type, String key, byte[] state);
+
+  /**
+   * Roughly the heap that the entity which was last encoded or decoded takes as objects. Its stored
+   * form says little about that: an array of a million zeros is stored in a few bytes.
+   */
+  default long lastHeapBytes() {
+    return 0;
+  }
 
   /**
    * Like {@link #decode}, but from the state of another entity of the same class. A speculative run

@@ -196,7 +196,25 @@ public final class SeededRun {
   }
 
   private void requireSameAfterReplay() {
-    BatchSimulator other = newCluster(new HashMap<>());
+    requireSameAfterReplayOn(newCluster(new HashMap<>()));
+    requireSameAfterReplayOn(newSmallCluster());
+  }
+
+  /** A few workers with no caches, and room for only some of a batch's objects and changes. */
+  private BatchSimulator newSmallCluster() {
+    Tuning tuning =
+        Tuning.DEFAULT
+            .with("budgetBytes", 1_024L << random.nextInt(7))
+            .with("cacheBytes", 0)
+            .with("loanCacheBytes", 0);
+    BatchSimulator.Options options = new BatchSimulator.Options();
+    options.trace = trace;
+    options.maxUnstoredBytes = 256L << random.nextInt(10);
+    Placement placement = Placement.even(1 + random.nextInt(3));
+    return new BatchSimulator(forms.program(), placement, tuning, new HashMap<>(), random, options);
+  }
+
+  private void requireSameAfterReplayOn(BatchSimulator other) {
     replay(other, log);
     Map<StateKey, byte[]> replayed = other.snapshot();
     retire(other);

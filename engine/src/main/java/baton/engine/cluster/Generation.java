@@ -314,6 +314,11 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
   }
 
   @Override
+  public boolean isFullOfChanges() {
+    return memberRole.isFullOfChanges();
+  }
+
+  @Override
   public void run(RehearsalRunner.Lane lane, Supplier<Runnable> work) {
     platform.rehearse(
         lane,

@@ -39,7 +39,8 @@ public record BatchResult(
    */
   public record Totals(long digest, int rounds, long memoryBytes, boolean needsSnapshot) {}
 
-  static BatchResult ofReplay(Batch last, long endPosition, long digest, int rounds) {
+  static BatchResult ofReplay(
+      Batch last, long endPosition, long digest, int rounds, boolean needsSnapshot) {
     return new BatchResult(
         last,
         endPosition,
@@ -47,6 +48,6 @@ public record BatchResult(
         List.of(),
         new byte[0],
         List.of(),
-        new Totals(digest, rounds, 0, false));
+        new Totals(digest, rounds, 0, needsSnapshot));
   }
 }

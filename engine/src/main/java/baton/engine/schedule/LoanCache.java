@@ -31,6 +31,7 @@ final class LoanCache {
   private static final int BATCHES_IN_A_SWEEP = 32;
 
   private final long maxBytes;
+  private final Consumer<ObjectSlot> firstUseInBatch;
   private final SchedulerCounters counters;
   private final SlotTable copies = new SlotTable();
   private final List<ObjectSlot> usedInBatch = new ArrayList<>();
@@ -46,7 +47,8 @@ final class LoanCache {
 
   private int sweptCount;
 
-  LoanCache(long maxBytes, SchedulerCounters counters) {
+  LoanCache(long maxBytes, Consumer<ObjectSlot> firstUseInBatch, SchedulerCounters counters) {
+    this.firstUseInBatch = firstUseInBatch;
     this.maxBytes = maxBytes;
     this.counters = counters;
   }
@@ -62,6 +64,7 @@ final class LoanCache {
     if (copy != null && copy.lastBatch() != batchNumber) {
       counters.increment(SchedulerCounter.LOAN_CACHE_HITS);
       idleBytes -= copy.memoryBytes();
+      firstUseInBatch.accept(copy);
       copy.setLastBatch(batchNumber);
       copy.allow(ObjectSlot.NEVER, 0);
       usedInBatch.add(copy);

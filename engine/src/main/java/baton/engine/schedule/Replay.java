@@ -4,126 +4,162 @@ import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.Submission;
-import baton.engine.batch.SubmissionReply;
 import baton.engine.grid.RoundCounts;
 import baton.engine.grid.RoundDelivery;
 import baton.engine.grid.RoundExchange;
 import baton.engine.schedule.metrics.SchedulerCounter;
-import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.OwnedObjects;
-import baton.engine.schedule.objects.RunAhead;
-import baton.engine.schedule.objects.SlotTable;
 import baton.engine.schedule.objects.StepExecutor;
-import baton.engine.state.Overlay;
+import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.state.StateKey;
-import baton.steps.Outcome;
-import baton.steps.Undo;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.calls.InternalCall;
+import baton.steps.program.Program;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 
 /**
- * Runs logged batches again during recovery. The log has the calls that took effect, in groups that
- * are independent of each other, with the keys that each group touched. So no speculation is
- * needed, and it takes three rounds: ask for the objects, lend them, and write back.
+ * Runs logged batches again during recovery, within each worker's memory budget. The log has the
+ * calls that took effect, in groups that are independent of each other, with the keys that each
+ * group touched. So it usually takes three rounds: ask for the objects, lend them, and write back.
+ * Hosts and owners take turns, and a host that lacks an object asks for it in two more rounds.
  *
- * <p>The logged keys are only hints. A host that lacks an object asks for it, which costs two more
- * rounds.
+ * <p>If some host's groups do not fit its budget, all hosts drop what they have done, and the
+ * worker with the most memory runs every call in order. It does so in slices, each of which it
+ * writes back and forgets. The owners then have the state at one position, so a snapshot can be cut
+ * there.
+ *
+ * <p>Application code runs on another thread, in a {@link ReplayHost}, so that this one goes on
+ * answering its peers however long a request takes.
  */
-final class Replay implements StepExecutor.Scope {
+final class Replay {
   private enum Kind {
     CALL,
     STRIKE,
+    /** An object that a host is waiting for. */
     NEED,
+    /** An object that a host is likely to want. */
+    HINT,
     LOAN,
     WRITE_BACK,
     RECORD
   }
 
-  private record Need(int host, ObjectSlot slot) {}
+  private record Need(int host, int typeNumber, String key) {}
 
-  private record Change(ObjectSlot slot, byte[] stored) {}
+  private record Change(EntityType type, String key, byte[] stored) {}
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
+  // The flags of a round's counts.
+  private static final int TOO_LARGE = 1;
+  private static final int HAS_WITHHELD = 2;
+  private static final int NEEDS_SNAPSHOT = 4;
+  private static final int IS_FULL = 8;
+
+  /** A hint is answered while its host has had less than this share of its budget in the round. */
+  private static final int FIRST_LOANS_IN_A_BUDGET = 2;
+
+  private static final int LATER_LOANS_IN_A_BUDGET = 4;
+
+  /** A round's messages leave in pieces of about this size, so that no buffer holds them all. */
+  private static final int SENDING_BYTES = 512 << 10;
+
+  private static final int WORKER_BITS = 20;
+  private static final int WORKER_MASK = (1 << WORKER_BITS) - 1;
+
+  private final Workspace space;
   private final RoundOutbox outbox;
   private final RoundExchange exchange;
-  private final Overlay overlay;
   private final StepExecutor executor;
-  private final OwnedObjects owned;
-  private final RunAhead runAhead;
-  private final SchedulerCounters counters;
-  private final long fingerprintKey;
+  private final Program program;
+  private final Scheduler.Callbacks callbacks;
+  private final RehearsalRunner.Background background;
+  private final long budgetBytes;
   private final List<Batch> batches;
   private final long endPosition;
-  private final List<Need> needs = new ArrayList<>();
-  private final List<Change> changes = new ArrayList<>();
-  private final ByteWriter scratch = new ByteWriter();
-  private final SlotTable copies = new SlotTable();
 
-  /** For each copy, what was lent. */
-  private final List<byte[]> originals = new ArrayList<>();
+  /** The owners have the effects of all calls before this position, and of no others. */
+  private long position;
 
-  private final List<BatchPart.LoggedCall> calls = new ArrayList<>();
-  private final LongSet struckPositions = new LongOpenHashSet();
-  private final List<ObjectSlot> written = new ArrayList<>();
-  private int nextCall;
-  private int nextBatch;
-  private boolean hasMissed;
-  private boolean hasWrittenBack;
-  private int roundCount;
   private long digest;
+  private List<BatchPart> parts;
 
-  /** The batches follow each other, and end at that position. */
+  /** The worker that runs every call, or NOBODY while each group has its own host. */
+  private int soleHost;
+
+  private int roomiestWorker;
+  private long smallestBudgetBytes;
+  private int roundCount;
+  private long unsentBytes;
+
+  /** Whether the hosts have been sent every object that the log names. */
+  private boolean hasAllLoggedKeys = true;
+
+  // As an owner. Changes wait for the end of the slice, since a slower host may need the old value.
+  private final List<Need> needs = new ArrayList<>();
+  private final List<Need> hints = new ArrayList<>();
+  private final Queue<Change> changes = new ArrayDeque<>();
+  private final Queue<ReplayHost.Recorded> records = new ArrayDeque<>();
+  private long sliceDigest;
+
+  // As a host.
+  private List<BatchPart.LoggedCall> calls = new ArrayList<>();
+  private final LongSet struckPositions = new LongOpenHashSet();
+  private List<ObjectSlot> loans = new ArrayList<>();
+  private ReplayHost host;
+  private long peakBytes;
+
+  /** The batches follow each other. Only their calls from the first position on are run. */
   Replay(
-      RoundOutbox outbox,
-      RoundExchange exchange,
-      Overlay overlay,
-      StepExecutor executor,
-      OwnedObjects owned,
-      RunAhead runAhead,
-      SchedulerCounters counters,
-      long fingerprintKey,
+      Workspace space,
+      Program program,
+      Scheduler.Callbacks callbacks,
+      RehearsalRunner.Background background,
+      long budgetBytes,
       List<Batch> batches,
+      long firstPosition,
       long endPosition) {
-    this.outbox = outbox;
-    this.exchange = exchange;
-    this.overlay = overlay;
-    this.executor = executor;
-    this.owned = owned;
-    this.runAhead = runAhead;
-    this.counters = counters;
-    this.fingerprintKey = fingerprintKey;
+    this.space = space;
+    outbox = space.outbox();
+    exchange = space.exchange();
+    executor = space.executor();
+    this.program = program;
+    this.callbacks = callbacks;
+    this.background = background;
+    this.budgetBytes = budgetBytes;
     this.batches = batches;
+    position = firstPosition;
     this.endPosition = endPosition;
+    // Groups of different batches may depend on each other, so joined batches run in one place.
+    soleHost = batches.size() > 1 || outbox.workerCount() == 1 ? 0 : ObjectSlot.NOBODY;
   }
 
   /**
    * Takes the parts of the log that this worker has read. Each part must be read by some worker.
    */
-  void start(List<BatchPart> parts) {
+  void start(List<BatchPart> read) {
+    parts = read;
+    sendCalls();
     for (BatchPart part : parts) {
-      for (BatchPart.LoggedCall logged : part.calls()) {
-        ByteWriter out = to(hostOf(logged.group()), Kind.CALL).writeUnsigned(logged.position());
-        out.writeString(logged.call().requestId()).writeBytes(logged.call().call());
+      for (BatchPart.LoggedKey logged : part.keys()) {
+        ask(Kind.HINT, hostOf(logged.group()), logged.typeNumber(), logged.key());
       }
-      for (BatchPart.StruckCall struck : part.strikes()) {
-        to(hostOf(struck.group()), Kind.STRIKE).writeUnsigned(struck.position());
-      }
-      part.keys().forEach(logged -> ask(hostOf(logged.group()), logged.typeNumber(), logged.key()));
     }
-    exchange.finishRound(new RoundCounts(1, 0, 0, 0, 0));
+    // The greatest of these gives the smallest budget.
+    finishRound(new RoundCounts(1, 0, 0, Long.MAX_VALUE - budgetBytes, 0));
   }
 
   /**
-   * Takes one round's messages, and returns null until the replay has ended. A round's count is the
-   * number of workers that are waiting for objects.
+   * Takes one round's messages, and returns null until the replay has ended. It ends early, with a
+   * result that says where, if a snapshot must be cut before it can go on.
    */
   BatchResult advance(RoundDelivery delivery) {
     for (ByteReader in : delivery.messages()) {
@@ -131,44 +167,78 @@ final class Replay implements StepExecutor.Scope {
         receive(in);
       }
     }
-    digest += delivery.roundCounts().digest();
-    if (++roundCount % 2 == 0) {
-      runCalls();
-    } else if (delivery.roundCounts().count() > 0) {
-      lend();
-    } else {
-      commit();
-      return BatchResult.ofReplay(batches.getLast(), endPosition, digest, roundCount);
+    return ++roundCount % 2 == 0
+        ? actAsHost(delivery.roundCounts())
+        : actAsOwner(delivery.roundCounts());
+  }
+
+  /** The most that this worker has held as a host, by {@link ReplayHost#peakBytes}. */
+  long peakBytes() {
+    return peakBytes;
+  }
+
+  void discard() {
+    if (host instanceof ReplayHost unwanted) {
+      host = null;
+      unwanted.cancel();
+      background.run(
+          RehearsalRunner.Lane.PLAIN,
+          () -> {
+            unwanted.discard();
+            return () -> {};
+          });
     }
-    return null;
   }
 
-  @Override
-  public ObjectSlot enter(EntityType type, String key, boolean creates) {
-    ObjectSlot copy = copies.find(type, key);
-    hasMissed |= copy == null;
-    return copy == null ? runAhead.standIn(type, key, creates, 0, executor) : copy;
-  }
-
-  @Override
-  public void wrote(ObjectSlot slot, int fromMark, int toMark) {
-    written.add(slot);
-  }
-
-  /** Groups of different batches may depend on each other, so joined batches run in one place. */
   private int hostOf(int group) {
-    return batches.size() > 1 ? 0 : group % outbox.workerCount();
+    return soleHost == ObjectSlot.NOBODY ? group % outbox.workerCount() : soleHost;
   }
 
-  private ByteWriter to(int worker, Kind kind) {
+  private void sendCalls() {
+    for (BatchPart part : parts) {
+      for (BatchPart.LoggedCall logged : part.calls()) {
+        if (logged.position() >= position) {
+          send(logged);
+        }
+      }
+      for (BatchPart.StruckCall struck : part.strikes()) {
+        to(hostOf(struck.group()), Kind.STRIKE, 0).writeUnsigned(struck.position());
+      }
+    }
+  }
+
+  private void send(BatchPart.LoggedCall logged) {
+    int worker = hostOf(logged.group());
+    if (worker == outbox.self()) {
+      calls.add(logged);
+    } else {
+      to(worker, Kind.CALL, logged.call().call().length)
+          .writeUnsigned(logged.position())
+          .writeString(logged.call().requestId())
+          .writeBytes(logged.call().call());
+    }
+  }
+
+  private void ask(Kind kind, int asker, int typeNumber, String key) {
+    to(outbox.ownerOf(key), kind, key.length())
+        .writeUnsigned(asker)
+        .writeUnsigned(typeNumber)
+        .writeString(key);
+  }
+
+  /** Begins a message of about that size. */
+  private ByteWriter to(int worker, Kind kind, int bytes) {
+    if (unsentBytes >= SENDING_BYTES) {
+      unsentBytes = 0;
+      exchange.sendEarly();
+    }
+    unsentBytes += bytes;
     return exchange.to(worker).writeByte(kind.ordinal());
   }
 
-  private void ask(int host, int typeNumber, String key) {
-    to(outbox.ownerOf(key), Kind.NEED)
-        .writeUnsigned(host)
-        .writeUnsigned(typeNumber)
-        .writeString(key);
+  private void finishRound(RoundCounts roundCounts) {
+    unsentBytes = 0;
+    exchange.finishRound(roundCounts);
   }
 
   private void receive(ByteReader in) {
@@ -178,131 +248,211 @@ final class Replay implements StepExecutor.Scope {
               new BatchPart.LoggedCall(
                   0, in.readUnsigned(), new Submission.Call(in.readString(), in.readBytes())));
       case STRIKE -> struckPositions.add(in.readUnsigned());
-      case NEED ->
-          needs.add(
-              new Need(
-                  (int) in.readUnsigned(), owned.slot(executor.readType(in), in.readString())));
-      case LOAN -> {
-        ObjectSlot copy =
-            copies.add(
-                ObjectSlot.of(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
-        copy.setOwnerIndex((int) in.readUnsigned());
-        originals.add(copy.storedOrNull());
-      }
+      case NEED -> needs.add(readNeed(in));
+      case HINT -> hints.add(readNeed(in));
+      case LOAN ->
+          loans.add(
+              ObjectSlot.of(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
       case WRITE_BACK ->
-          changes.add(new Change(owned.at((int) in.readUnsigned()), ObjectSlot.readStored(in)));
-      case RECORD -> {
-        overlay.write(StateKey.ofRequest(in.readString()), in.readBytes());
-        counters.increment(SchedulerCounter.TRANSACTIONS);
-      }
+          changes.add(
+              new Change(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
+      case RECORD -> records.add(new ReplayHost.Recorded(in.readString(), in.readBytes()));
     }
   }
 
-  /** Every host gets the value from before these batches. */
-  private void lend() {
-    for (int from = 0; from < needs.size(); from += OwnedObjects.KEYS_IN_A_READ) {
-      List<Need> some =
-          needs.subList(from, Math.min(needs.size(), from + OwnedObjects.KEYS_IN_A_READ));
-      owned.loadAll(some.stream().map(Need::slot).toList());
-      for (Need need : some) {
-        ObjectSlot slot = need.slot;
-        if (!slot.isClaimedBy(need.host)) { // Several groups on one host may name it.
-          slot.claim(need.host, false);
-          ByteWriter out =
-              to(need.host, Kind.LOAN).writeUnsigned(slot.type.number()).writeString(slot.key);
-          ObjectSlot.writeStored(out, executor.encode(slot));
-          out.writeUnsigned(slot.ownerIndex());
+  private static Need readNeed(ByteReader in) {
+    return new Need((int) in.readUnsigned(), (int) in.readUnsigned(), in.readString());
+  }
+
+  /**
+   * In the hosts' counts, {@code count} is how many are waiting for objects, and {@code subcount}
+   * the position that a sole host has reached.
+   */
+  private BatchResult actAsOwner(RoundCounts fromHosts) {
+    sliceDigest += fromHosts.digest();
+    int flags = 0;
+    if (roundCount == 1) {
+      smallestBudgetBytes = Long.MAX_VALUE - fromHosts.peak();
+    }
+    if (fromHosts.has(TOO_LARGE)) {
+      startAgainOnOneHost();
+    } else if (fromHosts.count() > 0) {
+      flags = lend() ? 0 : HAS_WITHHELD;
+    } else {
+      commit();
+      position = soleHost == ObjectSlot.NOBODY ? endPosition : fromHosts.subcount();
+      if (position == endPosition) {
+        return result(fromHosts.has(NEEDS_SNAPSHOT));
+      }
+      hasAllLoggedKeys = false;
+      flags = callbacks.isFullOfChanges() ? IS_FULL : 0;
+    }
+    // The greatest of these gives the first worker among those with the largest budget.
+    long offer = (budgetBytes >> 10) << WORKER_BITS | (WORKER_MASK - outbox.self());
+    finishRound(new RoundCounts(0, 0, flags, offer, 0));
+    return null;
+  }
+
+  private void startAgainOnOneHost() {
+    discard();
+    needs.clear();
+    hints.clear();
+    changes.clear();
+    records.clear();
+    sliceDigest = 0;
+    hasAllLoggedKeys = false;
+    soleHost = roomiestWorker;
+    sendCalls();
+  }
+
+  /** Returns whether every hint was answered. */
+  private boolean lend() {
+    Set<Need> lent = new HashSet<>(needs);
+    needs.forEach(this::lend);
+    long shareBytes =
+        smallestBudgetBytes
+            / (roundCount == 1 ? FIRST_LOANS_IN_A_BUDGET : LATER_LOANS_IN_A_BUDGET)
+            / outbox.workerCount();
+    long[] sentBytes = new long[outbox.workerCount()];
+    boolean hasAnsweredAll = true;
+    for (Need hint : hints) {
+      if (sentBytes[hint.host] > shareBytes) {
+        hasAnsweredAll = false;
+      } else if (lent.add(hint)) { // Several groups on one host may name it.
+        byte[] stored = read(hint);
+        sentBytes[hint.host] += ObjectSlot.memoryBytesOf(stored);
+        if (sentBytes[hint.host] <= shareBytes) {
+          lend(hint, stored);
+        } else {
+          hasAnsweredAll = false;
         }
       }
     }
     needs.clear();
-    owned.takeLoadedBytes();
-    exchange.finishRound(RoundCounts.ZERO);
+    hints.clear();
+    return hasAnsweredAll;
   }
 
-  private void runCalls() {
-    if (nextCall == 0) {
+  private void lend(Need need) {
+    lend(need, read(need));
+  }
+
+  private byte[] read(Need need) {
+    return space.owned().peek(executor.type(need.typeNumber), need.key);
+  }
+
+  private void lend(Need need, byte[] stored) {
+    ByteWriter out = to(need.host, Kind.LOAN, stored.length).writeUnsigned(need.typeNumber);
+    ObjectSlot.writeStored(out.writeString(need.key), stored);
+  }
+
+  private void commit() {
+    while (changes.poll() instanceof Change change) {
+      ObjectSlot slot = space.owned().slot(change.type, change.key);
+      if (slot.isChanged()) {
+        throw new IllegalStateException("two groups of one logged batch have changed " + slot);
+      }
+      slot.load(change.stored);
+      slot.setChanged(true);
+    }
+    space.owned().commit(space.counters());
+    space.counters().add(SchedulerCounter.TRANSACTIONS, records.size());
+    while (records.poll() instanceof ReplayHost.Recorded recorded) {
+      space.overlay().write(StateKey.ofRequest(recorded.requestId()), recorded.record());
+    }
+    digest += sliceDigest;
+    sliceDigest = 0;
+  }
+
+  private BatchResult result(boolean needsSnapshot) {
+    Batch last =
+        batches.reversed().stream()
+            .filter(batch -> batch.firstPosition() < position)
+            .findFirst()
+            .orElseThrow();
+    return BatchResult.ofReplay(last, position, digest, roundCount, needsSnapshot);
+  }
+
+  private BatchResult actAsHost(RoundCounts fromOwners) {
+    if (fromOwners.has(IS_FULL)) {
+      return result(true);
+    }
+    roomiestWorker = WORKER_MASK - (int) (fromOwners.peak() & WORKER_MASK);
+    hasAllLoggedKeys &= !fromOwners.has(HAS_WITHHELD);
+    if (!calls.isEmpty()) {
       dropStruckCalls();
       calls.sort(Comparator.comparingLong(BatchPart.LoggedCall::position));
+      host =
+          new ReplayHost(
+              program,
+              batches,
+              calls,
+              endPosition,
+              space.fingerprintKey(),
+              budgetBytes,
+              soleHost != ObjectSlot.NOBODY);
+      calls = new ArrayList<>();
     }
-    long ownDigest = 0;
-    hasMissed = false;
-    while (nextCall < calls.size() && !hasMissed) {
-      ownDigest += run(calls.get(nextCall));
+    List<ObjectSlot> arrived = loans;
+    loans = new ArrayList<>();
+    if (host instanceof ReplayHost running) {
+      background.run(
+          RehearsalRunner.Lane.PLAIN,
+          () -> {
+            ReplayHost.Step step = running.advance(arrived);
+            return () -> report(running, step);
+          });
+    } else {
+      finishHostsRound(0, soleHost == outbox.self() ? endPosition : 0, 0, 0);
     }
-    if (!hasMissed && !hasWrittenBack) {
-      writeBack();
-    }
-    exchange.finishRound(new RoundCounts(hasMissed ? 1 : 0, 0, 0, 0, ownDigest));
+    return null;
   }
 
   private void dropStruckCalls() {
     calls.removeIf(call -> struckPositions.contains(call.position()));
   }
 
-  /** Returns its digest, or zero if it must wait for an object. */
-  private long run(BatchPart.LoggedCall logged) {
-    while (nextBatch + 1 < batches.size()
-        && batches.get(nextBatch + 1).firstPosition() <= logged.position()) {
-      nextBatch++;
+  private void report(ReplayHost from, ReplayHost.Step step) {
+    if (from != host) {
+      return; // It has been discarded.
     }
-    Batch batch = batches.get(nextBatch);
-    Undo undo = executor.undo();
-    written.clear();
-    Outcome outcome = executor.runWhole(this, batch.factsAt(logged.position()), logged.call());
-    boolean hasCommitted = !hasMissed && outcome instanceof Outcome.Committed;
-    if (hasCommitted) {
-      written.forEach(ObjectSlot::keepWrites);
-    } else {
-      undo.revert(0, undo.mark());
-    }
-    undo.clear();
-    if (hasMissed) {
-      counters.increment(SchedulerCounter.REPLAY_MISSES);
-      runAhead.finish((type, key, _) -> ask(outbox.self(), type.number(), key));
-      return 0;
-    }
-    nextCall++;
-    String requestId = logged.call().requestId();
-    SubmissionReply.Status status =
-        hasCommitted ? SubmissionReply.Status.COMMITTED : SubmissionReply.Status.ABORTED;
-    SubmissionReply reply =
-        new SubmissionReply(
-            status, logged.position(), batch.timeMillis(), Outcomes.bodyOf(outcome));
-    if (!reply.isGap()) {
-      byte[] call = logged.call().call();
-      byte[] record =
-          new RequestRecord(
-                  RequestRecord.fingerprintOf(call, fingerprintKey),
-                  reply,
-                  InternalCall.isInternal(call) ? call : null)
-              .encode(scratch);
-      to(outbox.ownerOf(requestId), Kind.RECORD).writeString(requestId).writeBytes(record);
-    }
-    return Outcomes.digestOf(logged.position(), outcome);
-  }
-
-  private void writeBack() {
-    hasWrittenBack = true;
-    for (int i = 0; i < copies.size(); i++) {
-      ObjectSlot copy = copies.get(i);
-      byte[] stored = executor.encode(copy);
-      if (!ObjectSlot.isSameValue(stored, originals.get(i))) {
-        ObjectSlot.writeStored(
-            to(outbox.ownerOf(copy.key), Kind.WRITE_BACK).writeUnsigned(copy.ownerIndex()), stored);
+    peakBytes = Math.max(peakBytes, host.peakBytes());
+    space.counters().add(SchedulerCounter.ENTITY_CALLS, host.takeCallCount());
+    switch (step) {
+      case ReplayHost.Waiting(List<ObjectSlot> wanted) -> {
+        space.counters().add(SchedulerCounter.REPLAY_MISSES, hasAllLoggedKeys ? 1 : 0);
+        for (ObjectSlot name : wanted) {
+          Kind kind = name == wanted.getFirst() ? Kind.NEED : Kind.HINT;
+          ask(kind, outbox.self(), name.type.number(), name.key);
+        }
+        finishHostsRound(1, 0, 0, 0);
+      }
+      case ReplayHost.TooLarge() -> finishHostsRound(0, 0, TOO_LARGE, 0);
+      case ReplayHost.Slice slice -> {
+        writeBack(slice);
+        if (slice.endPosition() == endPosition) {
+          host = null;
+        } else {
+          space.counters().increment(SchedulerCounter.REPLAY_SLICES);
+        }
+        finishHostsRound(0, soleHost == outbox.self() ? slice.endPosition() : 0, 0, slice.digest());
       }
     }
   }
 
-  private void commit() {
-    for (Change change : changes) {
-      if (change.slot.isChanged()) {
-        throw new IllegalStateException(
-            "two groups of one logged batch have changed " + change.slot);
-      }
-      change.slot.load(change.stored);
-      change.slot.setChanged(true);
+  private void writeBack(ReplayHost.Slice slice) {
+    while (slice.changed().poll() instanceof ObjectSlot copy) {
+      byte[] stored = copy.storedOrNull();
+      ByteWriter out = to(outbox.ownerOf(copy.key), Kind.WRITE_BACK, stored.length);
+      ObjectSlot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
     }
-    owned.commit(counters);
+    while (slice.records().poll() instanceof ReplayHost.Recorded(String id, byte[] record)) {
+      to(outbox.ownerOf(id), Kind.RECORD, record.length).writeString(id).writeBytes(record);
+    }
+  }
+
+  private void finishHostsRound(int waitingCount, long reached, int flags, long ownDigest) {
+    int allFlags = flags | (callbacks.needsSnapshot() ? NEEDS_SNAPSHOT : 0);
+    finishRound(new RoundCounts(waitingCount, reached, allFlags, 0, ownDigest));
   }
 }

@@ -80,6 +80,14 @@ public final class Scheduler {
       return false;
     }
 
+    /**
+     * Whether it holds so many more that a replay must stop for a snapshot within a batch. That is
+     * a last resort, since only a whole batch can be checked against its logged digest.
+     */
+    default boolean isFullOfChanges() {
+      return false;
+    }
+
     /** Where a line goes for each step of a batch, if anywhere. */
     default Optional<Consumer<String>> trace() {
       return Optional.empty();
@@ -135,6 +143,7 @@ public final class Scheduler {
   private Replay replay;
 
   private long countedCalls;
+  private long replayPeakBytes;
   private boolean isAdvancing;
   private boolean hasFailed;
 
@@ -161,7 +170,7 @@ public final class Scheduler {
     ParallelEncoder encoder = new ParallelEncoder(program, executor, callbacks);
     OwnedObjects owned =
         new OwnedObjects(overlay, executor, encoder, runAhead, tuning.cacheBytes());
-    LoanCache kept = new LoanCache(tuning.loanCacheBytes(), counters);
+    LoanCache kept = new LoanCache(tuning.loanCacheBytes(), owned::noteCacheHit, counters);
     space =
         new Workspace(
             outbox,
@@ -211,22 +220,22 @@ public final class Scheduler {
   }
 
   /**
-   * Runs logged batches again, as one. Every worker must be given the same batches, and between
-   * them all their parts.
+   * Runs logged batches again, as one, from the first position on. Every worker must be given the
+   * same batches, and between them all their parts. If the result ends early, a snapshot must be
+   * cut before the rest is replayed.
    */
-  public void replay(List<Batch> batches, long endPosition, List<BatchPart> parts) {
+  public void replay(
+      List<Batch> batches, long firstPosition, long endPosition, List<BatchPart> parts) {
     requireBetweenBatches();
     replay =
         new Replay(
-            space.outbox(),
-            space.exchange(),
-            space.overlay(),
-            space.executor(),
-            space.owned(),
-            space.runAhead(),
-            counters,
-            space.fingerprintKey(),
+            space,
+            program,
+            callbacks,
+            this::runInBackground,
+            tuning.budgetBytes(),
             batches,
+            firstPosition,
             endPosition);
     replay.start(parts);
     advance();
@@ -313,10 +322,23 @@ public final class Scheduler {
     return space.overlay().uncutBytes();
   }
 
+  /** Likewise for all changes that the store does not have yet, cut or not. */
+  public long unstoredBytes() {
+    return space.overlay().unstoredBytes();
+  }
+
+  /** The most that this worker has held for the calls of a replay, as its budget counts that. */
+  public long replayPeakBytes() {
+    return replayPeakBytes;
+  }
+
   /** Frees what unfinished transactions have parked. The scheduler cannot be used afterwards. */
   public void discard() {
     if (run != null) {
       run.discard();
+    }
+    if (replay != null) {
+      replay.discard();
     }
     rehearsalRunners.values().forEach(RehearsalRunner::discard);
     run = null;
@@ -380,6 +402,7 @@ public final class Scheduler {
     callbacks.roundEnded();
     if (replay != null) {
       if (replay.advance(delivery) instanceof BatchResult batchResult) {
+        replayPeakBytes = Math.max(replayPeakBytes, replay.peakBytes());
         replay = null;
         settle(batchResult);
       }

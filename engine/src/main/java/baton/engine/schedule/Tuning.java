@@ -24,7 +24,7 @@ import java.util.Map;
  * @param budgetMillis how long a worker may spend on one batch's huddle, or on all its hops. One
  *     hop gets half. Hopping for only a few requests also ends after twice this, waits included.
  * @param budgetBytes the memory for one batch's hops on a worker. Its huddle, and rehearsals, get
- *     as much again.
+ *     as much again. It also bounds a slice of a replay.
  * @param budgetTurns a request that needs more loop turns than this is rehearsed outside the
  *     batches.
  * @param budgetCalls likewise for calls between entities.
@@ -43,7 +43,7 @@ import java.util.Map;
  * @param firstSubBatchSize a worker's first sub-batch in a generation. Cold code is slow, so it
  *     starts small.
  * @param cacheBytes the encoded size of its own entities that a worker keeps decoded between
- *     batches.
+ *     batches. Here and in the budgets, an entity counts as at least a quarter of its decoded size.
  * @param loanCacheBytes likewise for the copies that it keeps of other workers' entities. Zero
  *     keeps none.
  */

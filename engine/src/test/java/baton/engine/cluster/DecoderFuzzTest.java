@@ -49,7 +49,7 @@ class DecoderFuzzTest {
                 new Message.OpenBatch(6, 1_000, new IdRules(5, true)),
                 new Message.StartServing(Samples.manifest(5, 9).batch()),
                 new Message.Replay(
-                    List.of(Samples.manifest(5, 9).batch()), 9, List.of(Samples.BLOB_REF)),
+                    List.of(Samples.manifest(5, 9).batch()), 5, 9, List.of(Samples.BLOB_REF)),
                 new Message.Logged(5, 3, Samples.BLOB_REF),
                 new Message.Report(Message.Task.DELTA, 4, PARTS))
             .map(message -> new WireFrame.Numbered(3, 1, 17, 500, message));

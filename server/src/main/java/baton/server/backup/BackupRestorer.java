@@ -167,9 +167,12 @@ public final class BackupRestorer {
     folder.read(
         point.source().file(),
         item -> {
+          // A replay may have cut a snapshot within a batch, which then comes on both sides of it.
+          long reached =
+              manifests.isEmpty() ? written.position() : manifests.getLast().endPosition();
           if (item instanceof BackupRecord.Input(Manifest whole)
-              && whole.batch().firstPosition() >= written.position()
-              && whole.batch().firstPosition() < point.endPosition()) {
+              && whole.endPosition() > reached
+              && Math.max(reached, whole.batch().firstPosition()) < point.endPosition()) {
             manifests.add(writeBatch(whole));
           }
         });

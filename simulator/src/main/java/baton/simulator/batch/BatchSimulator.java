@@ -53,6 +53,9 @@ public final class BatchSimulator {
     public int maxSubBatchSize = 1 << 22;
 
     public long fingerprintKey;
+
+    /** A replay stops for a snapshot when a worker holds more changes than this. */
+    public long maxUnstoredBytes = Long.MAX_VALUE;
   }
 
   /** Enough for the longest transaction that the default limits allow, many times over. */
@@ -60,6 +63,7 @@ public final class BatchSimulator {
 
   private final RandomGenerator random;
   private final Options options;
+  private final long budgetBytes;
   private final Map<StateKey, byte[]> stored;
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<Runnable> pending = new ArrayList<>();
@@ -76,6 +80,7 @@ public final class BatchSimulator {
       Options options) {
     this.random = random;
     this.options = options;
+    budgetBytes = tuning.budgetBytes();
     this.stored = stored;
     for (int number = 0; number < placement.workerCount(); number++) {
       workers.add(
@@ -99,12 +104,28 @@ public final class BatchSimulator {
     joined.forEach(
         logged ->
             logged.parts.forEach(part -> shares.get(random.nextInt(shares.size())).add(part)));
-    for (int number = 0; number < workers.size(); number++) {
-      Scheduler scheduler = workers.get(number).scheduler();
-      List<BatchPart> share = shares.get(number);
-      pending.add(() -> scheduler.replay(batches, joined.getLast().endPosition, share));
+    long endPosition = joined.getLast().endPosition;
+    long digest = 0;
+    for (long position = batches.getFirst().firstPosition(); position < endPosition; ) {
+      long firstPosition = position;
+      for (int number = 0; number < workers.size(); number++) {
+        Scheduler scheduler = workers.get(number).scheduler();
+        List<BatchPart> share = shares.get(number);
+        pending.add(() -> scheduler.replay(batches, firstPosition, endPosition, share));
+      }
+      BatchResult result = settle().getFirst();
+      digest += result.totals().digest();
+      position = result.endPosition();
+      if (result.totals().needsSnapshot()) {
+        snapshot();
+      }
     }
-    return settle().getFirst().totals().digest();
+    for (SimulatedWorker worker : workers) {
+      if (worker.scheduler().replayPeakBytes() > budgetBytes) {
+        throw new AssertionError("a replay held more than its budget");
+      }
+    }
+    return digest;
   }
 
   public void serve(Batch first) {

@@ -108,6 +108,11 @@ final class SimulatedWorker implements Scheduler.Callbacks {
   }
 
   @Override
+  public boolean isFullOfChanges() {
+    return scheduler.unstoredBytes() > options.maxUnstoredBytes;
+  }
+
+  @Override
   public int spareThreadCount() {
     return number % 3;
   }

@@ -67,6 +67,10 @@ public final class FaultSimulation {
           cluster.settings.withTuning(
               RandomTuning.tighten(cluster.settings.tuning(), new SplittableRandom(~seed)));
     }
+    if (seed % 3 == 2) {
+      // Not drawn either. After a fault, such workers replay in slices.
+      cluster.settings = cluster.settings.with("budgetBytes", 16_384L << seed / 3 % 3);
+    }
     cluster.zoneCount = 1 + (int) (seed / 4 % 3); // Not drawn, so that it changes no seed's faults.
     slowness = new BackgroundSlowness(cluster, extras);
     oracle = new LogOracle(eventLoop, cluster.log, workload);

@@ -122,6 +122,14 @@ final class LogOracle {
     return releasesRun.contains(someRelease);
   }
 
+  long snapshotNumber() {
+    return snapshot.number();
+  }
+
+  boolean isSnapshotWithinABatch() {
+    return snapshot.position() < position && !batches.containsKey(snapshot.position());
+  }
+
   boolean isAllInSnapshot() {
     return snapshot != null && snapshot.position() == position;
   }
@@ -174,6 +182,7 @@ final class LogOracle {
       case Snapshot next -> {
         require(next.position() <= position, "a snapshot is ahead of the manifests");
         snapshot = next;
+        eventLoop.count("snapshots_within_batches", isSnapshotWithinABatch() ? 1 : 0);
       }
       case AgreedSettings _, Restored _ -> {}
       case Quarantine next -> quarantineObserver.accept(next);

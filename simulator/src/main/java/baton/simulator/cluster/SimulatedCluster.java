@@ -39,6 +39,9 @@ final class SimulatedCluster {
   /** When the last write that met a slow disk will be done. */
   long disksLagUntil;
 
+  /** How long the code that is running takes. The thread that runs it is then busy for as long. */
+  long spentMicros;
+
   SimulatedReceiver receiver;
 
   private final long maxJobMicros;
@@ -74,6 +77,12 @@ final class SimulatedCluster {
     return processes().stream()
         .filter(each -> each.worker.status().generation() == generation)
         .toList();
+  }
+
+  long takeSpentMicros() {
+    long micros = spentMicros;
+    spentMicros = 0;
+    return micros;
   }
 
   long jobMicros() {

@@ -224,7 +224,7 @@ final class SimulatedProcess implements Platform {
         micros += machine.diskLagMicros;
         cluster.disksLagUntil = Math.max(cluster.disksLagUntil, eventLoop.now() + micros);
       }
-      eventLoop.after(micros, () -> post(_ -> result.run()));
+      eventLoop.after(micros + cluster.takeSpentMicros(), () -> post(_ -> result.run()));
     } catch (SimulatedDisk.Full _) {
       eventLoop.count("stopped_by_full_disk", 1);
       machine.stop();
@@ -257,6 +257,9 @@ final class SimulatedProcess implements Platform {
         inbox.remove().accept(worker);
       }
       worker.flush();
+      if (cluster.spentMicros > 0) {
+        occupy(cluster.takeSpentMicros());
+      }
     } catch (PoisonRequests.ProcessDeath _) {
       cluster.poisonRequests.restart(machine);
     }

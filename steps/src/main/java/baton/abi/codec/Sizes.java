@@ -24,7 +24,17 @@ public final class Sizes {
   static final Class<?> SHORT_LIST = List.of(0).getClass();
   static final Class<?> LONG_LIST = List.of().getClass();
 
+  /** About what a JVM adds to the counted size of a value: a header, padding and a map's node. */
+  private static final int HEAP_BYTES_FOR_A_VALUE = 32;
+
   private Sizes() {}
+
+  /**
+   * Roughly the heap that so many values take, given their counted size. No limit depends on it.
+   */
+  static long onTheHeap(long countedBytes, long valueCount) {
+    return countedBytes + HEAP_BYTES_FOR_A_VALUE * valueCount;
+  }
 
   /** Whether it came from {@code List.of}, {@code List.copyOf} or {@code Stream.toList}. */
   public static boolean isImmutableList(Object value) {

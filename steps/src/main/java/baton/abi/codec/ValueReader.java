@@ -28,6 +28,8 @@ public final class ValueReader {
   private boolean hasEarlierName;
   private String lastString;
   private int depth;
+  private long valueCount;
+  private long heapBytes;
 
   public ValueReader(CodecTable codecs, EntityStubs stubs) {
     this.codecs = codecs;
@@ -57,6 +59,7 @@ public final class ValueReader {
     stored = true;
     migrated = false;
     hasEarlierName = false;
+    valueCount = 0;
     if (!(codecs.codecNumbered(readTag()) instanceof ClassCodec layout)
         || layout.type != stub.getClass()) {
       throw new MalformedBytes("this is not the state of " + stub);
@@ -65,11 +68,17 @@ public final class ValueReader {
     CompiledEntity entity = (CompiledEntity) stub;
     entity.batonMark(MarkWord.IN_STATE);
     entity.batonSizeBound = bytes.readUnsigned();
+    heapBytes = Sizes.onTheHeap(entity.batonSizeBound, valueCount);
     // Another version's fields may add up to more than the stored size says.
     if (migrated) {
       entity.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
     }
     entity.batonEarlierForm = migrated || hasEarlierName ? state : null;
+  }
+
+  /** Roughly the heap that the state which was last read takes. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /** Reads a value that was written apart from the state that is being read. */
@@ -91,6 +100,7 @@ public final class ValueReader {
 
   public Object readValue() {
     int tag = readTag();
+    valueCount += tag == Tags.NULL ? 0 : 1;
     if (tag >= Tags.FIRST_BUILT_IN) {
       TypeCodec codec = readCodec(tag);
       return codec instanceof ReferenceCodec reference

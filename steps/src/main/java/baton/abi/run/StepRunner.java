@@ -270,9 +270,16 @@ final class StepRunner implements Runner {
 
   @Override
   public Entity decode(EntityType type, String key, byte[] state) {
-    execution.traversals.add(state.length);
-    execution.meter.noteDecoded(state.length);
-    return decode(type, key, state, null);
+    Entity entity = decode(type, key, state, null);
+    long bytes = Math.max(state.length, lastHeapBytes() / HEAP_BYTES_FOR_A_STORED_BYTE);
+    execution.traversals.add(bytes);
+    execution.meter.noteDecoded(bytes);
+    return entity;
+  }
+
+  @Override
+  public long lastHeapBytes() {
+    return execution.values.lastHeapBytes();
   }
 
   @Override

@@ -32,15 +32,18 @@ final class ReplayPlan {
               .thenComparing(blobRef -> blobRef.offsets().getFirst()));
 
   private final List<Manifest> manifests;
+  private final long snapshotPosition;
   private final Map<Long, Long> loggedDigests = new HashMap<>();
 
-  ReplayPlan(ControlLogState logState) {
+  ReplayPlan(ControlLogState logState, long snapshotPosition) {
+    this.snapshotPosition = snapshotPosition;
     manifests = logState.manifests();
     manifests.forEach(manifest -> loggedDigests.put(manifest.endPosition(), manifest.digest()));
   }
 
+  /** Only the end of a batch has a digest to compare with. */
   void check(long position, long digest) {
-    long logged = loggedDigests.get(position);
+    long logged = loggedDigests.getOrDefault(position, Manifest.UNKNOWN_DIGEST);
     if (logged != digest && logged != Manifest.UNKNOWN_DIGEST) {
       throw new FatalException(
           "Replaying the log up to position %d gave other results than the first run did. Baton stops rather than contradict its replies; check that the JDK and Baton versions are unchanged."
@@ -68,14 +71,17 @@ final class ReplayPlan {
   }
 
   /** Parts are in the log's order, so that each worker's stretch is one sequential read. */
-  private static Message.Replay join(List<Manifest> joined) {
+  private Message.Replay join(List<Manifest> joined) {
     List<Payload> parts =
         joined.stream()
             .flatMap(manifest -> manifest.parts().stream())
             .sorted(Comparator.comparing(ReplayPlan::blobRefOf, IN_LOG_ORDER))
             .toList();
     return new Message.Replay(
-        joined.stream().map(Manifest::batch).toList(), joined.getLast().endPosition(), parts);
+        joined.stream().map(Manifest::batch).toList(),
+        Math.max(snapshotPosition, joined.getFirst().batch().firstPosition()),
+        joined.getLast().endPosition(),
+        parts);
   }
 
   private static BlobRef blobRefOf(Payload payload) {

@@ -127,7 +127,10 @@ public final class ControlLogState {
     return quarantine;
   }
 
-  /** The batches after the snapshot, in order. */
+  /**
+   * The batches after the snapshot, in order. If a replay cut the snapshot, it may already hold the
+   * first calls of the first of them.
+   */
   public List<Manifest> manifests() {
     return Collections.unmodifiableList(manifests);
   }
@@ -206,7 +209,8 @@ public final class ControlLogState {
     }
     long position = snapshot.position();
     for (Manifest manifest : manifests) {
-      if (manifest.batch().firstPosition() != position) {
+      long first = manifest.batch().firstPosition();
+      if (manifest == manifests.getFirst() ? first > position : first != position) {
         throw trimmedMeanwhile();
       }
       position = manifest.endPosition();

@@ -42,8 +42,9 @@ public sealed interface Message {
   /** The manifests up to that position are committed. */
   record Durable(long position) implements Broadcast {}
 
-  /** Logged batches, joined into one. */
-  record Replay(List<Batch> batches, long endPosition, List<Payload> parts) implements Broadcast {}
+  /** Logged batches, joined into one. A snapshot has what comes before the first position. */
+  record Replay(List<Batch> batches, long firstPosition, long endPosition, List<Payload> parts)
+      implements Broadcast {}
 
   /** Every worker has its partitions and the code, so batches may run. */
   record StartBatches() implements Broadcast {}
@@ -51,7 +52,10 @@ public sealed interface Message {
   /** What follows is new work, which starts from that position and time. */
   record StartServing(Batch first) implements Broadcast {}
 
-  /** Asks for a delta, after the batches that have been opened so far. */
+  /**
+   * Asks for a delta, after the batches that have been opened so far, or where a replay has stopped
+   * for it.
+   */
   record CutSnapshot(long number) implements Broadcast {}
 
   record SnapshotCommitted(Snapshot snapshot) implements Broadcast {}

@@ -48,6 +48,8 @@ public enum SchedulerCounter {
   OVERSIZED_REQUESTS,
   /** Rounds of a replay that were spent on keys which the log did not name. */
   REPLAY_MISSES,
+  /** Times that a replay wrote back and let go of its objects, to stay within its budget. */
+  REPLAY_SLICES,
   STRUCK_AS_DUPLICATE,
   STRUCK_FOR_NO_ROOM,
   STRUCK_AS_BLOCKED,

@@ -58,11 +58,17 @@ public final class ObjectSlot extends Cell {
   private boolean isDecoded;
   private int sizeBytes;
 
+  /** What the decoded entity counts as, once that is known. */
+  private int decodedBytes;
+
   /** Its encoded and hashed key, once its owner has read it. */
   private HashedKey storedKey;
 
   private Caching caching = Caching.NONE;
   private boolean isDirty;
+
+  /** What it counts as in its owner's cache. */
+  private int cachedBytes;
 
   // The owner's record of who touched it. A claim is a transaction's number times two, plus one for
   // a write.
@@ -155,6 +161,13 @@ public final class ObjectSlot extends Cell {
     caching = now;
   }
 
+  /** Brings what it counts as in its owner's cache up to date, and returns the difference. */
+  int recount() {
+    int before = cachedBytes;
+    cachedBytes = hasValue() ? memoryBytes() : 0;
+    return cachedBytes - before;
+  }
+
   /** Whether it is cached, and the overlay lacks its latest value. */
   boolean isDirty() {
     return isDirty;
@@ -179,6 +192,7 @@ public final class ObjectSlot extends Cell {
   public void load(byte[] bytes) {
     stored = bytes;
     sizeBytes = bytes.length;
+    decodedBytes = 0;
     entity = null;
     isDecoded = false;
   }
@@ -196,11 +210,22 @@ public final class ObjectSlot extends Cell {
     isDecoded = before.isDecoded;
   }
 
-  void decode(Runner runner) {
-    if (!isDecoded) {
-      entity = stored == ABSENT ? null : runner.decode(type, key, stored);
-      isDecoded = true;
+  /** Returns what that adds to {@link #memoryBytes}. */
+  int decode(Runner runner) {
+    if (isDecoded) {
+      return 0;
     }
+    int before = memoryBytes();
+    entity = stored == ABSENT ? null : runner.decode(type, key, stored);
+    isDecoded = true;
+    measure(runner);
+    return memoryBytes() - before;
+  }
+
+  private void measure(Runner runner) {
+    long heapBytes = entity == null ? 0 : runner.lastHeapBytes();
+    decodedBytes =
+        Math.clamp(heapBytes / Runner.HEAP_BYTES_FOR_A_STORED_BYTE, 0, Integer.MAX_VALUE / 2);
   }
 
   void standIn(Entity substitute) {
@@ -228,6 +253,7 @@ public final class ObjectSlot extends Cell {
     if (stored == null) {
       stored = entity == null ? ABSENT : runner.encode(entity);
       sizeBytes = stored.length;
+      measure(runner);
     }
     return stored;
   }
@@ -248,9 +274,17 @@ public final class ObjectSlot extends Cell {
     isDecoded = false;
   }
 
-  /** Roughly the memory that it takes, as of the last time that it was in its stored form. */
+  /**
+   * What it counts as in every budget and cache, as of the last time that it was encoded or
+   * decoded: its stored size, or more if it takes far more than that as objects.
+   */
   public int memoryBytes() {
-    return OVERHEAD_BYTES + sizeBytes;
+    return OVERHEAD_BYTES + Math.max(sizeBytes, decodedBytes);
+  }
+
+  /** The same for a value that has not been decoded. */
+  public static int memoryBytesOf(byte[] stored) {
+    return OVERHEAD_BYTES + stored.length;
   }
 
   /** Whether the next batch is likely to want it, or it is costly to decode. */

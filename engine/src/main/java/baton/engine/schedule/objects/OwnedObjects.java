@@ -33,8 +33,10 @@ public final class OwnedObjects {
   private final long maxCachedBytes;
   private final SlotTable inBatch = new SlotTable();
   private SlotTable cache = new SlotTable();
-  private long recentBytes;
+  private long cachedBytes;
+  private long dirtyBytes;
   private long loadedBytes;
+  private long largestHitBytes;
 
   /** Written only so that the JIT compiler cannot remove the reads that prefetch. */
   @SuppressWarnings("unused")
@@ -75,6 +77,9 @@ public final class OwnedObjects {
         cache.find(type, key, hash) instanceof ObjectSlot cached
             ? cached
             : new ObjectSlot(type, key);
+    if (slot.hasValue()) {
+      noteCacheHit(slot);
+    }
     slot.setOwnerIndex(inBatch.size());
     return inBatch.add(slot, hash);
   }
@@ -137,9 +142,19 @@ public final class OwnedObjects {
     }
   }
 
-  /** The bytes read from the overlay and the store since the last call. */
+  /**
+   * The running batch has begun to use an object that was kept from an earlier one. That counts
+   * like reading it, or the objects that every batch uses could pile up without bound. The largest
+   * is free, so that one busy object may be larger than the budget.
+   */
+  public void noteCacheHit(ObjectSlot slot) {
+    loadedBytes += Math.min(slot.memoryBytes(), largestHitBytes);
+    largestHitBytes = Math.max(slot.memoryBytes(), largestHitBytes);
+  }
+
+  /** The memory of the objects that were read, decoded or found in a cache since the last call. */
   public long takeLoadedBytes() {
-    long bytes = loadedBytes;
+    long bytes = loadedBytes + executor.takeDecodedBytes();
     loadedBytes = 0;
     return bytes;
   }
@@ -199,8 +214,11 @@ public final class OwnedObjects {
             .toList());
     cached.forEach(ObjectSlot::endBatch);
     inBatch.clear();
+    loadedBytes = 0;
+    largestHitBytes = 0;
     executor.undo().clear();
-    if (recentBytes > maxCachedBytes) {
+    // An eviction spares what was used since the last, so the cache has room for two such spans.
+    if (dirtyBytes > maxCachedBytes || cachedBytes / 2 > maxCachedBytes) {
       flushAndEvictIdle();
     }
   }
@@ -214,13 +232,16 @@ public final class OwnedObjects {
       if (slot.caching() == ObjectSlot.Caching.RECENT) {
         slot.setCaching(ObjectSlot.Caching.IDLE);
         remaining.add(slot);
-      } else if (slot.keeper() != ObjectSlot.NOBODY) {
-        slot.unload(); // Who keeps a copy must be remembered until that worker gives it up.
-        remaining.add(slot);
+      } else {
+        slot.unload();
+        if (slot.keeper() != ObjectSlot.NOBODY) {
+          remaining.add(slot); // Who keeps a copy must be remembered until that worker gives it up.
+        }
       }
+      cachedBytes += slot.recount();
     }
     cache = remaining;
-    recentBytes = 0;
+    dirtyBytes = 0;
   }
 
   private void load(ObjectSlot slot, byte[] storedOrNull) {
@@ -233,8 +254,11 @@ public final class OwnedObjects {
     if (slot.caching() == ObjectSlot.Caching.NONE) {
       cache.add(slot);
     }
-    slot.setDirty(slot.isDirty() || slot.isChanged());
-    recentBytes += slot.caching() == ObjectSlot.Caching.RECENT ? 0 : slot.memoryBytes();
+    if (slot.isChanged() && !slot.isDirty()) {
+      slot.setDirty(true);
+      dirtyBytes += slot.memoryBytes();
+    }
+    cachedBytes += slot.recount();
     slot.setCaching(ObjectSlot.Caching.RECENT);
     if (slot.storedOrNull() != null) {
       runAhead.offerSample(slot.type, slot.storedOrNull());

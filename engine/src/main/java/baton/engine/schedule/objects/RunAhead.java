@@ -20,6 +20,9 @@ public final class RunAhead {
 
   private static final int MAX_SAMPLE_BYTES = 8 << 10;
 
+  /** A small stored form may be a huge object, which shows only once it has been decoded. */
+  private static final int MAX_STAND_IN_HEAP_BYTES = 256 << 10;
+
   /**
    * A stand-in's references are not those of the real object, so they all get a key that begins
    * with this character, which Unicode never assigns. Nobody is asked for such an object.
@@ -88,6 +91,9 @@ public final class RunAhead {
         byte[] sample = samples[type.number()][Math.floorMod(turn++, count)];
         slot.standIn(
             executor.decodeStandIn(type, key, sample, isUnknown(key) ? LAST_KEY : UNKNOWN_KEY));
+        if (slot.entity != null && executor.lastHeapBytes() > MAX_STAND_IN_HEAP_BYTES) {
+          sampleCounts[type.number()] = 0;
+        }
       }
     }
     return slot;

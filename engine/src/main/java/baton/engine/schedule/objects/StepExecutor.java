@@ -61,6 +61,7 @@ public final class StepExecutor {
   private String workflow;
 
   private boolean isVisiting;
+  private long decodedBytes;
 
   /** The worker's number is the address to which answers for frames parked here come back. */
   public StepExecutor(Program program, int worker) {
@@ -141,6 +142,13 @@ public final class StepExecutor {
     return runner.callCount();
   }
 
+  /** What decoding has added to the slots' {@link ObjectSlot#memoryBytes} since the last call. */
+  public long takeDecodedBytes() {
+    long bytes = decodedBytes;
+    decodedBytes = 0;
+    return bytes;
+  }
+
   public Undo undo() {
     return undo;
   }
@@ -155,6 +163,10 @@ public final class StepExecutor {
 
   Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
     return runner.decodeStandIn(type, key, state, referenceKey);
+  }
+
+  long lastHeapBytes() {
+    return runner.lastHeapBytes();
   }
 
   private Outcome ended(Outcome outcome) {
@@ -247,7 +259,7 @@ public final class StepExecutor {
 
     private ObjectSlot entered(ObjectSlot slot) {
       if (slot != null) {
-        slot.decode(runner);
+        decodedBytes += slot.decode(runner);
         switchTo(slot);
       }
       return slot;

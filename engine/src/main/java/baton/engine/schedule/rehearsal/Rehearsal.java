@@ -43,6 +43,7 @@ final class Rehearsal {
   private long sizeBytes;
   private long allocatedBytes;
   private long largestCopyBytes;
+  private long roomBytes;
   private int fetchCount;
   private boolean allowsHeavy;
 
@@ -81,7 +82,9 @@ final class Rehearsal {
     return run != null;
   }
 
-  /** Whether the last miss is still open, because its object was too large to be sent. */
+  /**
+   * Whether the last miss is still open, because its object was too large to be sent or decoded.
+   */
   boolean lacksWhatItAskedFor() {
     return run != null && run.lacksTarget;
   }
@@ -98,6 +101,7 @@ final class Rehearsal {
    */
   List<ObjectSlot> advance(RunAhead runAhead, long maxBytes, boolean allowsHeavy) {
     this.allowsHeavy = allowsHeavy;
+    roomBytes = maxBytes;
     if (executor == null) {
       executor = newExecutor();
     }
@@ -171,6 +175,7 @@ final class Rehearsal {
           waiting == null
               ? executor.start(this, parking, facts, call)
               : executor.resume(this, parking, facts, waiting.message());
+      countDecoded();
       if (isStopped) {
         parking.clear();
         return true;
@@ -182,6 +187,7 @@ final class Rehearsal {
         waiting = next;
         sizeBytes += usage.allocatedBytes();
         allocatedBytes += usage.allocatedBytes();
+        lacksTarget = copies.find(next.type(), next.key()) != null; // There was no room for it.
         return false;
       }
       if (waiting != null && executor.needsOneStack(outcome)) {
@@ -220,7 +226,7 @@ final class Rehearsal {
         new RunAheadScope(runAhead).run(batch.factsAt(-1L - missCount, limits), call);
         runAhead.finish(
             (type, key, _) -> {
-              if (type.number() != waiting.type().number() || !key.equals(waiting.key())) {
+              if (!wanted.getFirst().hasName(type, key) && copies.find(type, key) == null) {
                 wanted.add(new ObjectSlot(type, key));
               }
             });
@@ -232,10 +238,23 @@ final class Rehearsal {
     public ObjectSlot enter(EntityType type, String key, boolean creates) {
       ObjectSlot copy = copies.find(type, key);
       if (copy != null && copy.lastUser() != number) {
+        if (countDecoded() && unlimitedBytes() > roomBytes) {
+          return null;
+        }
         copy.use(number);
         touched.add(copy);
       }
       return copy;
+    }
+
+    /** Returns whether the last object that it came to has grown by being decoded. */
+    private boolean countDecoded() {
+      long bytes = executor.takeDecodedBytes();
+      if (bytes > 0) {
+        sizeBytes += bytes;
+        largestCopyBytes = Math.max(largestCopyBytes, touched.getLast().memoryBytes());
+      }
+      return bytes > 0;
     }
 
     @Override
@@ -291,6 +310,7 @@ final class Rehearsal {
   private final class RunAheadScope implements StepExecutor.Scope {
     private final RunAhead runAhead;
     private final SlotTable scratch = new SlotTable();
+    private long decodedBytes;
 
     /**
      * A separate executor, since the real run's undo log would keep in memory all that this run
@@ -309,7 +329,8 @@ final class Rehearsal {
     @Override
     public ObjectSlot enter(EntityType type, String key, boolean creates) {
       ObjectSlot copy = copies.find(type, key);
-      return copy == null
+      decodedBytes += guesser.takeDecodedBytes();
+      return copy == null || (decodedBytes > roomBytes / 2 && scratch.find(type, key) == null)
           ? runAhead.standIn(type, key, creates, scratch.size(), guesser)
           : scratch.findOrAdd(type, key, (_, _) -> ObjectSlot.of(type, key, copy.storedOrNull()));
     }

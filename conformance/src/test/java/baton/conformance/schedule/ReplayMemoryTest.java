@@ -1,0 +1,232 @@
+package baton.conformance.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.Entity;
+import baton.abi.EntityType;
+import baton.compiler.application.ApplicationReader;
+import baton.engine.schedule.Tuning;
+import baton.engine.schedule.metrics.SchedulerCounter;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.simulator.batch.BatchSimulator;
+import baton.steps.Host;
+import baton.steps.Runner;
+import baton.steps.program.Program;
+import baton.testkit.Call;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Entities that are stored in a few bytes and take far more when decoded. The collector is asked
+ * how many are alive at once, so these tests do not rely on the engine's own count.
+ */
+class ReplayMemoryTest {
+  private static final int SHOW_COUNT = 200;
+  private static final int SEATS = 25_000;
+  private static final int BUDGET_BYTES = 256 << 10;
+
+  /** A budget allows four times its size in decoded objects. A worker's caches have as much. */
+  private static final int SHOWS_IN_A_BUDGET = 4 * BUDGET_BYTES / (SEATS * Integer.BYTES);
+
+  private static final Tuning SMALL =
+      Tuning.DEFAULT
+          .with("budgetBytes", BUDGET_BYTES)
+          .with("cacheBytes", BUDGET_BYTES / 2)
+          .with("loanCacheBytes", BUDGET_BYTES / 4);
+
+  private static final PlainAndCompiled SHOWS =
+      PlainAndCompiled.of(
+          ApplicationReader.fromSources(
+              """
+              import baton.*;
+              public class Show extends Entity {
+                private final int[] seats;
+                private final Show previous;
+                private int sold;
+                Show(String key, int count, Show previous) {
+                  super(key);
+                  seats = new int[count];
+                  this.previous = previous;
+                }
+
+                @Workflow public static void open(int number, int count, boolean isLinked) {
+                  new Show("s" + number, count, isLinked ? get(Show.class, "s" + (number - 1)) : null);
+                }
+
+                public int take() { return seats[sold++] = sold; }
+                public Show previous() { return previous; }
+
+                @Workflow public static int sell(int number) { return get(Show.class, "s" + number).take(); }
+
+                @Workflow public static int sellBack(int last) {
+                  int total = 0;
+                  for (Show show = get(Show.class, "s" + last); show != null; show = show.previous()) {
+                    total += show.take();
+                  }
+                  return total;
+                }
+              }
+              """));
+
+  private final Map<StateKey, byte[]> stored = new HashMap<>();
+  private final SerialRun serial = new SerialRun(SHOWS);
+  private final List<BatchSimulator.Logged> log = new ArrayList<>();
+  private final Census census = new Census(SHOWS.program());
+  private BatchSimulator cluster;
+  private int requestCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFewWorkersReplayWhatTwentyRan(int workerCount) {
+    start(SHOWS.program(), 20, SMALL);
+    run(SHOW_COUNT, show -> Call.of("Show", "open", show, SEATS, false));
+    Map<StateKey, byte[]> snapshot = new HashMap<>(cluster.snapshot());
+    log.clear();
+    run(SHOW_COUNT, show -> Call.of("Show", "sell", show));
+
+    replayAndCompare(snapshot, workerCount);
+
+    assertThat(census.mostAlive).isBetween(1, SHOWS_IN_A_BUDGET + 2);
+  }
+
+  @Test
+  void theFirstRunCountsThemAsDecodedToo() {
+    start(SHOWS.program(), 1, SMALL);
+    run(SHOW_COUNT, show -> Call.of("Show", "open", show, SEATS, false));
+    cluster.snapshot();
+    start(census, 1, SMALL);
+
+    run(2 * SHOW_COUNT, sale -> Call.of("Show", "sell", sale / 2));
+
+    assertThat(census.mostAlive).isBetween(1, 4 * SHOWS_IN_A_BUDGET);
+  }
+
+  @Test
+  void aBusyEntityThatIsLargerThanTheBudgetIsDecodedOnce() {
+    start(SHOWS.program(), 2, SMALL);
+    run(1, show -> Call.of("Show", "open", show, 2 * BUDGET_BYTES, false));
+    Map<StateKey, byte[]> snapshot = new HashMap<>(cluster.snapshot());
+    log.clear();
+    run(100, _ -> Call.of("Show", "sell", 0));
+
+    BatchSimulator other = newCluster(census, 1, SMALL, snapshot);
+    other.replay(log);
+
+    assertThat(census.decodedCount).isOne();
+  }
+
+  /** Starting the call again at each link would take the square of its length. */
+  @Test
+  void aChainThatNoLoggedKeyFitsIsFollowedOnce() {
+    int links = 600;
+    start(SHOWS.program(), 2, Tuning.DEFAULT);
+    for (int link = 0; link < links; link++) {
+      int number = link;
+      run(1, _ -> Call.of("Show", "open", number, 1, number > 0));
+    }
+    Map<StateKey, byte[]> snapshot = new HashMap<>(cluster.snapshot());
+    log.clear();
+    run(1, _ -> Call.of("Show", "sellBack", links - 1));
+
+    BatchSimulator other = newCluster(census, 1, SMALL.with("budgetBytes", 1_024), snapshot);
+    other.replay(log);
+
+    assertThat(other.acrossWorkers(SchedulerCounter.ENTITY_CALLS).getSum()).isLessThan(4L * links);
+    assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
+  }
+
+  private void replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
+    BatchSimulator other = newCluster(census, workerCount, SMALL, snapshot);
+    for (BatchSimulator.Logged batch : log) {
+      assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest());
+    }
+    assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
+  }
+
+  private void start(Program program, int workerCount, Tuning tuning) {
+    cluster = newCluster(program, workerCount, tuning, stored);
+    long position = log.isEmpty() ? 0 : log.getLast().endPosition();
+    cluster.serve(SerialRun.FIRST_BATCH.movedTo(position, 0, SerialRun.FIRST_BATCH.idRules()));
+  }
+
+  private static BatchSimulator newCluster(
+      Program program, int workerCount, Tuning tuning, Map<StateKey, byte[]> state) {
+    return new BatchSimulator(
+        program,
+        Placement.even(workerCount),
+        tuning,
+        state,
+        new SplittableRandom(1),
+        new BatchSimulator.Options());
+  }
+
+  private void run(int count, IntFunction<Call> calls) {
+    cluster.submitAll(
+        IntStream.range(0, count)
+            .mapToObj(i -> new Scenario.Request("id" + requestCount++, calls.apply(i)))
+            .map(serial::submissionOf)
+            .toList());
+    while (cluster.unansweredCount() > 0) {
+      BatchSimulator.Result result = cluster.runBatch(0);
+      serial.check(result);
+      log.add(result.logged());
+    }
+  }
+
+  /** Counts the decoded shows of full size that the collector cannot free. */
+  private static final class Census implements Program {
+    private static final int DECODES_BETWEEN_COUNTS = 37;
+
+    private final Program program;
+    private final List<WeakReference<Entity>> decoded = new ArrayList<>();
+    private int decodedCount;
+    private int mostAlive;
+
+    Census(Program program) {
+      this.program = program;
+    }
+
+    @Override
+    public List<EntityType> entityTypes() {
+      return program.entityTypes();
+    }
+
+    @Override
+    public Runner newRunner(Host host) {
+      Runner runner = program.newRunner(host);
+      InvocationHandler watcher =
+          (_, method, arguments) -> {
+            Object result = method.invoke(runner, arguments);
+            if (method.getName().equals("decode")) {
+              note((Entity) result, runner.lastHeapBytes() >= SEATS);
+            }
+            return result;
+          };
+      return (Runner)
+          Proxy.newProxyInstance(
+              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, watcher);
+    }
+
+    private void note(Entity entity, boolean isLarge) {
+      decodedCount++;
+      decoded.add(new WeakReference<>(entity));
+      if (isLarge && decodedCount % DECODES_BETWEEN_COUNTS == 0) {
+        System.gc();
+        decoded.removeIf(each -> each.refersTo(null));
+        mostAlive = Math.max(mostAlive, decoded.size());
+      }
+    }
+  }
+}

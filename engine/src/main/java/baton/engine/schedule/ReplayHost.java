@@ -1,0 +1,320 @@
+package baton.engine.schedule;
+
+import baton.abi.EntityType;
+import baton.engine.batch.Batch;
+import baton.engine.batch.BatchPart;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.schedule.objects.ObjectSlot;
+import baton.engine.schedule.objects.SlotTable;
+import baton.engine.schedule.objects.StepExecutor;
+import baton.steps.Facts;
+import baton.steps.Outcome;
+import baton.steps.Runner;
+import baton.steps.Undo;
+import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.InternalCall;
+import baton.steps.program.Program;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Runs one worker's share of a {@link Replay}: logged calls, in order, on copies of their objects.
+ * A call that lacks an object waits where it is, and carries on once that has arrived.
+ *
+ * <p>It counts what it holds. Only one request's own needs, and the largest object, may take it
+ * beyond its budget, as in the first run. One thread at a time may use it, and only one thread may
+ * ever call {@link #advance} and {@link #discard}.
+ */
+final class ReplayHost implements StepExecutor.Scope {
+  /** Why {@link #advance} has returned. */
+  sealed interface Step {}
+
+  /** It cannot go on without the first of these objects, and is likely to need the others. */
+  record Waiting(List<ObjectSlot> wanted) implements Step {}
+
+  /** The budget is spent, and it may not write back before the other hosts have ended. */
+  record TooLarge() implements Step {}
+
+  /** The effects of its calls up to that position, since the last slice. It has kept nothing. */
+  record Slice(long endPosition, Queue<ObjectSlot> changed, Queue<Recorded> records, long digest)
+      implements Step {}
+
+  /** An encoded {@link RequestRecord}. */
+  record Recorded(String requestId, byte[] record) {}
+
+  /** The rest of the budget is for the loans of one round. */
+  private static final int FULL_PERCENT = 75;
+
+  private final List<Batch> batches;
+  private final List<BatchPart.LoggedCall> calls;
+  private final long endPosition;
+  private final long fingerprintKey;
+  private final long budgetBytes;
+  private final boolean isSoleHost;
+  private final StepExecutor executor;
+  private final Runner.Parking parking;
+  private final ReplayScout scout;
+  private final ByteWriter scratch = new ByteWriter();
+  private volatile boolean isCancelled;
+  private int nextCall;
+  private long countedCalls;
+  private long peakBytes;
+
+  // The slice.
+  private final SlotTable copies = new SlotTable();
+
+  /** What was lent, for each copy that has been written. */
+  private final Map<ObjectSlot, byte[]> originals = new LinkedHashMap<>();
+
+  private Queue<Recorded> records = new ArrayDeque<>();
+  private int firstCall;
+  private long digest;
+  private long heldBytes;
+  private long largestBytes;
+
+  // The call in progress.
+  private final List<ObjectSlot> written = new ArrayList<>();
+  private Outcome.Call waiting;
+
+  /** The copy that was entered last, and its size before that decoded it. */
+  private ObjectSlot uncounted;
+
+  private long uncountedBytes;
+
+  /** The calls are in order, and all come before the end position. */
+  ReplayHost(
+      Program program,
+      List<Batch> batches,
+      List<BatchPart.LoggedCall> calls,
+      long endPosition,
+      long fingerprintKey,
+      long budgetBytes,
+      boolean isSoleHost) {
+    this.batches = batches;
+    this.calls = calls;
+    this.endPosition = endPosition;
+    this.fingerprintKey = fingerprintKey;
+    this.budgetBytes = budgetBytes;
+    this.isSoleHost = isSoleHost;
+    executor = new StepExecutor(program, 0);
+    parking = executor.newParking();
+    scout = new ReplayScout(program, budgetBytes, this::lentValueOf, this::factsOf);
+  }
+
+  /** Takes the loans out of the list, and runs as far as it can. */
+  Step advance(List<ObjectSlot> loans) {
+    for (ObjectSlot copy : loans) {
+      if (copies.find(copy.type, copy.key) == null) {
+        copies.add(copy);
+        heldBytes += copy.memoryBytes();
+        scout.offerSample(copy);
+      }
+    }
+    loans.clear();
+    while (nextCall < calls.size() && !isCancelled) {
+      if (waiting == null && nextCall > firstCall && isFull()) {
+        return isSoleHost ? endSlice() : new TooLarge();
+      } else if (!proceed()) {
+        return isSoleHost || !isFull() ? new Waiting(wanted()) : new TooLarge();
+      }
+    }
+    return endSlice();
+  }
+
+  /** Any thread may call it. The call in progress is the last. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  /** Frees what a call that has not ended has parked. */
+  void discard() {
+    parking.clear();
+  }
+
+  /** The most that it has held as a call began, leaving out the largest object. */
+  long peakBytes() {
+    return peakBytes;
+  }
+
+  /** The calls of entity methods since the last time. */
+  long takeCallCount() {
+    long count = executor.callCount() - countedCalls;
+    countedCalls += count;
+    return count;
+  }
+
+  @Override
+  public ObjectSlot enter(EntityType type, String key, boolean creates) {
+    countDecoded();
+    ObjectSlot copy = copies.find(type, key);
+    if (copy != null && copy.lastUser() == ObjectSlot.NOBODY) {
+      // A worker with more memory may have run this call, and must then replay it too.
+      if (!isSoleHost && isFull() && !isAwaited(copy)) {
+        return null;
+      }
+      copy.use(0);
+      scout.noteUse();
+      uncounted = copy;
+      uncountedBytes = copy.memoryBytes();
+    }
+    return copy;
+  }
+
+  @Override
+  public void wrote(ObjectSlot slot, int fromMark, int toMark) {
+    written.add(slot);
+    if (!originals.containsKey(slot)) {
+      originals.put(slot, slot.storedOrNull());
+      heldBytes += slot.memoryBytes(); // It will be encoded.
+    }
+  }
+
+  private boolean isAwaited(ObjectSlot copy) {
+    return waiting != null && copy.hasName(waiting.type(), waiting.key());
+  }
+
+  private boolean isFull() {
+    return boundedBytes() > budgetBytes / 100 * FULL_PERCENT;
+  }
+
+  /** A busy object that is larger than the budget would otherwise end a slice at every call. */
+  private long boundedBytes() {
+    return heldBytes - 2 * largestBytes;
+  }
+
+  private void countDecoded() {
+    if (uncounted != null) {
+      heldBytes += uncounted.memoryBytes() - uncountedBytes;
+      largestBytes = Math.max(largestBytes, uncounted.memoryBytes());
+      uncounted = null;
+    }
+  }
+
+  private Facts factsOf(BatchPart.LoggedCall logged) {
+    int low = 0;
+    for (int high = batches.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (batches.get(middle).firstPosition() <= logged.position()) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return batches.get(low).factsAt(logged.position());
+  }
+
+  /** Starts the next call, or carries on with it. Returns whether it has ended. */
+  private boolean proceed() {
+    BatchPart.LoggedCall logged = calls.get(nextCall);
+    Facts facts = factsOf(logged);
+    Outcome outcome;
+    if (waiting == null) {
+      peakBytes = Math.max(peakBytes, boundedBytes());
+      outcome = executor.start(this, parking, facts, logged.call());
+    } else {
+      outcome = executor.resume(this, parking, facts, waiting.message());
+    }
+    countDecoded();
+    // What it has allocated may now be part of an object.
+    heldBytes += written.isEmpty() ? 0 : executor.usage().allocatedBytes();
+    if (waiting != null && executor.needsOneStack(outcome)) {
+      executor.undo().revert(0, executor.undo().mark());
+      forgetRun();
+      return proceed(); // All its objects are here now, so it will not wait again.
+    }
+    waiting = outcome instanceof Outcome.Call next ? next : null;
+    if (waiting == null) {
+      finish(logged, facts, outcome);
+    }
+    return waiting == null;
+  }
+
+  private void finish(BatchPart.LoggedCall logged, Facts facts, Outcome outcome) {
+    boolean hasCommitted = outcome instanceof Outcome.Committed;
+    Undo undo = executor.undo();
+    if (hasCommitted) {
+      written.forEach(ObjectSlot::keepWrites);
+    } else {
+      undo.revert(0, undo.mark());
+    }
+    forgetRun();
+    scout.noteEnd();
+    nextCall++;
+    digest += Outcomes.digestOf(logged.position(), outcome);
+    SubmissionReply.Status status =
+        hasCommitted ? SubmissionReply.Status.COMMITTED : SubmissionReply.Status.ABORTED;
+    SubmissionReply reply =
+        new SubmissionReply(
+            status, logged.position(), facts.timeMillis(), Outcomes.bodyOf(outcome));
+    if (!reply.isGap()) {
+      byte[] call = logged.call().call();
+      byte[] record =
+          new RequestRecord(
+                  RequestRecord.fingerprintOf(call, fingerprintKey),
+                  reply,
+                  InternalCall.isInternal(call) ? call : null)
+              .encode(scratch);
+      records.add(new Recorded(logged.call().requestId(), record));
+      heldBytes += record.length;
+    }
+  }
+
+  private void forgetRun() {
+    executor.undo().clear();
+    written.clear();
+    parking.clear();
+    waiting = null;
+  }
+
+  private List<ObjectSlot> wanted() {
+    if (isFull()) {
+      dropUnused(); // One call may wait many times, and guesses must not pile up meanwhile.
+    }
+    return scout.find(
+        new ObjectSlot(waiting.type(), waiting.key()),
+        executor.usage().turns(),
+        calls.subList(nextCall, calls.size()));
+  }
+
+  private void dropUnused() {
+    for (int i = copies.size() - 1; i >= 0; i--) {
+      ObjectSlot copy = copies.get(i);
+      if (copy.lastUser() == ObjectSlot.NOBODY) {
+        copies.remove(copy.type, copy.key);
+        heldBytes -= copy.memoryBytes();
+      }
+    }
+  }
+
+  /** Null if the object is not here. */
+  private byte[] lentValueOf(EntityType type, String key) {
+    ObjectSlot copy = copies.find(type, key);
+    return copy == null ? null : originals.getOrDefault(copy, copy.storedOrNull());
+  }
+
+  private Slice endSlice() {
+    copies.clear();
+    Queue<ObjectSlot> changed = new ArrayDeque<>();
+    for (var each = originals.entrySet().iterator(); each.hasNext() && waiting == null; ) {
+      Map.Entry<ObjectSlot, byte[]> entry = each.next();
+      ObjectSlot copy = entry.getKey();
+      byte[] stored = executor.encode(copy);
+      if (!ObjectSlot.isSameValue(stored, entry.getValue())) {
+        changed.add(ObjectSlot.of(copy.type, copy.key, stored));
+      }
+      each.remove();
+    }
+    long reached = nextCall < calls.size() ? calls.get(nextCall).position() : endPosition;
+    Slice slice = new Slice(reached, changed, records, digest);
+    records = new ArrayDeque<>();
+    firstCall = nextCall;
+    digest = 0;
+    heldBytes = 0;
+    largestBytes = 0;
+    return slice;
+  }
+}

@@ -1,0 +1,24 @@
+# recovery-1, scheduler-2, hostile-1: a replay filled the heap of one worker after another
+
+**How it showed.** A healthy cluster served price lists, documents or seat maps. After one kill the replay ran out of memory, on each worker in turn and at
+every start. The batches were committed, so nothing but a far larger heap helped.
+
+**Cause.** The first run spreads a batch's entities over all their owners. The replay sent all that a group had touched to one host, which kept them decoded
+to the end, with no budget. Every other bound went by the stored size, which is 210 bytes for an `int[1_000_000]`, and left out cached entities.
+And no snapshot could be cut during a replay, so a few workers had to hold all that many had changed.
+
+**Fix.**
+- An entity counts as its stored size or a quarter of its decoded size, whichever is more, in every budget and cache. A batch also counts those that it finds in a cache.
+- A host counts what it holds (`ReplayHost`). If its groups do not fit `budgetBytes`, the worker with the largest budget runs all the batch's calls in order, in slices. It
+  writes each slice back and lets go of it. The log's keys are by group and not by call, so it finds the next keys by running ahead (`ReplayScout`).
+- A replay stops for a snapshot after a batch once a worker has `maxUncutBytes` of changes, and within a batch once it holds four times that. Such a snapshot
+  keeps the log's old trim marks, and the next replay skips the calls that it has.
+
+**Test.** `ReplayMemoryTest` asks the collector how many entities are alive while one or two workers replay what twenty ran. `ReplayTest` kills a worker
+after snapshots within batches. Every seed of `simulate schedule` now also replays on at most three workers with budgets from 1 kB and no caches, and fails if a host holds more than its budget.
+A third of the seeds of `simulate faults` have small budgets.
+
+**Cost.**
+- A batch that does not fit is replayed by one worker, and so takes as long as all workers' shares together. Entities that do not fit one slice are decoded again in each.
+- Caches hold fewer entities of the kinds that grow more than fourfold when decoded. A request is refused if its entities, the largest apart, take over four budgets when decoded, by default a quarter of the heap.
+- A snapshot may lie within a batch, which 0.2.0 cannot read. Only a whole batch has a digest, so a replay that differs is noticed only after such a snapshot is committed.

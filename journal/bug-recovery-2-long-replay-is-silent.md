@@ -1,0 +1,13 @@
+# recovery-2, scheduler-9: a long replay lost its connections, and got its hosts dismissed
+
+**How it showed.** A request of ten seconds committed, and a worker was killed. The replay ended with "a message was lost" and began again, for ever.
+With more long requests, each host in turn was dismissed as stuck, until one worker was left.
+
+**Cause.** The first run rehearses a long request on another thread. The replay ran it on the thread that reads the sockets and confirms messages.
+A peer's kernel drops a connection whose window stays closed for 5 s, and its `Links` suspects a worker that confirms nothing for `stuckMillis`.
+
+**Fix.** A replay runs application code on the thread of the rehearsals (`ReplayHost`). The engine's thread only passes messages and applies changes, a slice at a time.
+
+**Test.** `ReplayTest.nobodyIsDismissedWhileARequestIsReplayedForMinutes`.
+
+**Cost.** Two changes of thread for each replayed batch.

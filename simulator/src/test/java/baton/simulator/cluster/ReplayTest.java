@@ -1,0 +1,108 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.MILLI;
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.abi.EntityType;
+import baton.engine.cluster.port.LifecycleEvent;
+import baton.steps.Host;
+import baton.steps.Runner;
+import baton.steps.program.Program;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Replays that take long, or that change more than a worker can hold. */
+class ReplayTest extends ClusterFixture {
+  @BeforeEach
+  void takeNoSnapshotsByTime() {
+    cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
+  }
+
+  @Test
+  void nobodyIsDismissedWhileARequestIsReplayedForMinutes() {
+    SlowProgram slow = new SlowProgram(programs.getFirst());
+    programs.set(0, slow);
+    form(4);
+    serveFor(5 * SECOND);
+
+    slow.nextMicros = 3 * cluster.settings.membership().stuckMillis() * MILLI;
+    machineOf(2).stop();
+    eventLoop.runFor(slow.nextMicros + 10 * SECOND);
+
+    assertThat(notices).doesNotContain(LifecycleEvent.SUSPECTED_SLOW);
+    assertThat(count(LifecycleEvent.REPLAYING)).isOne();
+    assertThat(memberNames()).hasSize(3);
+    assertThat(cluster.isWhole()).isTrue();
+  }
+
+  /**
+   * The worker dies after each such snapshot, once the log has been trimmed. So each start must
+   * find the rest of the input, and must not run the part before the snapshot again.
+   */
+  @Test
+  void oneSmallWorkerCutsSnapshotsWithinBatchesAndGoesOnFromThem() {
+    form(5);
+    serveFor(5 * SECOND);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    cluster.settings =
+        cluster
+            .settings
+            .with("expectedWorkers", 1)
+            .with("budgetBytes", 1_024)
+            .with("maxUncutBytes", 256)
+            .with("trimMillis", 25);
+    SimulatedMachine survivor = cluster.machines.getFirst();
+
+    int startsWithinBatches = 0;
+    for (int start = 0; start < 50 && !cluster.isWhole(); start++) {
+      survivor.stop();
+      startsWithinBatches += oracle.isSnapshotWithinABatch() ? 1 : 0;
+      survivor.start();
+      long wanted = oracle.snapshotNumber() + 2;
+      for (int i = 0; i < 60_000 && oracle.snapshotNumber() < wanted && !cluster.isWhole(); i++) {
+        eventLoop.runFor(MILLI);
+      }
+    }
+    clients.repeatAll();
+    eventLoop.runFor(20 * SECOND);
+
+    assertThat(startsWithinBatches).isPositive();
+    assertThat(cluster.isWhole()).isTrue();
+    assertThat(clients.openCount()).isZero();
+  }
+
+  /** Its next request keeps whichever thread runs it busy for that long. */
+  private final class SlowProgram implements Program {
+    private final Program program;
+    private long nextMicros;
+
+    SlowProgram(Program program) {
+      this.program = program;
+    }
+
+    @Override
+    public List<EntityType> entityTypes() {
+      return program.entityTypes();
+    }
+
+    @Override
+    public Runner newRunner(Host host) {
+      Runner runner = program.newRunner(host);
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            if (method.getName().equals("start")) {
+              cluster.spentMicros += nextMicros;
+              nextMicros = 0;
+            }
+            return method.invoke(runner, arguments);
+          };
+      return (Runner)
+          Proxy.newProxyInstance(
+              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, handler);
+    }
+  }
+}
