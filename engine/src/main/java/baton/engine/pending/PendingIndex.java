@@ -63,6 +63,12 @@ public final class PendingIndex {
     }
   }
 
+  /** Ends a batch's updates. The overlay may be cut only after this. */
+  public void flush() {
+    timers.flush();
+    senders.flush();
+  }
+
   private static void move(TimeIndex index, StateKey name, long fromMillis, long toMillis) {
     if (fromMillis != toMillis && fromMillis != PendingSummary.NONE) {
       index.remove(name, fromMillis);

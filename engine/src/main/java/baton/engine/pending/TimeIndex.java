@@ -10,7 +10,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -18,8 +24,8 @@ import java.util.Objects;
  * tree of two levels whose nodes are values in that store. Only the roots are held on the heap.
  *
  * <p>Entries are ordered by a <em>rank</em>: a number with the time in its high bits and part of
- * the key's hash in its low bits, so that many entries with the same time can still be split into
- * pages.
+ * the key's hash in its low bits. A client can choose keys of one rank, so pages are split by rank
+ * and then by name, and a run of one rank may span pages. Within a page, only ranks are in order.
  */
 public final class TimeIndex {
   /** Above every rank. */
@@ -31,16 +37,32 @@ public final class TimeIndex {
   /** Times go up to the year 9999, which takes the other 48 bits. */
   private static final int HASH_BITS = 15;
 
+  private static final Comparator<byte[]> BY_RANK_AND_NAME =
+      Comparator.<byte[]>comparingLong(entry -> new ByteReader(entry).readLong())
+          .thenComparing(Arrays::compare);
+
   public interface Visitor {
     void visit(StateKey name, long timeMillis);
   }
 
   /** For each page in order, a rank at or below all of its entries, and its number. */
   private record Root(LongArrayList lowestRanks, IntArrayList pageNumbers) {
-    /** The place of the page for that rank. The first takes all that is lower than its own. */
-    int placeOf(long rank) {
-      int found = Arrays.binarySearch(lowestRanks.elements(), 0, lowestRanks.size(), rank);
-      return found >= 0 ? found : Math.max(0, -found - 2);
+    /** The place of the last page that begins below that rank, or else of the first. */
+    int placeBelow(long rank) {
+      int low = 0;
+      for (int high = lowestRanks.size() - 1; low < high; ) {
+        int middle = (low + high + 1) >>> 1;
+        if (lowestRanks.getLong(middle) < rank) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return low;
+    }
+
+    long lowestRankAt(int place) {
+      return place < lowestRanks.size() ? lowestRanks.getLong(place) : END;
     }
 
     int unusedNumber() {
@@ -70,6 +92,11 @@ public final class TimeIndex {
   private final Overlay overlay;
   private final Int2ObjectMap<Root> roots = new Int2ObjectOpenHashMap<>();
 
+  // The overlay keeps every version of a value until its next cut, so each node that a batch has
+  // changed is written once, by flush. A page that has gone is empty.
+  private final Map<StateKey, byte[]> unwrittenPages = new LinkedHashMap<>();
+  private final BitSet unwrittenRoots = new BitSet();
+
   TimeIndex(String name, Overlay overlay) {
     this.name = name;
     this.overlay = overlay;
@@ -86,29 +113,31 @@ public final class TimeIndex {
   }
 
   /**
-   * Visits the entries between two ranks, both included, but no more than one page of them. Returns
-   * a rank to go on from, which is {@link #END} if nothing follows.
+   * Visits the entries between two ranks, both included. It stops at the end of a page, or of the
+   * run of one rank which that divides. Returns a rank to go on from, which is {@link #END} if
+   * nothing follows.
    */
   public long scan(int partition, long fromRank, long toRank, Visitor visitor) {
     Root root = root(partition);
-    if (root.pageNumbers.isEmpty()) {
-      return END;
-    }
-    int place = root.placeOf(fromRank);
-    if (root.lowestRanks.getLong(place) > toRank) {
-      return root.lowestRanks.getLong(place);
-    }
-    for (ByteReader in = new ByteReader(page(partition, root, place)); in.hasMore(); ) {
-      long rank = in.readLong();
-      if (rank > toRank) {
-        return rank;
-      } else if (rank < fromRank) {
-        skipName(in);
-      } else {
-        visitor.visit(new StateKey(in.readString(), in.readString()), rank >> HASH_BITS);
+    long lastRank = toRank;
+    long visitedRank = -1;
+    for (int place = root.placeBelow(fromRank); ; place++) {
+      if (place == root.pageNumbers.size() || root.lowestRankAt(place) > lastRank) {
+        return root.lowestRankAt(place);
       }
+      for (ByteReader in = new ByteReader(page(partition, root, place)); in.hasMore(); ) {
+        long rank = in.readLong();
+        if (rank > lastRank) {
+          return rank;
+        } else if (rank < fromRank) {
+          skipName(in);
+        } else {
+          visitedRank = rank;
+          visitor.visit(new StateKey(in.readString(), in.readString()), rank >> HASH_BITS);
+        }
+      }
+      lastRank = visitedRank < 0 ? toRank : visitedRank;
     }
-    return place + 1 < root.pageNumbers.size() ? root.lowestRanks.getLong(place + 1) : END;
   }
 
   void add(StateKey entity, long timeMillis) {
@@ -122,9 +151,9 @@ public final class TimeIndex {
     }
     if (rank < root.lowestRanks.getLong(0)) {
       root.lowestRanks.set(0, rank);
-      writeRoot(partition, root);
+      unwrittenRoots.set(partition);
     }
-    int place = root.placeOf(rank);
+    int place = placeOf(partition, root, rank, entry);
     byte[] old = page(partition, root, place);
     int at = 0;
     int count = 1;
@@ -136,11 +165,12 @@ public final class TimeIndex {
     byte[] page = Arrays.copyOf(old, old.length + entry.length);
     System.arraycopy(entry, 0, page, at, entry.length);
     System.arraycopy(old, at, page, at + entry.length, old.length - at);
-    int end = count > MAX_IN_A_PAGE ? splitPoint(page) : page.length;
-    overlay.write(
-        pageKey(partition, root, place), end == page.length ? page : Arrays.copyOf(page, end));
-    if (end < page.length) {
-      addPage(partition, root, place + 1, Arrays.copyOfRange(page, end, page.length));
+    if (count <= MAX_IN_A_PAGE) {
+      unwrittenPages.put(pageKey(partition, root, place), page);
+    } else {
+      List<byte[]> entries = sortedEntries(page);
+      unwrittenPages.put(pageKey(partition, root, place), join(entries.subList(0, count / 2)));
+      addPage(partition, root, place + 1, join(entries.subList(count / 2, count)));
     }
   }
 
@@ -149,21 +179,51 @@ public final class TimeIndex {
     long rank = rankOf(entity, timeMillis);
     byte[] entry = encode(entity, rank);
     Root root = root(partition);
-    int place = root.placeOf(rank);
+    int place = placeOf(partition, root, rank, entry);
     byte[] old = root.pageNumbers.isEmpty() ? new byte[0] : page(partition, root, place);
     int at = offsetOf(entry, old);
     if (at < 0) {
       throw new IllegalStateException("the index of " + name + " lacks " + entity);
     } else if (old.length == entry.length) {
-      overlay.delete(pageKey(partition, root, place));
+      unwrittenPages.put(pageKey(partition, root, place), new byte[0]);
       root.lowestRanks.removeLong(place);
       root.pageNumbers.removeInt(place);
-      writeRoot(partition, root);
+      unwrittenRoots.set(partition);
     } else {
       byte[] page = Arrays.copyOf(old, old.length - entry.length);
       System.arraycopy(old, at + entry.length, page, at, page.length - at);
-      overlay.write(pageKey(partition, root, place), page);
+      unwrittenPages.put(pageKey(partition, root, place), page);
     }
+  }
+
+  /** Gives the overlay what has changed since the last call. */
+  void flush() {
+    unwrittenPages.forEach(
+        (key, page) -> {
+          if (page.length == 0) {
+            overlay.delete(key);
+          } else {
+            overlay.write(key, page);
+          }
+        });
+    unwrittenPages.clear();
+    unwrittenRoots.stream().forEach(partition -> writeRoot(partition, root(partition)));
+    unwrittenRoots.clear();
+  }
+
+  /** Only among pages that begin at the entry's own rank does its name decide. */
+  private int placeOf(int partition, Root root, long rank, byte[] entry) {
+    int low = root.placeBelow(rank);
+    for (int high = root.placeBelow(rank + 1); low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      byte[] first = sortedEntries(page(partition, root, middle)).getFirst();
+      if (BY_RANK_AND_NAME.compare(first, entry) <= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   private static int offsetOf(byte[] entry, byte[] page) {
@@ -177,30 +237,36 @@ public final class TimeIndex {
     return -1;
   }
 
-  /** The first place past the middle that does not separate equal ranks, or else the end. */
-  private static int splitPoint(byte[] page) {
-    long previous = -1;
-    for (ByteReader in = new ByteReader(page); in.hasMore(); skipName(in)) {
+  private static List<byte[]> sortedEntries(byte[] page) {
+    List<byte[]> entries = new ArrayList<>();
+    for (ByteReader in = new ByteReader(page); in.hasMore(); ) {
       int at = in.position();
-      long rank = in.readLong();
-      if (at >= page.length / 2 && rank != previous) {
-        return at;
-      }
-      previous = rank;
+      in.skip(Long.BYTES);
+      skipName(in);
+      entries.add(Arrays.copyOfRange(page, at, in.position()));
     }
-    return page.length;
+    entries.sort(BY_RANK_AND_NAME);
+    return entries;
+  }
+
+  private static byte[] join(List<byte[]> entries) {
+    ByteWriter page = new ByteWriter();
+    entries.forEach(entry -> page.writeRaw(entry, 0, entry.length));
+    return page.toByteArray();
   }
 
   private void addPage(int partition, Root root, int place, byte[] page) {
     root.pageNumbers.add(place, root.unusedNumber());
     root.lowestRanks.add(place, new ByteReader(page).readLong());
-    overlay.write(pageKey(partition, root, place), page);
-    writeRoot(partition, root);
+    unwrittenPages.put(pageKey(partition, root, place), page);
+    unwrittenRoots.set(partition);
   }
 
   private byte[] page(int partition, Root root, int place) {
-    return Objects.requireNonNull(
-        overlay.read(pageKey(partition, root, place)), "a page of an index is missing");
+    StateKey key = pageKey(partition, root, place);
+    return unwrittenPages.get(key) instanceof byte[] changed
+        ? changed
+        : Objects.requireNonNull(overlay.read(key), "a page of an index is missing");
   }
 
   private Root root(int partition) {

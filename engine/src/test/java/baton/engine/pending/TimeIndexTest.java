@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +36,43 @@ class TimeIndexTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 50, 253_402_300_799_999L})
   void itListsWhatIsDueThroughSplitsAndAfterBeingReadAgain(long distinctTimes) {
+    followsTheModel(names, distinctTimes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 50})
+  void andSoItDoesWhereManyKeysHaveOneHash(long distinctTimes) {
+    followsTheModel(Stream.concat(names.stream(), colliding(9).stream()).toList(), distinctTimes);
+  }
+
+  @Test
+  void keysOfOneHashAndTimeFillSmallPagesThatAreWrittenOnce() {
+    TimeIndex index = new TimeIndex("timers", overlay);
+    List<StateKey> colliding = colliding(11);
+    colliding.forEach(name -> index.add(name, 5));
+    index.flush();
+
+    assertThat(listed(index, 5)).hasSameSizeAs(colliding);
+    assertThat(overlay.uncutBytes()).isLessThan(100L * colliding.size());
+    assertThat(overlay.cut()).allMatch(change -> change.value().length < 2_000);
+  }
+
+  /** "Aa" and "BB" have one hash, and so do all equally long strings of them. */
+  private static List<StateKey> colliding(int pairs) {
+    List<String> keys =
+        IntStream.range(1 << pairs, 2 << pairs)
+            .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Aa").replace("1", "BB"))
+            .toList();
+    String prefix =
+        IntStream.iterate(0, n -> n + 1)
+            .mapToObj(n -> "k" + n)
+            .filter(start -> Partitions.of(start + keys.getFirst()) == PARTITION)
+            .findFirst()
+            .orElseThrow();
+    return keys.stream().map(key -> new StateKey("A", prefix + key)).toList();
+  }
+
+  private void followsTheModel(List<StateKey> names, long distinctTimes) {
     TimeIndex index = new TimeIndex("timers", overlay);
     for (int step = 0; step < 8_000; step++) {
       StateKey name = names.get(random.nextInt(names.size()));
@@ -46,6 +84,7 @@ class TimeIndexTest {
         index.add(name, model.get(name));
       }
       if (step % 200 == 0) {
+        index.flush();
         index = new TimeIndex("timers", overlay);
         long until = random.nextLong(distinctTimes);
         assertThat(listed(index, until))
@@ -56,6 +95,7 @@ class TimeIndexTest {
     }
 
     model.forEach(index::remove);
+    index.flush();
     assertThat(overlay.cut()).hasSizeGreaterThan(10).allMatch(Change::isDeletion);
   }
 

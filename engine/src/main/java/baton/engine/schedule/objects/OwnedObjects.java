@@ -207,6 +207,7 @@ public final class OwnedObjects {
         uncached.add(slot);
       }
     }
+    pending.flush();
     writeAll(uncached);
     counters.noteHottestKeys(
         hottest.stream()
