@@ -29,6 +29,7 @@ public final class Checks {
   public static Reachability run(
       Application application, Diagnostics diagnostics, InitialiserFeedback feedback) {
     OptInCheck.run(application, diagnostics);
+    RenamedCheck.run(application, diagnostics);
     if (diagnostics.errors().isEmpty()) {
       AddHiddenMembers.run(application);
     }

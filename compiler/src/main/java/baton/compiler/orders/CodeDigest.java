@@ -103,6 +103,9 @@ final class CodeDigest {
 
   private void add(AbstractInsnNode instruction) {
     text.append(instruction.getOpcode() < 0 ? "" : " " + instruction.getOpcode() + ":");
+    if (mayReadName(instruction)) {
+      enums.add(Meaning.ANY_ENUM_BY_NAME);
+    }
     switch (instruction) {
       case LabelNode label when numbers.containsKey(label) -> isNew(label);
       case JumpInsnNode jump -> isNew(jump.label);
@@ -118,6 +121,32 @@ final class CodeDigest {
       case MethodInsnNode call -> addCall(call);
       default -> {}
     }
+  }
+
+  /** Whether the JDK may turn an enum constant into text here, which a rename would change. */
+  private boolean mayReadName(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call when call.name.matches("name|toString") ->
+          Type.getArgumentCount(call.desc) > 0
+              ? takesObjects(call.desc)
+              : !(hierarchy.resolve(call) instanceof Method target)
+                  || !application.contains(target.owner().name);
+      case MethodInsnNode call ->
+          call.owner.startsWith("java/lang/String")
+              && !call.name.equals("equals")
+              && takesObjects(call.desc);
+      case InvokeDynamicInsnNode dynamic ->
+          dynamic.name.matches("makeConcat.*|toString") && takesObjects(dynamic.desc);
+      default -> false;
+    };
+  }
+
+  private static boolean takesObjects(String descriptor) {
+    return Arrays.stream(Type.getArgumentTypes(descriptor))
+        .anyMatch(
+            type ->
+                type.getSort() >= Type.ARRAY
+                    && !type.getClassName().matches("java\\.lang\\.String|java\\.util\\.Locale"));
   }
 
   private void addSwitch(List<Integer> keys, List<LabelNode> targets, LabelNode otherwise) {

@@ -50,7 +50,10 @@ final class OneWorker implements Host {
 
   /** Runs a workflow of {@code Main}, and returns the JSON of its result or its error. */
   String run(String method, String argumentsJson) {
-    byte[] call = program.catalogue().encode("Main", null, method, argumentsJson);
+    return run(program.catalogue().encode("Main", null, method, argumentsJson));
+  }
+
+  String run(byte[] call) {
     Facts facts = new Facts(++position, 0, 1, 2, limits);
     Outcome outcome = runner.start(runner.newParking(), facts, "request", call);
     entries = runner.undo().mark();

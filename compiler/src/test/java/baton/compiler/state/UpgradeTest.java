@@ -72,6 +72,14 @@ class UpgradeTest {
     return Compatibility.check(old, next, EVERYTHING);
   }
 
+  /** Against what the old version's {@code open} really stores. */
+  private static List<String> checkOpened(Program old, Program next) {
+    OneWorker worker = new OneWorker(old, Map.of());
+    assertThat(worker.run("open", "[]")).isEqualTo("null");
+    worker.store();
+    return Compatibility.check(old, next, old.storedKinds());
+  }
+
   private static byte[] successor(byte[] present, byte[] next, AcceptedLosses consent) {
     return Compatibility.review(present, next, EVERYTHING, consent).code();
   }
@@ -151,13 +159,13 @@ class UpgradeTest {
             .replace("{ SMALL, LARGE }", "{ SMALL, BIG }")
             .replace("Size.LARGE", "Size.BIG")
             .replace("Note", "Remark")
-            .replace("tags.addAll(", "tags.removeIf(String::isEmpty); tags.addAll(");
+            .replace("Set<String> tags", "Runnable first = () -> {}; Set<String> tags");
     List<String> reasons = check(OLD, OneWorker.compile(changed));
     assertThat(reasons)
         .anyMatch(reason -> reason.contains("Cart.total was int and is now String"))
         .anyMatch(reason -> reason.contains("shop.Size.LARGE is gone"))
         .anyMatch(reason -> reason.contains("@Renamed(\"shop.Note\")"))
-        .anyMatch(reason -> reason.contains("A lambda in Cart.new may be in Cart."));
+        .anyMatch(reason -> reason.contains("A lambda in Cart.new is stored"));
   }
 
   private static final String SORTED =
@@ -200,7 +208,7 @@ class UpgradeTest {
             .replace("BUY, SELL", "HOLD, BUY, SELL")
             .replace("static int rank", "static final Object NOTE = List.of();\nstatic int rank")
             .replace("rank(", "placeOf(");
-    assertThat(check(old, OneWorker.compile(harmless))).isEmpty();
+    assertThat(checkOpened(old, OneWorker.compile(harmless))).isEmpty();
 
     String changed =
         SORTED
@@ -269,7 +277,7 @@ class UpgradeTest {
   void aViewThatIsOnlyReadGuardsNothing() {
     String source = VIEWS.replace("FILL", "keys = new HashSet<>(new Index().map.keySet());");
     Program changed = OneWorker.compile(source.replace("b - a", "a - b"));
-    assertThat(check(OneWorker.compile(source), changed)).isEmpty();
+    assertThat(checkOpened(OneWorker.compile(source), changed)).isEmpty();
   }
 
   /** Each step passes by itself, which is why a deploy is checked against every earlier version. */
@@ -281,7 +289,7 @@ class UpgradeTest {
     List<Program> versions = Stream.of(first, second, third).map(OneWorker::compile).toList();
 
     assertThat(check(versions.get(0), versions.get(1))).isEmpty();
-    assertThat(check(versions.get(1), versions.get(2))).isEmpty();
+    assertThat(checkOpened(versions.get(1), versions.get(2))).isEmpty();
     assertThat(check(versions.get(0), versions.get(2)))
         .anyMatch(reason -> reason.contains("DOWN has changed how it compares, but Book.keys"))
         .anyMatch(reason -> reason.contains("Book.copy was Queue<Integer> and is now String"));

@@ -149,10 +149,10 @@ final class Constants {
     }
     MarkWord.set(value, nameOf(namesOf(field).getFirst()));
     for (Map.Entry<String, Field> member : StoredClasses.fieldsOf(value.getClass()).entrySet()) {
-      addBeneath(
-          StoredClasses.read(member.getValue(), value),
-          suffixed(namesOf(field), "." + member.getKey()),
-          false);
+      List<String> names = new ArrayList<>(suffixed(namesOf(field), "." + member.getKey()));
+      StoredClasses.oldNames(member.getValue().getAnnotation(Renamed.class))
+          .forEach(old -> names.addAll(suffixed(namesOf(field), "." + old)));
+      addBeneath(StoredClasses.read(member.getValue(), value), names, false);
     }
   }
 

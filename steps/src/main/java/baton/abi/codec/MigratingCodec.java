@@ -5,6 +5,7 @@ import baton.abi.codec.TypeDescription.Sort;
 import baton.abi.codec.TypeDictionary.InitialValue;
 import baton.steps.bytes.MalformedBytes;
 import java.lang.reflect.Field;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,16 @@ import java.util.Map;
  * and dropped.
  */
 final class MigratingCodec extends ClassCodec {
-  /** Stands for an object whose class or name is gone. It can only be dropped, never stored. */
-  record Gone(String name) implements Encodable {}
+  /**
+   * Stands for an object whose class or name is gone. It can only be dropped, never stored. It may
+   * have been the comparator of a sorted collection.
+   */
+  record Gone(String name) implements Encodable, Comparator<Object> {
+    @Override
+    public int compare(Object first, Object second) {
+      throw new IllegalStateException(name + " is gone");
+    }
+  }
 
   private final TypeDescription stored;
   private final List<InitialValue> initialValues;

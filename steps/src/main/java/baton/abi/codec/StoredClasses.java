@@ -26,7 +26,7 @@ public final class StoredClasses {
   /** The stand-in that one of the application's classes extends, or null. */
   public static Class<?> standInBeneath(Class<?> type) {
     Class<?> base = type;
-    while (BuiltInCodecs.baseTagOf(base) != 0 && isOwn(base)) {
+    while (!base.isInterface() && BuiltInCodecs.baseTagOf(base) != 0 && isOwn(base)) {
       base = base.getSuperclass();
     }
     return base == type ? null : base;

@@ -1,23 +1,26 @@
 package baton.abi.codec;
 
+import baton.Entity;
 import baton.abi.codec.TypeDescription.Sort;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Which of one version's classes and constants a cluster has ever stored. */
 public final class StoredTypes {
   private final Map<Class<?>, BitSet> layouts = new HashMap<>();
-  private final Set<Class<?>> mentioned = new HashSet<>();
+  private final Set<Class<?>> classes = new TreeSet<>(Comparator.comparing(Class::getName));
+  private final Set<Class<?>> classesOfValues = new TreeSet<>(Comparator.comparing(Class::getName));
+  private final Map<String, Class<?>> classNames = new TreeMap<>();
   private final Set<String> referenced = new HashSet<>();
-  private final Set<Object> constants = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final List<String> constantNames = new ArrayList<>();
+  private final Map<String, Object> constants = new TreeMap<>();
 
   /**
    * The numbers are those of the {@link TypeDictionary}. Any that later versions added are ignored.
@@ -29,25 +32,39 @@ public final class StoredTypes {
         add(number, entries.get(number).description(), codecs.codecNumbered(number));
       }
     }
+    codecs.classes().stream()
+        .filter(type -> Entity.class.isAssignableFrom(type) && hasReferencesTo(type))
+        .forEach(this::addValue);
   }
 
+  /** What this version no longer has was lost by an earlier deploy, and is left out. */
   private void add(int number, TypeDescription description, TypeCodec codec) {
     Sort sort = description.sort();
-    if (codec instanceof ClassCodec layout) {
+    if (codec instanceof ClassCodec layout && layout.type != null) {
       layouts.computeIfAbsent(layout.type, _ -> new BitSet()).set(number);
-      mentioned.add(layout.type);
+      classNames.put(description.name(), layout.type);
+      addValue(layout.type);
     } else if (codec instanceof ReferenceCodec reference) {
       referenced.add(reference.typeName());
-    } else if (sort == Sort.CLASS) {
-      mentioned.add((Class<?>) codec.readHead(null));
-    } else if (sort == Sort.CONSTANT) {
+    } else if (sort == Sort.CLASS
+        && codec.readHead(null) instanceof Class<?> type
+        && StoredClasses.isOwn(type)) {
+      classNames.put(description.name(), type);
+      classes.add(type);
+    } else if (sort == Sort.CONSTANT && codec.description != null) {
       Object value = codec.readHead(null);
-      constants.add(value);
-      constantNames.add(description.name());
+      constants.put(description.name(), value);
       if (value instanceof Enum<?> constant) {
-        mentioned.add(constant.getDeclaringClass());
+        addValue(constant.getDeclaringClass());
+      } else if (StoredClasses.isOwn(value.getClass())) {
+        classesOfValues.add(value.getClass());
       }
     }
+  }
+
+  private void addValue(Class<?> type) {
+    classes.add(type);
+    classesOfValues.add(type);
   }
 
   /** Whether an object of exactly this class has been stored with its fields. */
@@ -60,21 +77,27 @@ public final class StoredTypes {
     return (BitSet) layouts.getOrDefault(type, new BitSet()).clone();
   }
 
-  /** Whether stored state needs the class: for an instance, an enum constant or an array of it. */
-  public boolean mentions(Class<?> type) {
-    return mentioned.contains(type);
+  /** Those that stored state needs: for an instance, a reference, an enum constant or an array. */
+  public Set<Class<?>> classes() {
+    return Collections.unmodifiableSet(classes);
+  }
+
+  /** Those of all the application's values that a stored field may hold, constants included. */
+  public Set<Class<?>> classesOfValues() {
+    return Collections.unmodifiableSet(classesOfValues);
+  }
+
+  /** The classes by the names that they have in stored state, which may be older names. */
+  public Map<String, Class<?>> classNames() {
+    return Collections.unmodifiableMap(classNames);
   }
 
   public boolean hasReferencesTo(Class<?> entityClass) {
     return referenced.contains(entityClass.getSimpleName());
   }
 
-  /** As they stand in stored state, which may be older names. */
-  public List<String> constantNames() {
-    return List.copyOf(constantNames);
-  }
-
-  public boolean hasConstant(Object value) {
-    return constants.contains(value);
+  /** The constants by the names that they have in stored state, which may be older names. */
+  public Map<String, Object> constants() {
+    return Collections.unmodifiableMap(constants);
   }
 }

@@ -23,6 +23,11 @@ public final class HiddenMembers {
     return name.equals(TIMER) || name.equals(OUTBOX);
   }
 
+  /** Whether it is the class that holds the pending effects. */
+  public static boolean isOutbox(Class<?> type) {
+    return type.getName().equals("baton.compiler.library.Outbox");
+  }
+
   public static boolean isWorkflow(String name) {
     return name.equals(WAKE) || name.startsWith(ANSWER);
   }

@@ -1,20 +1,20 @@
 package baton.steps.upgrade;
 
-import static baton.steps.upgrade.GenericTypes.argumentsOf;
-import static baton.steps.upgrade.GenericTypes.erase;
-
 import baton.Entity;
 import baton.abi.LoweredLambda;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Type;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Matches the classes and types of an old version of an application with those of the next. */
-record ClassMapping(CodecTable old, CodecTable next) {
+final class ClassMapping {
   /** Each may widen to any after it without losing a digit. */
   private static final List<List<Class<?>>> WIDENINGS =
       List.of(
@@ -22,14 +22,40 @@ record ClassMapping(CodecTable old, CodecTable next) {
           List.of(char.class, int.class, double.class),
           List.of(byte.class, short.class, float.class, double.class));
 
+  private final CodecTable old;
+  private final CodecTable next;
+  private final Set<Class<?>> oldClasses;
+  private final Map<Class<?>, Optional<Class<?>>> successors = new HashMap<>();
+
+  ClassMapping(CodecTable old, CodecTable next) {
+    this.old = old;
+    this.next = next;
+    oldClasses = new HashSet<>(old.classes());
+  }
+
+  CodecTable old() {
+    return old;
+  }
+
+  CodecTable next() {
+    return next;
+  }
+
+  /** Whether it is one of the old version's own classes. */
+  boolean isOld(Class<?> type) {
+    return oldClasses.contains(type);
+  }
+
   /** The same class in the new version, or null. */
   Class<?> successor(Class<?> type) {
     if (type.isArray()) {
       Class<?> component = successor(type.componentType());
       return component == null ? null : component.arrayType();
-    } else if (!old.classes().contains(type)) {
-      return type;
     }
+    return isOld(type) ? successors.computeIfAbsent(type, this::search).orElse(null) : type;
+  }
+
+  private Optional<Class<?>> search(Class<?> type) {
     boolean isEntity = Entity.class.isAssignableFrom(type);
     return next.classes().stream()
         .filter(
@@ -37,33 +63,49 @@ record ClassMapping(CodecTable old, CodecTable next) {
                 isEntity && Entity.class.isAssignableFrom(each)
                     ? each.getSimpleName().equals(type.getSimpleName())
                     : StoredClasses.namesOf(each).contains(type.getName()))
-        .findFirst()
-        .orElse(null);
+        .findFirst();
+  }
+
+  /** The same type in the new version, with {@code Object} for any class that is gone. */
+  DeclaredType unchanged(DeclaredType type) {
+    return successor(type.raw()) instanceof Class<?> raw
+        ? new DeclaredType(
+            raw, type.arguments().stream().map(this::unchanged).toList(), type.variable())
+        : DeclaredType.of(Object.class);
   }
 
   /** Whether what was stored in a field of one type can be read into a field of the other. */
-  boolean fits(Type was, Type now) {
-    Class<?> from = erase(was);
-    Class<?> to = erase(now);
-    if (from.isPrimitive()) {
+  boolean fits(DeclaredType was, DeclaredType now) {
+    Class<?> from = was.raw();
+    Class<?> to = now.raw();
+    if (now.variable() != null && now.variableIndex() != was.variableIndex()) {
+      return false; // Whoever fills the variable in may expect anything.
+    } else if (from.isPrimitive()) {
       return from == to
           || to.isAssignableFrom(MethodType.methodType(from).wrap().returnType())
           || WIDENINGS.stream()
               .anyMatch(row -> row.contains(from) && row.indexOf(from) < row.indexOf(to));
     }
     Class<?> successor = successor(from);
-    if (successor == null || !to.isAssignableFrom(successor)) {
-      // A class that is gone is reported as such, if anything of it could have been stored.
-      return successor == null && !to.isPrimitive() && !to.getModule().isNamed();
+    if (successor == null) {
+      // A class that is gone is reported as such, if anything of it was stored.
+      return !to.isPrimitive() && !to.getModule().isNamed() && allFit(was, now);
     }
-    List<Type> arguments = argumentsOf(was);
-    List<Type> newArguments = argumentsOf(now);
-    for (int i = 0; i < Math.min(arguments.size(), newArguments.size()); i++) {
-      if (!fits(arguments.get(i), newArguments.get(i))) {
-        return false;
-      }
-    }
-    return true;
+    return to.isAssignableFrom(successor)
+        && allFit(new DeclaredType(successor, was.arguments(), null).as(to), now);
+  }
+
+  private boolean allFit(DeclaredType was, DeclaredType now) {
+    return IntStream.range(0, Math.min(was.arguments().size(), now.arguments().size()))
+        .allMatch(i -> fits(was.arguments().get(i), now.arguments().get(i)));
+  }
+
+  /** Whether a class's objects, which a field of one type may hold, fit a field of the other. */
+  boolean staysSubtype(Class<?> type, Class<?> was, Class<?> now) {
+    Class<?> successor = successor(type);
+    return now.isAssignableFrom(successor)
+        && (successor(was) != now
+            || allFit(DeclaredType.inside(type).as(was), DeclaredType.inside(successor).as(now)));
   }
 
   /**
@@ -86,25 +128,5 @@ record ClassMapping(CodecTable old, CodecTable next) {
    */
   static boolean isNumbered(Class<?> type) {
     return LoweredLambda.class.isAssignableFrom(type) || type.isAnonymousClass();
-  }
-
-  /** Whether a numbered class and those numbered along with it look as they did. */
-  boolean hasSameSiblings(Class<?> type) {
-    return siblings(old, type).equals(siblings(next, successor(type)));
-  }
-
-  /** What can be seen of each class that is numbered along with this one. */
-  private static List<String> siblings(CodecTable codecs, Class<?> type) {
-    String prefix = type.getName().replaceFirst("[0-9]+$", "");
-    List<String> shapes = new ArrayList<>();
-    for (Class<?> each : codecs.classes()) {
-      if (each.getName().replaceFirst("[0-9]+$", "").equals(prefix)
-          && !each.getName().equals(prefix)) {
-        List<String> interfaces = Arrays.stream(each.getInterfaces()).map(Class::getName).toList();
-        shapes.add(
-            each.getSuperclass().getName() + interfaces + StoredClasses.fieldsOf(each).keySet());
-      }
-    }
-    return shapes;
   }
 }

@@ -122,6 +122,22 @@ public final class DeployChanges {
             type -> sentences.add("Adds the entity class %s.".formatted(type.getSimpleName())));
   }
 
+  /** The new name of an enum constant shows wherever it is printed. */
+  public void compareConstants() {
+    stored.constants().values().stream()
+        .filter(Enum.class::isInstance)
+        .map(constant -> (Enum<?>) constant)
+        .distinct()
+        .forEach(
+            was -> {
+              String name = ConstantChanges.nameOf(was);
+              if (next.constantNamed(name) instanceof Enum<?> now
+                  && !now.name().equals(was.name())) {
+                sentences.add("Renames the constant %s to %s.".formatted(name, now.name()));
+              }
+            });
+  }
+
   private static boolean isEntity(Class<?> type) {
     return Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers());
   }

@@ -1,6 +1,6 @@
 package baton.steps.upgrade;
 
-import baton.abi.codec.CodecTable;
+import baton.abi.codec.StoredTypes;
 import baton.abi.util.PriorityQueue;
 import baton.abi.util.TreeMap;
 import baton.abi.util.TreeSet;
@@ -11,16 +11,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedCollection;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** Finds what a new version would compare differently in the sorted collections of the old. */
+/**
+ * Finds what a new version would compare differently in the sorted collections of the
+ * mapping.old().
+ */
 record OrderChanges(
-    CodecTable old,
+    ClassMapping mapping,
     SortOrderDigests oldOrders,
-    CodecTable next,
     SortOrderDigests nextOrders,
-    UnaryOperator<Class<?>> successor) {
+    StoredTypes stored) {
 
   /** A view or a copy of each may have the type of any after it. */
   static final List<Class<?>> SORTED = List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
@@ -35,7 +36,7 @@ record OrderChanges(
   }
 
   private boolean mayFill(Source source, Class<?> declared, Field field) {
-    Class<?> made = old.classNamed(source.className());
+    Class<?> made = mapping.old().classNamed(source.className());
     if (!source.field().isEmpty()) {
       return declared.isAssignableFrom(made)
           && field != null
@@ -49,7 +50,7 @@ record OrderChanges(
 
   /** The type of a map's values says nothing of the keys that order them. */
   private boolean hidesKey(Source source, Class<?> declared) {
-    return TreeMap.class.isAssignableFrom(old.classNamed(source.className()))
+    return TreeMap.class.isAssignableFrom(mapping.old().classNamed(source.className()))
         && declared.isAssignableFrom(SequencedCollection.class);
   }
 
@@ -60,13 +61,13 @@ record OrderChanges(
   }
 
   private Stream<String> naturalChanges(Class<?> key) {
-    return old.classes().stream()
-        .filter(type -> key.isAssignableFrom(type) && successor.apply(type) != null)
+    return stored.classesOfValues().stream()
+        .filter(type -> key.isAssignableFrom(type) && mapping.successor(type) != null)
         .flatMap(
             type ->
                 type.isEnum()
                     ? Stream.of(type.getName()).filter(this::isReordered)
-                    : changesOf(type.getName(), successor.apply(type).getName()));
+                    : changesOf(type.getName(), mapping.successor(type).getName()));
   }
 
   private Stream<String> changesOf(String name, String newName) {
@@ -75,15 +76,32 @@ record OrderChanges(
     if (was == null) {
       return Stream.empty();
     }
-    return now == null || now.digest() != was.digest()
-        ? Stream.of(name)
-        : was.enums().stream().filter(this::isReordered);
+    if (now == null || now.digest() != was.digest()) {
+      return Stream.of(name);
+    }
+    return Stream.concat(
+        was.enums().stream()
+            .filter(each -> !each.equals(Meaning.ANY_ENUM_BY_NAME) && isReordered(each)),
+        now.enums().contains(Meaning.ANY_ENUM_BY_NAME) ? renamedEnums() : Stream.empty());
+  }
+
+  private Stream<String> renamedEnums() {
+    return stored.constants().values().stream()
+        .filter(
+            constant ->
+                constant instanceof Enum<?> was
+                    && mapping.next().constantNamed(ConstantChanges.nameOf(was))
+                        instanceof Enum<?> now
+                    && !was.name().equals(now.name()))
+        .map(constant -> ((Enum<?>) constant).getDeclaringClass().getName());
   }
 
   private boolean isReordered(String enumName) {
     List<Integer> ordinals =
-        Arrays.stream(old.classNamed(enumName).getEnumConstants())
-            .map(constant -> next.constantNamed(enumName + "." + ((Enum<?>) constant).name()))
+        Arrays.stream(mapping.old().classNamed(enumName).getEnumConstants())
+            .map(
+                constant ->
+                    mapping.next().constantNamed(enumName + "." + ((Enum<?>) constant).name()))
             .map(constant -> constant instanceof Enum<?> survivor ? survivor.ordinal() : null)
             .filter(Objects::nonNull)
             .toList();

@@ -25,7 +25,10 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
   public record Source(String className, String field, boolean mayBeNatural, List<String> parts) {}
 
   /** A digest of all the code that a comparison may run, and the enums that it may compare. */
-  public record Meaning(long digest, List<String> enums) {}
+  public record Meaning(long digest, List<String> enums) {
+    /** Stands among the enums if the code may read the name of any enum's constant. */
+    public static final String ANY_ENUM_BY_NAME = "*";
+  }
 
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().writeUnsigned(sources.size());

@@ -14,6 +14,7 @@ import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
+import baton.compiler.application.OptIns;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.CompileFailed;
 import java.util.ArrayDeque;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -128,6 +131,14 @@ public final class Reachability {
   /** Whether there may be instances of the class or of a subclass. */
   public boolean hasInstances(ClassNode type) {
     return instances.containsKey(type.name);
+  }
+
+  /** The binary names of the user's concrete classes of which this version makes no object. */
+  public Set<String> unmadeClasses() {
+    return application.classes().stream()
+        .filter(type -> (type.access & ACC_ABSTRACT) == 0 && !instantiated.contains(type))
+        .map(type -> Names.binary(type.name))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
@@ -367,10 +378,15 @@ public final class Reachability {
         .forEach(method -> visit(method, false, Step.ROOT));
   }
 
-  /** These are the user's enums, and those of the user's classes that fit a field of an entity. */
+  /**
+   * These are the user's enums and effects, and those of the user's classes that fit a field of an
+   * entity.
+   */
   private void addStoredEarlier(List<ClassNode> own) {
     Set<String> seen = new HashSet<>();
-    Deque<TypeUse> types = new ArrayDeque<>(List.of(new TypeUse(Hierarchy.ENTITY, List.of())));
+    Deque<TypeUse> types = new ArrayDeque<>();
+    types.add(new TypeUse(Hierarchy.ENTITY, List.of()));
+    types.add(new TypeUse(OptIns.EFFECT, List.of()));
     while (!types.isEmpty()) {
       TypeUse use = types.remove();
       types.addAll(use.arguments());
@@ -387,6 +403,10 @@ public final class Reachability {
           construct(type);
           TypeUse.instanceFields(application, type.name)
               .forEach(field -> types.add(TypeUse.of(field)));
+          // These fill in the types of inherited fields, and of a collection's elements.
+          hierarchy.superclasses(type.name).stream()
+              .filter(each -> application.contains(each.name))
+              .forEach(each -> types.addAll(TypeUse.argumentsOfSuperclass(each)));
         }
       }
     }

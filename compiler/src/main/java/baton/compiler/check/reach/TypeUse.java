@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.objectweb.asm.signature.SignatureReader;
 import org.objectweb.asm.signature.SignatureVisitor;
+import org.objectweb.asm.tree.ClassNode;
 
 /** A declared type with its type arguments. An array's only argument is its element type. */
 public record TypeUse(String name, List<TypeUse> arguments) {
@@ -50,6 +51,21 @@ public record TypeUse(String name, List<TypeUse> arguments) {
                 return new Reader(found::add, variables);
               }
             });
+    return found;
+  }
+
+  public static List<TypeUse> argumentsOfSuperclass(ClassNode type) {
+    List<TypeUse> found = new ArrayList<>();
+    if (type.signature != null) {
+      new SignatureReader(type.signature)
+          .accept(
+              new SignatureVisitor(ASM9) {
+                @Override
+                public SignatureVisitor visitSuperclass() {
+                  return new Reader(parent -> found.addAll(parent.arguments));
+                }
+              });
+    }
     return found;
   }
 

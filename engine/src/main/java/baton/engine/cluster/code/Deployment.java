@@ -141,7 +141,8 @@ final class Deployment {
       return new Verdict(DeployResult.refused(cannotLoad(e)), null);
     }
     Optional<String> refusal =
-        joined(review.obstacles()).or(() -> refusalAfterAncestorsOf(present, storedKinds));
+        joined(review.obstacles())
+            .or(() -> refusalAfterAncestorsOf(present, review.code(), storedKinds));
     DeployResult result = new DeployResult(review.changes(), refusal, false);
     if (refusal.isPresent() || request.isDryRun()) {
       return new Verdict(result, null);
@@ -158,11 +159,13 @@ final class Deployment {
    * Checks the new code against every earlier version too, since an object keeps the format of the
    * code that last wrote it.
    */
-  private Optional<String> refusalAfterAncestorsOf(DeployedCode present, BitSet storedKinds) {
+  private Optional<String> refusalAfterAncestorsOf(
+      DeployedCode present, byte[] reviewed, BitSet storedKinds) {
     int versionsBack = 1;
     for (DeployedCode.Ancestor ancestor : present.ancestors().reversed()) {
       versionsBack++;
-      Optional<String> refusal = refusalAfter(Blobs.read(log, ancestor.blobRef()), storedKinds);
+      Optional<String> refusal =
+          refusalAfter(Blobs.read(log, ancestor.blobRef()), reviewed, storedKinds);
       if (refusal.isPresent()) {
         return Optional.of(
             "Objects may still be stored as the code of %d versions before this one left them:\n%s"
@@ -172,9 +175,9 @@ final class Deployment {
     return Optional.empty();
   }
 
-  private Optional<String> refusalAfter(byte[] earlierBytes, BitSet storedKinds) {
+  private Optional<String> refusalAfter(byte[] earlierBytes, byte[] reviewed, BitSet storedKinds) {
     try {
-      return joined(programLoader.obstacles(earlierBytes, request.code(), storedKinds));
+      return joined(programLoader.obstacles(earlierBytes, reviewed, storedKinds));
     } catch (RuntimeException e) {
       return Optional.of(cannotLoad(e));
     }

@@ -15,6 +15,7 @@ public interface ProgramLoader {
    * The reasons why the next code could not read what that earlier code stored, if any. Throws as
    * {@link #load} does.
    *
+   * @param nextCode as {@link #review} gave it
    * @param storedKinds all that {@link Program#storedKinds} has ever said in this cluster
    */
   List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds);

@@ -1,0 +1,255 @@
+package baton.compiler.orders;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+
+import baton.compiler.application.Application;
+import baton.compiler.application.Field;
+import baton.compiler.application.Hierarchy;
+import baton.compiler.application.Method;
+import baton.compiler.code.Names;
+import baton.compiler.code.OldNames;
+import baton.steps.upgrade.StoredCode.Body;
+import java.util.*;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.*;
+
+/**
+ * Computes the {@link Body} of each lambda, and each anonymous or local class. It covers the code
+ * between the braces as javac wrote it. Unlike a {@link CodeDigest}, it only names the methods that
+ * this code calls, so those may be edited.
+ */
+public final class BodyDigests {
+  private final Application application;
+  private final Hierarchy hierarchy;
+  private final Map<String, ClassNode> originals;
+  private final StringBuilder text = new StringBuilder();
+  private final List<List<Long>> uses = new ArrayList<>();
+  private final Map<Object, Integer> numbers = new HashMap<>();
+
+  /** Whether a method that is called is also known by its code, so that it may be renamed. */
+  private final boolean looksIntoCalls;
+
+  private BodyDigests(
+      Application application, Map<String, ClassNode> originals, boolean looksIntoCalls) {
+    this.application = application;
+    this.originals = originals;
+    this.looksIntoCalls = looksIntoCalls;
+    hierarchy = application.hierarchy();
+  }
+
+  /** Lambdas must be classes by now. The keys are binary names. */
+  public static Map<String, Body> of(Application application) {
+    Map<String, ClassNode> originals = new HashMap<>();
+    Map<String, Body> bodies = new TreeMap<>();
+    for (ClassNode type : application.classes()) {
+      if (type.name.matches(".*\\$[0-9]+[^$]*")) {
+        BodyDigests digest = new BodyDigests(application, originals, true);
+        digest.addCodeOf(type.name);
+        bodies.put(Names.binary(type.name), new Body(hash(digest.text), digest.uses));
+      }
+    }
+    return bodies;
+  }
+
+  private static long hash(Object text) {
+    return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /** What the passes have made of a class depends on the rest of the application. */
+  private ClassNode original(String name) {
+    return originals.computeIfAbsent(
+        name,
+        _ -> {
+          byte[] bytes = application.originalBytes().get(name);
+          if (bytes == null) {
+            return application.find(name);
+          }
+          ClassNode type = new ClassNode();
+          new ClassReader(bytes).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+          return type;
+        });
+  }
+
+  private boolean isNew(Object thing) {
+    boolean isNew = numbers.putIfAbsent(thing, numbers.size()) == null;
+    text.append('#').append(numbers.get(thing));
+    return isNew;
+  }
+
+  private void addCodeOf(String className) {
+    if (isNew(className)) {
+      ClassNode type = original(className);
+      addClass(type.superName);
+      // The compiler marks some classes with interfaces of its own.
+      type.interfaces.stream().filter(each -> !each.startsWith("baton/")).forEach(this::addClass);
+      for (FieldNode field : type.fields) {
+        text.append(' ').append(field.name);
+        addType(Type.getType(field.desc));
+      }
+      for (MethodNode method : type.methods) {
+        if (!method.name.startsWith("lambda$")) {
+          text.append(' ').append(method.name);
+          addCodeOf(method);
+        }
+      }
+    }
+  }
+
+  private void addCodeOf(MethodNode method) {
+    addType(Type.getMethodType(method.desc));
+    Map<LabelNode, Integer> places = new HashMap<>();
+    int place = 0;
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof LabelNode label) {
+        places.put(label, place);
+      }
+      place += instruction.getOpcode() < 0 ? 0 : 1;
+    }
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction.getOpcode() >= 0) {
+        add(instruction, places);
+      }
+    }
+    for (TryCatchBlockNode block : method.tryCatchBlocks) {
+      addPlaces(List.of(block.start, block.end), block.handler, places);
+      addClass(Objects.requireNonNullElse(block.type, "java/lang/Throwable"));
+    }
+  }
+
+  private void add(AbstractInsnNode instruction, Map<LabelNode, Integer> places) {
+    text.append(' ').append(instruction.getOpcode()).append(':');
+    switch (instruction) {
+      case JumpInsnNode jump -> text.append(places.get(jump.label));
+      case VarInsnNode variable -> text.append(variable.var);
+      case IntInsnNode number -> text.append(number.operand);
+      case IincInsnNode increment -> text.append(increment.var).append('+').append(increment.incr);
+      case LdcInsnNode constant -> addConstant(constant.cst);
+      case TypeInsnNode type -> addType(Type.getObjectType(type.desc));
+      case FieldInsnNode access -> addField(access);
+      case MethodInsnNode call -> addCall(call);
+      case TableSwitchInsnNode table -> {
+        text.append(table.min);
+        addPlaces(table.labels, table.dflt, places);
+      }
+      case LookupSwitchInsnNode lookup -> {
+        text.append(lookup.keys);
+        addPlaces(lookup.labels, lookup.dflt, places);
+      }
+      case MultiANewArrayInsnNode array -> {
+        text.append(array.dims);
+        addType(Type.getType(array.desc));
+      }
+      case InvokeDynamicInsnNode dynamic -> {
+        text.append(dynamic.name);
+        addType(Type.getMethodType(dynamic.desc));
+        Arrays.stream(dynamic.bsmArgs).forEach(this::addConstant);
+      }
+      default -> {}
+    }
+  }
+
+  private void addPlaces(List<LabelNode> labels, LabelNode last, Map<LabelNode, Integer> places) {
+    text.append(labels.stream().map(places::get).toList()).append(places.get(last));
+  }
+
+  private void addConstant(Object constant) {
+    switch (constant) {
+      case Type type -> addType(type);
+      case Handle field when !field.getDesc().startsWith("(") ->
+          addField(new FieldInsnNode(0, field.getOwner(), field.getName(), field.getDesc()));
+      case Handle method ->
+          addCall(new MethodInsnNode(0, method.getOwner(), method.getName(), method.getDesc()));
+      default -> text.append(constant.getClass().getSimpleName()).append(hash(constant));
+    }
+  }
+
+  private void addType(Type type) {
+    text.append('/').append(type.getSort());
+    if (type.getSort() == Type.METHOD) {
+      Arrays.stream(type.getArgumentTypes()).forEach(this::addType);
+      addType(type.getReturnType());
+    } else if (type.getSort() == Type.ARRAY) {
+      text.append('[').append(type.getDimensions());
+      addType(type.getElementType());
+    } else if (type.getSort() == Type.OBJECT) {
+      addClass(type.getInternalName());
+    }
+  }
+
+  private void addClass(String name) {
+    ClassNode type = application.find(name);
+    if (type == null) {
+      text.append(name);
+    } else if (!name.matches(".*\\$[0-9]+")) {
+      // An entity may move to another package.
+      String known = hierarchy.isEntity(name) ? Application.simpleName(type) : Names.binary(name);
+      addUse(known, OldNames.in(type.visibleAnnotations));
+    } else if ((type.access & ACC_SYNTHETIC) == 0 || name.contains("$$Lambda$")) {
+      addCodeOf(name); // The others are javac's tables for all the switches of a class.
+    }
+  }
+
+  private void addField(FieldInsnNode access) {
+    addClass(access.owner);
+    addType(Type.getType(access.desc));
+    addUse(
+        access.name,
+        hierarchy.resolve(access) instanceof Field field
+            ? OldNames.in(field.node().visibleAnnotations)
+            : List.of());
+  }
+
+  private void addCall(MethodInsnNode call) {
+    addType(Type.getObjectType(call.owner));
+    addType(Type.getMethodType(call.desc));
+    MethodNode callee = application.contains(call.owner) ? declared(call) : null;
+    if (callee == null) {
+      addUse(call.name, List.of());
+    } else if ((callee.access & (ACC_SYNTHETIC | ACC_BRIDGE)) != ACC_SYNTHETIC) {
+      addUse(call.name, otherNamesOf(call, callee));
+    } else if (isNew(callee)) {
+      addCodeOf(callee); // The body of a lambda, whose name has a number too.
+    }
+  }
+
+  /** Null if the class that the call names only inherits the method. */
+  private MethodNode declared(MethodInsnNode call) {
+    for (ClassNode owner : List.of(original(call.owner), application.find(call.owner))) {
+      for (MethodNode method : owner.methods) {
+        if (method.name.equals(call.name) && method.desc.equals(call.desc)) {
+          return method;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** An accessor is renamed with its component. Another method is recognised by its code. */
+  private List<String> otherNamesOf(MethodInsnNode call, MethodNode callee) {
+    List<String> names = new ArrayList<>();
+    original(call.owner).fields.stream()
+        .filter(field -> field.name.equals(call.name))
+        .forEach(field -> names.addAll(OldNames.in(field.visibleAnnotations)));
+    boolean mayBeOverridden =
+        hierarchy.subtypes(call.owner).stream()
+            .filter(type -> !type.name.equals(call.owner))
+            .flatMap(type -> type.methods.stream().map(node -> new Method(type, node)))
+            .anyMatch(method -> method.node().name.equals(call.name));
+    if (looksIntoCalls && !mayBeOverridden && callee.instructions.size() > 0) {
+      BodyDigests code = new BodyDigests(application, originals, false);
+      code.addCodeOf(callee);
+      names.add(code.text + " " + code.uses.stream().map(List::getFirst).toList());
+    }
+    return names;
+  }
+
+  private void addUse(String name, List<String> otherNames) {
+    List<Long> names = new ArrayList<>(List.of(hash(name)));
+    otherNames.forEach(other -> names.add(hash(other)));
+    uses.add(names);
+  }
+}

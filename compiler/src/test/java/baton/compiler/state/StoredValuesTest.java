@@ -1,0 +1,229 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After a deploy every stored value is what it was, wherever it lies, or the deploy is refused. */
+class StoredValuesTest {
+  private static final String SHOP =
+      """
+      import java.util.function.*;
+      public class Main {
+        @Workflow public static void open() { new Item("a", 5, 30); }
+        @Workflow public static String show() { return Entity.get(Item.class, "a").show(); }
+        %s
+        abstract static class Holder<T> extends Entity { T held; Holder(String key) { super(key); } }
+        static class Item extends Holder<%s> {
+          Item(String key, long percent, long fee) { super(key); held = %s; }
+          String show() { return "" + (%s); }
+          %s
+        }
+      }
+      """;
+
+  /** The item holds the value in a field that it inherits, and whose type is a variable. */
+  private static String holding(String declarations, String type, String value, String shown) {
+    return SHOP.formatted(declarations, type, value, shown, "");
+  }
+
+  private static String withFields(String declarations, String fields, String shown) {
+    return SHOP.formatted(declarations, "String", "null", shown, fields);
+  }
+
+  private static Deploys opened(String source) {
+    Deploys deploys = new Deploys(source);
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    return deploys;
+  }
+
+  private static String edited(String source, String edits) {
+    for (String edit : edits.split(" && ")) {
+      String[] sides = edit.split(" => ", -1);
+      assertThat(source).contains(sides[0]);
+      source = source.replace(sides[0], sides[1]);
+    }
+    return source;
+  }
+
+  private static void assertAccepted(Deploys deploys, String source, String... dropped) {
+    String before = deploys.read("show", "[]");
+    assertThat(before).doesNotContain("type:");
+    assertThat(deploys.deploy(source, dropped)).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo(before);
+  }
+
+  private static void assertRefused(List<String> obstacles, String reason) {
+    assertThat(String.join("\n", obstacles)).contains(reason);
+  }
+
+  @ParameterizedTest(name = "{4}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          enum S { DRAFT, LIVE } | S | S.DRAFT | held | DRAFT => NEW | S.DRAFT is gone
+          enum S { DRAFT, LIVE } interface E {} record C<T>(T to) implements E {} | E | new C<>(S.DRAFT) | held | DRAFT => NEW | S.DRAFT is gone
+          enum S { DRAFT, LIVE } | Set<String> | new HashMap<>(Map.of("a", S.DRAFT)).keySet() | held | DRAFT => NEW | S.DRAFT is gone
+          static final Set<String> ROLES = Set.of("a"); | Map<String, Object> | new HashMap<>(Map.of("r", ROLES)) | held | ROLES => USUAL | ROLES is gone
+          interface Shape {} | Object | new Shape[1] | held != null | Shape => Figure | Shape is gone
+          `` | Integer | 7 | held | Holder<Integer> => Holder<Long> && = 7 => = 7L | was Integer and is now Long
+          static class L extends ArrayList<Integer> {} | L | new L() | held | <Integer> => <Long> | was a ArrayList<Integer>
+          record P<A, B>(A x, B y) {} | P<String, Long> | new P<>(null, null) | held | A x, B y => B x, A y | was A and is now B
+          static class H implements Supplier<Integer> { public Integer get() { return null; } } static Supplier<Integer> h() { return new H(); } | Supplier<Integer> | h() | held.get() | implements Supplier<Integer> { public Integer => implements Supplier<Long> { public Long && return new H() => new H(); return null | no longer fits
+          static final Map<String, Long> PRICES = Map.of("a", 1000L); | Map<String, Long> | Map.copyOf(PRICES) | held | 1000 => 1200 | PRICES has changed
+          static class M { final long c; M(long c) { this.c = c; } } static final M FEE = new M(1000); | M | FEE | held.c | 1000 => 1200 | FEE has changed
+          static final long[] FEES = {1000}; | Object | FEES | ((long[]) held)[0] | 1000 => 1200 | FEES has changed
+          static final LongUnaryOperator FEE = c -> c + 1000; | LongUnaryOperator | FEE | held.applyAsLong(1) | 1000 => 1200 | FEE has changed
+          static final Set<String> R = new TreeSet<>(Comparator.reverseOrder()); | Object | R | held | reverseOrder => naturalOrder | R has changed
+          record B(long a, long b) {} static final List<Comparator<B>> RULES = List.of(Comparator.comparing(B::a), Comparator.comparing(B::b)); | Comparator<B> | RULES.get(0) | held.compare(new B(1, 2), new B(2, 1)) | (B::a), Comparator.comparing(B::b) => (B::b), Comparator.comparing(B::a) | parts of the constant shop.Main.RULES
+          `` | LongUnaryOperator | c -> c * percent / 100 + fee | held.applyAsLong(1000) | c * percent / 100 + fee => fee + c * percent / 100 | A lambda in Main$Item.new is stored
+          record A() {} record B() {} | Supplier<Object> | fee > 0 ? A::new : B::new | held.get() | > 0 ? A::new : B::new => <= 0 ? B::new : A::new | A lambda in Main$Item.new is stored
+          `` | Object | new Object() { public String toString() { return "x"; } } | held | "x" => "y" | anonymous class Main$Item$1 is stored
+          static Object a() { record R() { public String toString() { return "a"; } } return new R(); } /**/ | Object | a() | held | static Object a() => static Object b() { record R() {} return new R(); } static Object a() | Main$1R is stored
+          enum T { BASIC, GOLD } | Map<T, Long> | new TreeMap<>(Comparator.comparing(T::name)); held.put(T.values()[0], 1L) | held | BASIC => @Renamed("BASIC") USUAL | has changed how it compares
+          enum T { BASIC, GOLD } | Map<T, Long> | new TreeMap<>(Comparator.comparing(t -> "" + t)); held.put(T.values()[0], 1L) | held | BASIC => @Renamed("BASIC") USUAL | has changed how it compares
+          enum T { BASIC, GOLD } | Set<T> | EnumSet.allOf(T.class) | held | BASIC, => @Renamed("BASIC") | would become one
+          enum T { GOLD } | T | T.GOLD | held | { GOLD => { @Renamed("GOLD") BRONZE, GOLD | B015
+          record L(long c) {} | L | new L(fee) | held | record L => @Renamed("shop.Main$L") record Old(long c) {} record L | B015
+          record L(long c) {} | L | new L(fee) | held | (long c) => (@Renamed("c") long net, long c) && L(fee) => L(fee, 0) | B015
+          interface R { long of(); } record Half() implements R { public long of() { return 2; } } static LongSupplier wrap(R r) { return () -> r.of(); } | LongSupplier | wrap(new Half()) | held.getAsLong() | new Half() => () -> 1 | never makes one
+          """)
+  void aChangeToAStoredValueIsRefusedAndAnotherIsNot(
+      String declarations, String type, String value, String shown, String edits, String reason) {
+    String source = holding(declarations, type, value, shown);
+    Deploys deploys = opened(source);
+
+    assertRefused(deploys.deploy(edited(source, edits)), reason);
+    assertAccepted(
+        deploys,
+        edited(source, "class Main { => class Main { @Workflow public static void added() {}"));
+  }
+
+  @ParameterizedTest(name = "{4}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          record Line(long c) {} static class Ls extends ArrayList<Line> {} | Ls | new Ls(); held.add(new Line(fee)) | held.get(0).c() | record Line => @Renamed("shop.Main$Line") record Line && Line> => Row> && Line( => Row(
+          interface R { long of(); } record Half() implements R { public long of() { return 2; } } | R | new Half() | held.of() | new Half() => null
+          static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | return 2; => long two = 2; return two;
+          static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | rate() => factor()
+          `` | LongUnaryOperator | c -> c + fee | held.applyAsLong(1) | c + fee; => c + fee; List.of(1).forEach(n -> {});
+          record B(long a) {} | ToLongFunction<B> | B::a | held.applyAsLong(new B(4)) | long a => @Renamed("a") long z && B::a => B::z
+          enum T { BASIC, GOLD } | Set<T> | new TreeSet<>(List.of(T.values())) | held.contains(T.values()[0]) | BASIC => @Renamed("BASIC") USUAL
+          static final LongUnaryOperator FEE = c -> c + 1; | LongUnaryOperator | FEE | held.applyAsLong(1) | static final LongU => static final Runnable FIRST = () -> {}; static final LongU
+          static class M { final int c; M(int c) { this.c = c; } } static final M FEE = new M(9); | M | FEE | held.c | final int c; => final long c; String note = "n";
+          enum P { A(List.of("x")); final Set<String> s; P(List<String> l) { s = new HashSet<>(l); } } | Set<String> | P.A.s | held | final Set<String> s => @Renamed("s") final Set<String> t && { s = => { t = && A.s => A.t
+          static class Ls extends ArrayList<String> { public Object[] toArray() { return super.toArray(); } } static final Ls NONE = new Ls(); | Object | NONE | held | NONE; => NONE; fee++;
+          static final Map<Integer, long[]> BIG = new HashMap<>(); static { for (int i = 0; i < 5000; i++) BIG.put(i, null); } | Map<Integer, long[]> | BIG | held.size() | = BIG; => = BIG; fee++;
+          """)
+  void aHarmlessChangeIsAccepted(
+      String declarations, String type, String value, String shown, String edits) {
+    String source = holding(declarations, type, value, shown);
+    assertAccepted(opened(source), edited(source, edits));
+  }
+
+  @Test
+  void aFieldKeepsItsValueWhenAnotherOfItsNameComesOrGoes() {
+    String alone = withFields("", "private long total = 500;", "total");
+    String hiding = edited(alone, "T held; => T held; private long total;");
+
+    assertRefused(opened(alone).deploy(hiding), "which fields hide which");
+    assertRefused(opened(hiding).deploy(alone, "Main.Item.Item.total"), "which fields hide which");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          enum T { GOLD }  | T.values()[0] | enum T { @Renamed("GOLD") SILVER }   | enum T { SILVER, GOLD }
+          record T() {}    | new T()       | @Renamed("shop.Main$T") record U() {} | record U() {} record T() {}
+          """)
+  void anOldNameGoesToNothingElse(String first, String value, String second, String third) {
+    Deploys deploys = opened(holding(first, "Object", value, "held != null"));
+    assertAccepted(deploys, holding(second, "Object", "null", "held != null"));
+
+    assertRefused(
+        deploys.deploy(holding(third, "Object", "null", "held != null")), "may still be stored as");
+  }
+
+  @Test
+  void whatWasEditedBeforeItWasStoredBlocksNoLaterDeploy() {
+    String first = holding("", "Integer", "7", "held");
+    String second = holding("", "Long", "7L", "held");
+    Deploys deploys = new Deploys(first);
+    assertThat(deploys.deploy(second)).isEmpty();
+    deploys.write("open", "[]");
+
+    assertAccepted(deploys, second + "class Added {}");
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          record Note(int n) {} | Set<Note> old = Set.of(new Note(1), new Note(2)); | ``
+          record Note(int n) {} | Note old = new Note(1); | record Note(int n) {}
+          enum C { FAX, MAIL } | Map<C, C> old = new EnumMap<>(Map.of(C.FAX, C.FAX)); | enum C { MAIL }
+          interface S {} record Dot() implements S {} | S[] old = {new Dot()}; | interface S {}
+          `` | Set<Long> old = new TreeSet<>((a, b) -> b.compareTo(a)); { old.add(1L); } | ``
+          """)
+  void whatOnlyADroppedFieldHeldMayGoThenOrLater(String before, String field, String after) {
+    for (List<String> versions : List.of(List.of(after), List.of(before, after))) {
+      Deploys deploys = opened(withFields(before, "long cents = 500; " + field, "cents"));
+      for (String declarations : versions) {
+        assertAccepted(
+            deploys, withFields(declarations, "long cents = 500;", "cents"), "Main.Item.old");
+      }
+      assertThat(deploys.write("show", "[]")).isEqualTo("500");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          record A(int n) {}                | new A(1)     | record A(String n) {}       | was int and is now String
+          enum C { X, Y } record A(C c) {}  | new A(C.X)   | enum C { Y } record A(C c) {} | C.X is gone
+          """)
+  void aDroppedValueMustStayReadable(String before, String value, String after, String reason) {
+    Deploys deploys = opened(withFields(before, "A old = " + value + ";", "1"));
+    assertRefused(deploys.deploy(withFields(after, "", "1"), "Main.Item.old"), reason);
+
+    assertAccepted(deploys, withFields(before, "", "1"), "Main.Item.old");
+    assertRefused(deploys.deploy(withFields(after, "", "1")), reason);
+  }
+
+  @Test
+  void aPendingEffectKeepsItsCodeWhenItIsNoLongerSent() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Order("a"); }
+          @Workflow public static String show() { return Entity.get(Order.class, "a").state; }
+        }
+        record Charge(Order of) implements Effect<String> {
+          public void onAnswer(String answer) { of.state = answer; }
+        }
+        class Order extends Entity implements Sender {
+          String state = "waiting";
+          Order(String key) { super(key); send(new Charge(this)); }
+        }
+        """;
+    Deploys deploys = opened(source);
+    assertAccepted(deploys, source.replace("send(new Charge(this));", ""));
+
+    deploys.answerEffects("Order", "a", "\"paid\"");
+    assertThat(deploys.read("show", "[]")).isEqualTo("paid");
+  }
+}

@@ -1,0 +1,17 @@
+# data-1, data-5, data-17, data-20: the review of a deploy followed declared types
+
+**How it showed.** An enum constant in a field of type `T` was renamed. The deploy printed nothing, and the next write killed every worker, at every start (data-1).
+Six more deploys left values unreadable (data-5), a dropped field made its whole entity unreadable (data-20), and a stored subclass of `ArrayList` made every deploy be refused (data-17).
+
+**Cause.** The review walked from the entities through the types of their fields. It stopped at type variables, at `Object` and at dropped fields, although it knew exactly which kinds had been stored.
+
+**Fix.** `Upgrade` starts from the stored kinds, and checks each. Types are compared with the arguments of superclasses filled in. The one exception is in `DroppedValues`: a class or constant may go
+if no remaining field fits it and a dropped field explains it. Should a lost constant still reach a live field, the next write aborts, where it used to stop the worker.
+Each logged jar says which kinds had been stored by the end of each earlier version. Otherwise an edit made before the first such object would be held against every later deploy.
+A comparator that may turn an enum constant into text counts the names as part of its order.
+
+**Test.** `StoredValuesTest`, and `RandomDeploysTest`, which makes chains of random edits (`-Dbaton.seeds=N` for more). Three cases of `UpgradeTest` accepted a change to a comparator while pretending that it had been stored.
+They now use what their application really stores.
+
+**Cost.** A class that only a dropped field held can be removed, but not changed, since its bytes are still decoded. The logged jar has a new entry, `history`.
+A cluster that 0.2.0 has already stopped in this way is not mended.

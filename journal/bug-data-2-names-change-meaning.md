@@ -1,0 +1,14 @@
+# data-2, data-3, data-4, record-2: a stored name came to mean something else
+
+**How it showed.** Editing a constant price list changed every past order (data-2). A value moved to another field, constant or class (data-3). Stored lambdas, or their captured values, changed places (data-4),
+and so did two comparators in a constant list (record-2). Each deploy was accepted.
+
+**Cause.** Constants, fields and lambdas are stored by name, and the review took it that a name means the same in both versions.
+
+**Fix.** `ConstantChanges` compares the contents of every stored constant, through composed functions too. The compiler records the code of each lambda and anonymous class (`BodyDigests`), and a stored one must keep it.
+The methods that it calls are only named, so they may be edited or renamed. Each stored name must still lead to the same class, constant or field. A name in `@Renamed` that has two owners is a compile error.
+
+**Test.** `StoredValuesTest` and `RandomDeploysTest`. One case of `UpgradeTest` expected a refusal for a lambda that was added after a stored one, which is harmless. It now adds it before.
+
+**Cost.** A stored constant or lambda can never be edited: add another. Jars have a new entry, `stored-code`. Those of 0.2.0 lack it, so the first deploy over one compares only the shapes of its stored lambdas, and prints that.
+Of the JDK's own functions in a constant, only the objects that they captured are compared, and not the numbers.

@@ -1,0 +1,229 @@
+package baton.steps.upgrade;
+
+import baton.abi.JdkNames;
+import baton.abi.codec.StoredClasses;
+import baton.abi.codec.StoredTypes;
+import baton.abi.util.PriorityQueue;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that a deploy leaves alone the constants that stored state refers to. A constant is stored
+ * as its name, and a part of one as that name and its place in a walk of the constant. An edit may
+ * give that name or place to another value, and only the contents can show it.
+ */
+final class ConstantChanges {
+  private record Pair(Object was, Object now) {}
+
+  private final ClassMapping mapping;
+  private final CodeChanges code;
+  private final StoredTypes stored;
+  private final Deque<Pair> open = new ArrayDeque<>();
+
+  /** The pairs that have been compared, so that a cycle ends. */
+  private final Map<Object, Object> paired = new IdentityHashMap<>();
+
+  ConstantChanges(ClassMapping mapping, CodeChanges code, StoredTypes stored) {
+    this.mapping = mapping;
+    this.code = code;
+    this.stored = stored;
+  }
+
+  List<String> obstacles(DroppedValues dropped) {
+    List<String> obstacles = new ArrayList<>();
+    Map<Object, String> successors = new IdentityHashMap<>();
+    stored
+        .constants()
+        .forEach(
+            (name, was) -> {
+              Object now = mapping.next().constantNamed(name);
+              if (dropped.includeAllOf(name, was)) {
+                return;
+              } else if (now == null || !areAlike(was, now)) {
+                obstacles.add(describeChange(name, was, now));
+              } else if (successors.putIfAbsent(now, name) instanceof String other
+                  && stored.constants().get(other) != was) {
+                obstacles.add(
+                    "The constants %s and %s would become one, but a stored set or map may hold both. Keep both."
+                        .formatted(other, name));
+              }
+            });
+    return obstacles;
+  }
+
+  private String describeChange(String name, Object was, Object now) {
+    if (name.contains("#")) {
+      return "Stored objects refer to parts of the constant %s by their places in it, and one of those has moved, changed or gone. Leave them as they were, and add to its end or add another constant."
+          .formatted(name.substring(0, name.indexOf('#')));
+    } else if (was instanceof Enum<?> constant && successorOf(constant) != null) {
+      return "The constant %s may still be stored as %s. Keep that name in its @Renamed, and give it to no other constant."
+          .formatted(nameOf(constant), name);
+    } else if (now == null) {
+      return "The constant %s is gone, but stored objects may hold it. Keep it%s, or put @Renamed on its successor."
+          .formatted(name, was instanceof Enum ? "" : " in a class that the code still uses");
+    }
+    return "The constant %s has changed, and the stored objects that hold it would change with it. Leave it as it was, and add another constant."
+        .formatted(name);
+  }
+
+  private Object successorOf(Enum<?> constant) {
+    return mapping.next().constantNamed(nameOf(constant));
+  }
+
+  static String nameOf(Enum<?> constant) {
+    return constant.getDeclaringClass().getName() + "." + constant.name();
+  }
+
+  private boolean areAlike(Object was, Object now) {
+    paired.clear();
+    open.clear();
+    open.add(new Pair(was, now));
+    while (!open.isEmpty()) {
+      Pair pair = open.remove();
+      if (!matches(pair.was, pair.now)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Compares the two objects themselves, and queues what they hold. */
+  private boolean matches(Object was, Object now) {
+    if (was == null || now == null || was == now) {
+      return was == now;
+    } else if (paired.put(was, now) == now) {
+      return true;
+    } else if (was instanceof Enum<?> constant) {
+      return successorOf(constant) == now;
+    } else if (was instanceof Class<?> type) {
+      return mapping.successor(type) == now;
+    }
+    Class<?> type = was.getClass();
+    if (mapping.isOld(type)) {
+      return code.isSameClass(type, now.getClass())
+          && pairFields(was, now)
+          && (StoredClasses.standInBeneath(type) == null
+              || pairAll(elementsOf(was), elementsOf(now)));
+    } else if (type.isArray()
+        ? mapping.successor(type) != now.getClass()
+        : !jdkNameOf(was).equals(jdkNameOf(now))) {
+      return false;
+    } else if (elementsOf(was) instanceof List<?> elements) {
+      return pairAll(elements, elementsOf(now));
+    } else if (type.getName().startsWith("baton.abi.") && textOf(was).isEmpty()) {
+      return type == now.getClass() && pairAll(fieldsOfStandIn(was), fieldsOfStandIn(now));
+    } else if (mapping.old().capturesOf(was) instanceof List<?> captures) {
+      // One of the JDK's functions. Each place that makes one has a class of its own.
+      return type == now.getClass()
+          && textOf(was).equals(textOf(now))
+          && pairAll(captures, mapping.next().capturesOf(now));
+    }
+    return was.equals(now) || textOf(was).equals(textOf(now));
+  }
+
+  /** A new field takes nothing away. One that is gone does, unless the deploy says it drops it. */
+  private boolean pairFields(Object was, Object now) {
+    Map<String, Field> newFields = StoredClasses.fieldsByAnyName(now.getClass());
+    for (Map.Entry<String, Field> entry : StoredClasses.fieldsOf(was.getClass()).entrySet()) {
+      Field field = entry.getValue();
+      Field newField = newFields.get(entry.getKey());
+      if (field.isSynthetic() && !entry.getKey().contains("$")) {
+        continue;
+      } else if (newField != null) {
+        Object value = StoredClasses.read(field, was);
+        open.add(new Pair(widened(value, field, newField), StoredClasses.read(newField, now)));
+      } else if (!stored.hasInstances(was.getClass())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Object widened(Object value, Field field, Field newField) {
+    if (!field.getType().isPrimitive()
+        || !mapping.fits(DeclaredType.of(field.getType()), DeclaredType.of(newField.getType()))) {
+      return value;
+    }
+    Object cell = Array.newInstance(newField.getType(), 1);
+    Array.set(cell, 0, value);
+    return Array.get(cell, 0);
+  }
+
+  private boolean pairAll(List<?> was, List<?> now) {
+    if (was == null || now == null || was.size() != now.size()) {
+      return was == null && now == null;
+    }
+    for (int i = 0; i < was.size(); i++) {
+      open.add(new Pair(was.get(i), now.get(i)));
+    }
+    return true;
+  }
+
+  /** Null unless it is a container. */
+  private static List<?> elementsOf(Object value) {
+    return switch (value) {
+      case SortedSet<?> set -> Arrays.asList(set.comparator(), new ArrayList<>(set));
+      case PriorityQueue<?> queue -> Arrays.asList(queue.comparator(), new ArrayList<>(queue));
+      case Collection<?> collection -> new ArrayList<>(collection);
+      case Map<?, ?> map ->
+          Arrays.asList(
+              map instanceof SortedMap<?, ?> sorted ? sorted.comparator() : null,
+              new ArrayList<>(map.keySet()),
+              new ArrayList<>(map.values()));
+      case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
+      case Optional<?> optional -> optional.stream().toList();
+      case Pattern pattern -> List.of(pattern.pattern(), pattern.flags());
+      case DateTimeFormatter format ->
+          Arrays.asList(
+              format.toString(),
+              format.getLocale(),
+              format.getZone(),
+              format.getChronology(),
+              format.getDecimalStyle(),
+              String.valueOf(format.getResolverStyle()));
+      case Object array when array.getClass().isArray() ->
+          IntStream.range(0, Array.getLength(array)).mapToObj(i -> Array.get(array, i)).toList();
+      default -> null;
+    };
+  }
+
+  /** Such as the parts of a composed comparator. The mark says only where the object lies. */
+  private static List<Object> fieldsOfStandIn(Object value) {
+    List<Object> values = new ArrayList<>();
+    for (Class<?> type = value.getClass();
+        !type.getModule().isNamed();
+        type = type.getSuperclass()) {
+      Arrays.stream(type.getDeclaredFields())
+          .filter(each -> !Modifier.isStatic(each.getModifiers()) && !each.getName().equals("mark"))
+          .forEach(each -> values.add(StoredClasses.read(each, value)));
+    }
+    return values;
+  }
+
+  private static String jdkNameOf(Object value) {
+    return JdkNames.nameForPeople(value.getClass()).replaceFirst("/0x.*", "");
+  }
+
+  /** Empty if it has only the default text, and without the identity hashes of any lambdas. */
+  private static String textOf(Object value) {
+    String text = value.toString();
+    return text.startsWith(value.getClass().getName() + "@")
+        ? ""
+        : value instanceof Record ? text.replaceAll("@[0-9a-f]+", "") : text;
+  }
+}

@@ -1,0 +1,73 @@
+package baton.steps.upgrade;
+
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * What the compiler knows of the code that stored objects run.
+ *
+ * @param unmade the classes of which this version makes no object, and whose methods it left out
+ * @param bodies of each lambda, and each anonymous or local class, by the name of its class
+ */
+public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
+  public static final String RESOURCE = "META-INF/baton/stored-code";
+
+  /**
+   * The code of a class that has no name of its own, and so can be recognised only by its code.
+   *
+   * @param digest of the instructions, without the names of what the application declares
+   * @param uses for each class, field and method that they name, a digest of each name that it has
+   *     or had
+   */
+  public record Body(long digest, List<List<Long>> uses) {
+    boolean isSameAs(Body other) {
+      return digest == other.digest
+          && uses.size() == other.uses.size()
+          && IntStream.range(0, uses.size())
+              .noneMatch(i -> Collections.disjoint(uses.get(i), other.uses.get(i)));
+    }
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().writeUnsigned(unmade.size());
+    unmade.forEach(out::writeString);
+    bodies.forEach(
+        (name, body) -> {
+          out.writeString(name).writeLong(body.digest).writeUnsigned(body.uses.size());
+          for (List<Long> names : body.uses) {
+            out.writeUnsigned(names.size());
+            names.forEach(out::writeLong);
+          }
+        });
+    return out.toByteArray();
+  }
+
+  /** Null stands for a jar of 0.2.0, of which nothing is known. */
+  public static StoredCode fromBytes(byte[] bytes) {
+    StoredCode code = new StoredCode(new TreeSet<>(), new TreeMap<>());
+    if (bytes == null) {
+      return code;
+    }
+    ByteReader in = new ByteReader(bytes);
+    for (int left = in.readCount(); left > 0; left--) {
+      code.unmade.add(in.readString());
+    }
+    while (in.hasMore()) {
+      String name = in.readString();
+      Body body = new Body(in.readLong(), new ArrayList<>());
+      for (int left = in.readCount(); left > 0; left--) {
+        body.uses.add(IntStream.range(0, in.readCount()).mapToObj(_ -> in.readLong()).toList());
+      }
+      code.bodies.put(name, body);
+    }
+    return code;
+  }
+}
