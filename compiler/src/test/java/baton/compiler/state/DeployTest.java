@@ -118,6 +118,41 @@ class DeployTest {
   }
 
   @Test
+  void parametersCannotChangePlaces() {
+    String source =
+        shop("", "0")
+            .replace(
+                "static String tagged",
+                "@Workflow public static void pay(ALL) {} static String tagged");
+    start(source.replace("ALL", "Buyer from, Buyer to"));
+
+    assertThat(
+            deploy(source.replace("ALL", "Buyer to, Buyer from"), AcceptedLosses.NONE).obstacles())
+        .singleElement()
+        .asString()
+        .contains("Main.pay have changed places");
+    accept(source.replace("ALL", "Buyer payer, Buyer to"));
+  }
+
+  @Test
+  void aWorkflowThatWasOnceLoggedIsRemembered() {
+    String logged = shop("", "0");
+    String read =
+        logged.replace(
+            "@Workflow public static String show",
+            "@Workflow(readOnly = true) public static void peek() {} @Workflow(readOnly = true) public static String show");
+    start(logged);
+    accept(read);
+    accept(read + "class Added {}");
+
+    Program program = Programs.load(jar);
+    assertThat(program.wasOnceLogged(program.catalogue().encode("Main", null, "show", "[\"a\"]")))
+        .isTrue();
+    assertThat(program.wasOnceLogged(program.catalogue().encode("Main", null, "peek", "[]")))
+        .isFalse();
+  }
+
+  @Test
   void twoStoredFieldsCannotBecomeOne() {
     start(shop("int a = 1; int b = 2;", "b"));
 

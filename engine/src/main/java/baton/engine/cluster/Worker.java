@@ -29,6 +29,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.WireFrame;
 import baton.steps.bytes.MalformedBytes;
+import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -162,8 +163,19 @@ public final class Worker {
    */
   public void submit(
       long client, List<Submission> submissions, Consumer<SubmissionReply[]> replies) {
+    submit(client, submissions, null, replies);
+  }
+
+  /**
+   * The same for calls that a catalogue has read. One whose workflow a deploy changes is refused.
+   */
+  public void submit(
+      long client,
+      List<Submission> submissions,
+      Catalogue readWith,
+      Consumer<SubmissionReply[]> replies) {
     if (room() > 0 && !submissions.isEmpty()) {
-      admission.admit(client, submissions, replies);
+      admission.admit(client, submissions, readWith, replies);
     } else {
       telemetry.count("submissions_refused", submissions.size());
       replies.accept(new SubmissionReply[submissions.size()]);

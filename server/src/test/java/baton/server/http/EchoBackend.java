@@ -58,6 +58,11 @@ class EchoBackend implements Backend, Admin, Program {
     }
   }
 
+  static final class Meter {
+    @Workflow(readOnly = true)
+    public static void show() {}
+  }
+
   static final class Echo {
     enum Mood {
       CALM,
@@ -258,6 +263,11 @@ class EchoBackend implements Backend, Admin, Program {
   @Override
   public Catalogue catalogue() {
     return CATALOGUE;
+  }
+
+  @Override
+  public boolean wasOnceLogged(byte[] read) {
+    return hasRunOtherCode();
   }
 
   @Override

@@ -10,6 +10,7 @@ import baton.server.http.backend.CallGroup;
 import baton.steps.calls.Catalogue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,13 @@ class OldCallsTest extends ServerFixture {
     public static void pay(long cents) {}
   }
 
-  private static final Catalogue OLD = Catalogue.of(List.of(Gone.class), List.of());
+  /** It has since become read-only. */
+  static final class Meter {
+    @Workflow
+    public static void show() {}
+  }
+
+  private static final Catalogue OLD = Catalogue.of(List.of(Gone.class, Meter.class), List.of());
   private static final SubmissionReply FIRST =
       new SubmissionReply(
           SubmissionReply.Status.COMMITTED, 3, 99, "null".getBytes(StandardCharsets.UTF_8));
@@ -46,6 +53,24 @@ class OldCallsTest extends ServerFixture {
     assertThat(((Submission.Call) retry.submissions().getFirst()).call())
         .isEqualTo(OLD.encode("Gone", null, "pay", "[5]"));
     assertThat(answer.get().json().get("position").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aRetryOfWhatHasBecomeAReadGetsItsFirstReply() throws Exception {
+    var read = new SubmissionReply(SubmissionReply.Status.READ, 8, 99, FIRST.body());
+    var conflict = new SubmissionReply(SubmissionReply.Status.CONFLICT, 0, 0, new byte[0]);
+    Map<List<SubmissionReply>, String> statuses =
+        Map.of(
+            List.of(read, FIRST, FIRST), "committed",
+            List.of(read, NONE), "read",
+            List.of(read, FIRST, conflict), "read");
+    for (var each : statuses.entrySet()) {
+      var answer = send("/v1/call/Meter/show", "[]");
+      for (SubmissionReply reply : each.getKey()) {
+        next(1).answer(0, reply);
+      }
+      assertThat(answer.get().json().get("status").asText()).isEqualTo(each.getValue());
+    }
   }
 
   @Test

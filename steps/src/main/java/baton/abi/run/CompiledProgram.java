@@ -23,6 +23,7 @@ import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
 import baton.steps.program.Program;
+import baton.steps.upgrade.DeployHistory;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ public final class CompiledProgram implements Program {
   private final Endpoint[] endpoints;
   private final int[] workflowOfEndpoint;
   private final String[] endpointNames;
+  private final DeployHistory history;
 
   /**
    * The limit on call depth that every request starts with. It is lowered if a static holds a long
@@ -66,6 +68,7 @@ public final class CompiledProgram implements Program {
     this.loader = loader;
     this.isTracing = isTracing;
     index = ProgramIndex.fromBytes(indexBytes);
+    history = DeployHistory.fromBytes(loader.entry(DeployHistory.RESOURCE));
     steps = newSteps();
     entityTypes = index.entities().stream().<EntityType>map(this::addEntityType).toList();
     Context outer = Context.install(new Execution(this, null));
@@ -175,6 +178,11 @@ public final class CompiledProgram implements Program {
     } catch (StaleCall removed) {
       return Program.super.workflowOf(call);
     }
+  }
+
+  @Override
+  public boolean wasOnceLogged(byte[] read) {
+    return history.loggedWorkflows().contains(workflowOf(read));
   }
 
   @Override

@@ -234,6 +234,13 @@ public final class Catalogue {
     return hasReads && open(call).endpoint().isReadOnly();
   }
 
+  /** Whether another version would take a call that this one has encoded, with the same meaning. */
+  public boolean readsLike(Catalogue other, byte[] call) {
+    Endpoint endpoint = open(call).endpoint();
+    return other.bySignature.get(endpoint.signature) instanceof Endpoint counterpart
+        && counterpart.form().equals(endpoint.form());
+  }
+
   /** The refusal for text that a parser could not read. */
   public static BadCall notJson(IOException error) {
     String reason =

@@ -27,6 +27,7 @@ public final class Endpoint {
   private final boolean isReadOnly;
   private final String nameOfRead;
   private volatile Boolean runsConstructors;
+  private volatile String form;
 
   final Member[] parameters;
 
@@ -91,6 +92,14 @@ public final class Endpoint {
 
   public boolean isReadOnly() {
     return isReadOnly;
+  }
+
+  /** Equal in two versions only if they take the same JSON, and mean the same by its bytes. */
+  String form() {
+    if (form == null) {
+      form = CallForm.of(this);
+    }
+    return form;
   }
 
   /** Null if the workflow is static. */

@@ -35,6 +35,13 @@ public interface Program {
     return "unknown";
   }
 
+  /**
+   * Whether an earlier version logged the calls of this read's workflow, and kept their replies.
+   */
+  default boolean wasOnceLogged(byte[] read) {
+    return false;
+  }
+
   /** An entity's stored form as JSON, for people to read. Any thread may call it. */
   default String stateJson(EntityType type, String key, byte[] state) {
     return "{}";

@@ -16,6 +16,7 @@ import baton.steps.bytes.ByteWriter;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
 import baton.steps.calls.HiddenMembers;
+import baton.steps.calls.Member;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -92,15 +93,39 @@ public final class DeployChanges {
         sentences.add("Changes the workflow %s to %s.".formatted(was.get(name), now.get(name)));
       }
     }
+    if (!consent.coversAll()) {
+      before.workflows().forEach(old -> after.workflows().forEach(each -> checkOrder(old, each)));
+    }
+  }
+
+  /** A retry that gives its arguments by position would still fit, and mean something else. */
+  private void checkOrder(Endpoint was, Endpoint now) {
+    if (!nameOfWorkflow(was).equals(nameOfWorkflow(now))) {
+      return;
+    }
+    List<String> oldNames = was.parameters().stream().map(Member::name).toList();
+    List<String> newNames = now.parameters().stream().map(Member::name).toList();
+    if (oldNames.size() == newNames.size()
+        && oldNames.stream()
+            .anyMatch(
+                name ->
+                    newNames.contains(name) && newNames.indexOf(name) != oldNames.indexOf(name))) {
+      obstacles.add(
+          "The parameters of %s have changed places, so a call that is retried across the deploy could run with another meaning. Keep their order, or give the workflow another name."
+              .formatted(nameOfWorkflow(was)));
+    }
   }
 
   private static Map<String, String> signaturesOf(Catalogue catalogue) {
     Map<String, String> signatures = new TreeMap<>();
     for (Endpoint workflow : catalogue.workflows()) {
-      String name = workflow.owner().getSimpleName() + "." + workflow.method().getName();
-      signatures.put(name, workflow.result() + " " + workflow);
+      signatures.put(nameOfWorkflow(workflow), workflow.result() + " " + workflow);
     }
     return signatures;
+  }
+
+  static String nameOfWorkflow(Endpoint workflow) {
+    return workflow.owner().getSimpleName() + "." + workflow.method().getName();
   }
 
   public void compareClasses() {

@@ -8,6 +8,7 @@ import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.schedule.BatchResult;
 import baton.engine.schedule.LargeCalls;
+import baton.steps.calls.Catalogue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -60,6 +61,7 @@ public final class AdmissionQueue {
   private long replyBytes;
   private AdmissionSettings settings;
   private Quotas quotas;
+  private Catalogue running;
   private Predicate<Submission.Call> isQuarantined = _ -> false;
 
   public AdmissionQueue(WorkerClock clock, Telemetry telemetry, AdmissionSettings settings) {
@@ -112,7 +114,17 @@ public final class AdmissionQueue {
   /** {@code client} is any number that tells its connection from the others. */
   public void admit(
       long client, List<Submission> submissions, Consumer<SubmissionReply[]> callback) {
-    SubmissionGroup group = new SubmissionGroup(client, submissions, callback, clock.realMillis());
+    admit(client, submissions, null, callback);
+  }
+
+  /** {@code readWith} made the calls from a client's JSON. It is null if they fit any code. */
+  public void admit(
+      long client,
+      List<Submission> submissions,
+      Catalogue readWith,
+      Consumer<SubmissionReply[]> callback) {
+    SubmissionGroup group =
+        new SubmissionGroup(client, submissions, readWith, callback, clock.realMillis());
     groups.add(group);
     heldCount += submissions.size();
     heldBytes += group.bytes();
@@ -120,6 +132,35 @@ public final class AdmissionQueue {
     if (countedCount >= quotas.queueCount()) {
       telemetry.count("queues_filled", 1);
     }
+    if (group.mayBeOutdated(running)) {
+      handBackOutdated();
+    }
+  }
+
+  /**
+   * Says whose workflows will run the next batch. A call that this code would read otherwise, or
+   * reject, must never run, since its retry may be told that it never did.
+   */
+  public void codeChanged(Catalogue catalogue) {
+    running = catalogue;
+    handBackOutdated();
+  }
+
+  private void handBackOutdated() {
+    List<SubmissionGroup.QueuedSubmission> outdated = new ArrayList<>();
+    for (ArrayDeque<SubmissionGroup.QueuedSubmission> queue : queues.values()) {
+      for (int left = queue.size(); left > 0; left--) {
+        SubmissionGroup.QueuedSubmission queued = dequeue(queue);
+        if (queued.group().isOutdated(queued, running)) {
+          outdated.add(queued);
+        } else {
+          countIn(queue);
+          queue.add(queued);
+        }
+      }
+    }
+    queues.values().removeIf(ArrayDeque::isEmpty);
+    handBack(outdated);
   }
 
   /** Whether more is waiting than this worker's share of a full batch. */
@@ -295,6 +336,10 @@ public final class AdmissionQueue {
               }
               return queue.isEmpty();
             });
+    handBack(lines);
+  }
+
+  private void handBack(List<SubmissionGroup.QueuedSubmission> lines) {
     if (!lines.isEmpty()) {
       telemetry.count("submissions_handed_back", lines.size());
       lines.forEach(queued -> resolve(queued, null));

@@ -3,6 +3,7 @@ package baton.engine.cluster.batching;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.steps.calls.Catalogue;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,6 +17,7 @@ final class SubmissionGroup {
 
   private final long client;
   private final long admittedMillis;
+  private final Catalogue readWith;
   private final Consumer<SubmissionReply[]> callback;
   private final SubmissionReply[] replies;
 
@@ -30,9 +32,11 @@ final class SubmissionGroup {
   SubmissionGroup(
       long client,
       List<Submission> submissions,
+      Catalogue readWith,
       Consumer<SubmissionReply[]> callback,
       long admittedMillis) {
     this.client = client;
+    this.readWith = readWith;
     this.callback = callback;
     this.admittedMillis = admittedMillis;
     replies = new SubmissionReply[submissions.size()];
@@ -53,6 +57,17 @@ final class SubmissionGroup {
 
   long client() {
     return client;
+  }
+
+  /** Whether the code that runs now, if it is known, would not have read that call the same. */
+  boolean isOutdated(QueuedSubmission queued, Catalogue running) {
+    return mayBeOutdated(running)
+        && queued.submission instanceof Submission.Call call
+        && !readWith.readsLike(running, call.call());
+  }
+
+  boolean mayBeOutdated(Catalogue running) {
+    return readWith != null && running != null && readWith != running;
   }
 
   long admittedMillis() {

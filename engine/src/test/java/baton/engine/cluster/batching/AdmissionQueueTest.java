@@ -2,6 +2,7 @@ package baton.engine.cluster.batching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.Workflow;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -10,12 +11,14 @@ import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.schedule.BatchResult;
+import baton.steps.calls.Catalogue;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +52,66 @@ class AdmissionQueueTest {
     }
     assertThat(admission.queuedCount()).isEqualTo(3 * SHARE);
     assertThat(admission.maxSubBatchSize()).isEqualTo(2 * SHARE);
+  }
+
+  interface Before {
+    record Order(long sum) {}
+
+    interface Shop {
+      @Workflow
+      static void pay(String from, String to) {}
+
+      @Workflow
+      static void place(List<Order> orders) {}
+
+      @Workflow
+      static void close() {}
+
+      @Workflow
+      static void greet(String name) {}
+    }
+  }
+
+  interface After {
+    record Order(long amount) {}
+
+    interface Shop {
+      @Workflow
+      static void pay(String to, String from) {}
+
+      @Workflow
+      static void place(List<Order> orders) {}
+
+      @Workflow
+      static void greet(String name) {}
+    }
+  }
+
+  @Test
+  void aDeployHandsBackOnlyTheCallsThatItWouldReadOtherwise() {
+    Catalogue before = Catalogue.of(List.of(Before.Shop.class, Before.Order.class), List.of());
+    Catalogue after = Catalogue.of(List.of(After.Shop.class, After.Order.class), List.of());
+    List<String> handedBack = new ArrayList<>();
+    BiConsumer<String, String> send =
+        (method, json) ->
+            admission.admit(
+                1,
+                List.of(new Submission.Call(method, before.encode("Shop", null, method, json))),
+                before,
+                replies -> handedBack.add(method + " " + replies[0]));
+    admission.codeChanged(before);
+    send.accept("pay", "[\"ann\", \"bob\"]");
+    send.accept("greet", "[\"ann\"]");
+    assertThat(admission.take(2)).hasSize(2);
+    send.accept("place", "[[{\"sum\": 5}]]");
+
+    admission.generationEnded();
+    admission.codeChanged(after);
+    send.accept("close", "[]");
+
+    assertThat(handedBack).containsExactly("pay null", "place null", "close null");
+    assertThat(admission.take(4)).map(each -> each.submission().name()).containsExactly("greet");
+    assertThat(admission.heldCount()).isEqualTo(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package baton.server.http.backend;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.steps.calls.Catalogue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -17,16 +18,22 @@ public final class CallGroup {
 
   private final long client;
   private final List<Submission> submissions;
+  private final Catalogue readWith;
   private final Consumer<CallGroup> onComplete;
   private final AtomicReferenceArray<Object> answers;
   private final AtomicInteger unanswered;
 
   /** {@code onComplete} runs once, on the thread that gives the last answer. */
-  public CallGroup(long client, List<Submission> submissions, Consumer<CallGroup> onComplete) {
+  public CallGroup(
+      long client,
+      List<Submission> submissions,
+      Catalogue readWith,
+      Consumer<CallGroup> onComplete) {
     if (submissions.isEmpty()) {
       throw new IllegalArgumentException("an empty call group would never complete");
     }
     this.client = client;
+    this.readWith = readWith;
     this.submissions = submissions;
     this.onComplete = onComplete;
     answers = new AtomicReferenceArray<>(submissions.size());
@@ -41,6 +48,11 @@ public final class CallGroup {
   /** Never empty. */
   public List<Submission> submissions() {
     return submissions;
+  }
+
+  /** What made the calls from a client's JSON, or null if any code may be given them. */
+  public Catalogue readWith() {
+    return readWith;
   }
 
   public void answer(int index, SubmissionReply reply) {

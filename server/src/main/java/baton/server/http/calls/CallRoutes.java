@@ -125,6 +125,7 @@ public final class CallRoutes {
     hand(
         exchange,
         calls,
+        program.catalogue(),
         callGroup -> {
           metrics.answered(callGroup, exchange.arrivedNanos());
           workflows.answered(callGroup, program);
@@ -171,9 +172,20 @@ public final class CallRoutes {
 
   /** The next step runs on the connection's thread, and must respond or submit again. */
   public void hand(HttpExchange exchange, List<Submission> submissions, Consumer<CallGroup> next) {
+    hand(exchange, submissions, null, next);
+  }
+
+  private void hand(
+      HttpExchange exchange,
+      List<Submission> submissions,
+      Catalogue readWith,
+      Consumer<CallGroup> next) {
     CallGroup callGroup =
         new CallGroup(
-            exchange.client, submissions, all -> exchange.continueLater(() -> next.accept(all)));
+            exchange.client,
+            submissions,
+            readWith,
+            all -> exchange.continueLater(() -> next.accept(all)));
     if (!exchange.hand(callGroup, backend)) {
       throw turnAway(submissions.size());
     }

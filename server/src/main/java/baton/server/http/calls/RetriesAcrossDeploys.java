@@ -21,6 +21,8 @@ import java.util.function.Consumer;
  * the code of that time and submitted, which yields the stored reply or a true conflict. Nothing
  * here runs a workflow, or uses up a free ID.
  *
+ * <p>So is the ID of a read whose workflow was once logged, since it may have a stored reply.
+ *
  * <p>A call that fits no workflow is looked up even if this worker knows of no deploy, since it may
  * have missed one. Only an answer from a batch shows that its code is the cluster's.
  */
@@ -74,7 +76,18 @@ final class RetriesAcrossDeploys {
 
   private boolean isDoubt(int index) {
     return entries[index].isMismatch()
+        || mayRetryALoggedCall(index)
         || (replies[index] != null && replies[index].status() == SubmissionReply.Status.CONFLICT);
+  }
+
+  private boolean mayRetryALoggedCall(int index) {
+    return isRead(index)
+        && entries[index].id() != null
+        && readWith.wasOnceLogged(entries[index].call().call());
+  }
+
+  private boolean isRead(int index) {
+    return entries[index].call() != null && entries[index].call().isRead();
   }
 
   private void lookedUp(
@@ -90,6 +103,8 @@ final class RetriesAcrossDeploys {
         leaveInDoubt(doubts.get(i));
       } else if (found.get(i).status() == SubmissionReply.Status.EXPIRED) {
         expire(doubts.get(i), found.get(i));
+      } else if (found.get(i).status() == SubmissionReply.Status.UNDATED && isRead(doubts.get(i))) {
+        continue; // A read's ID need not be dated.
       } else if (found.get(i).status() != SubmissionReply.Status.UNKNOWN) {
         taken.add(doubts.get(i));
         positions.add(found.get(i).position());
@@ -153,7 +168,11 @@ final class RetriesAcrossDeploys {
   /** The first reply beats no answer, which beats a conflict. */
   private void take(Rereading rereading, SubmissionReply answer) {
     int index = rereading.index();
-    if (isDoubt(index) || (answer != null && answer.status() != SubmissionReply.Status.CONFLICT)) {
+    boolean isConflict = answer != null && answer.status() == SubmissionReply.Status.CONFLICT;
+    if (isConflict && isRead(index)) {
+      return; // Another call has the ID, and a read only echoes it.
+    }
+    if (isDoubt(index) || (answer != null && !isConflict)) {
       entries[index] = CallEntry.of(rereading.call());
       replies[index] = answer;
     }
@@ -185,6 +204,7 @@ final class RetriesAcrossDeploys {
         new CallGroup(
             exchange.client,
             questions,
+            null, // Each ID is taken, so nothing runs.
             all -> exchange.continueLater(() -> next.accept(all.replies())));
     try {
       if (!exchange.hand(callGroup, backend)) {
