@@ -62,7 +62,7 @@ public record TypeUse(String name, List<TypeUse> arguments) {
               new SignatureVisitor(ASM9) {
                 @Override
                 public SignatureVisitor visitSuperclass() {
-                  return new Reader(parent -> found.addAll(parent.arguments));
+                  return new Reader(parent -> found.addAll(parent.arguments), Map.of());
                 }
               });
     }
