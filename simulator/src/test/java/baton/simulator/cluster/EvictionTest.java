@@ -48,12 +48,12 @@ class EvictionTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void aClaimOutlastsALogThatFailsTogetherWithAWorker(int worker) {
+  @CsvSource({"0,0", "3,0", "0,0.4", "3,0.4"})
+  void aClaimOutlastsALogThatFailsTogetherWithAWorker(int worker, double lateLandingChance) {
     form(5);
     machineOf(worker).stop();
-    cluster.log.lateLandingChance = 0;
-    cluster.log.takeDown(Streams.CONTROL, 2_100 * MILLI);
+    cluster.log.lateLandingChance = lateLandingChance;
+    cluster.log.takeDown(Streams.CONTROL, 3 * SECOND);
 
     serveFor(20 * SECOND);
     assertThat(memberNames()).hasSize(4);

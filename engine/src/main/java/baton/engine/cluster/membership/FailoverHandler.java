@@ -223,9 +223,12 @@ public final class FailoverHandler implements Links.Trouble {
     }
   }
 
-  /** Long enough for Kafka to replace a log node that failed together with a worker. */
+  /**
+   * Long enough for Kafka to replace a log node that failed together with a worker, and for an
+   * append that began just before that to time out.
+   */
   private long claimTimeoutMillis() {
-    return 2 * timeouts.timeoutMillis();
+    return 3 * timeouts.timeoutMillis();
   }
 
   /**
