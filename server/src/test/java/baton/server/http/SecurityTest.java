@@ -5,6 +5,10 @@ import static baton.server.http.RawClient.post;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.server.http.calls.HttpMetrics;
+import baton.server.http.exchange.MemoryBudget;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,6 +53,45 @@ class SecurityTest extends ServerFixture {
     assertThat(status(method, path, "Authorization: bearer admin")).isEqualTo(operator);
     int monitor = path.equals("/metrics") ? 200 : stranger == 401 ? 403 : stranger;
     assertThat(status(method, path, "Authorization: Bearer watch")).isEqualTo(monitor);
+  }
+
+  /** A new route needs an admin token, unless it is added to one of these lists on purpose. */
+  @Test
+  void everyRouteOfTheRouterAsksForItsToken() throws IOException {
+    List<String> open =
+        List.of("GET /healthz", "GET /readyz", "GET /", "GET /console", "GET /console/*");
+    List<String> forCallers =
+        List.of(
+            "POST /v1/batch",
+            "POST /v1/call/*/*",
+            "POST /v1/call/*/*/*",
+            "GET /v1/requests/*",
+            "GET /v1/openapi.json");
+    start(
+        new Tokens(List.of("call"), List.of("admin"), List.of("watch")),
+        Optional.empty(),
+        HttpLimits.forThisMachine());
+    MemoryBudget budget = new MemoryBudget(0);
+    var metrics = new HttpMetrics(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), budget);
+    List<String> routes =
+        new HttpRouter(HttpSettings.loopback(0), backend, budget, metrics).routeNames();
+
+    assertThat(routes).containsAll(open).containsAll(forCallers).contains("POST /v1/admin/deploy");
+    for (String route : routes.stream().filter(each -> !open.contains(each)).toList()) {
+      String[] parts = route.replace('*', 'x').split(" ");
+      assertThat(status(parts[0], parts[1], "Host: localhost")).as(route).isEqualTo(401);
+      if (!forCallers.contains(route)) {
+        assertThat(status(parts[0], parts[1], "Authorization: Bearer call"))
+            .as(route)
+            .isEqualTo(403);
+      }
+      if (!route.equals("GET /metrics")) {
+        assertThat(status(parts[0], parts[1], "Authorization: Bearer watch"))
+            .as(route)
+            .isEqualTo(403);
+      }
+    }
+    assertThat(backend.submitted).hasValue(0);
   }
 
   @Test
