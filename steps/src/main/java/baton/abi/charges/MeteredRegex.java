@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * Regular expressions that are charged for each character that they read, since backtracking can
- * take exponential time. Each public method but the first two replaces the JDK's method of that
+ * take exponential time. Each public method but the first three replaces the JDK's method of that
  * name, and takes the receiver first.
  */
 public final class MeteredRegex {
@@ -34,9 +34,17 @@ public final class MeteredRegex {
   }
 
   public static void compiled(Object regex, Meter meter) {
+    compiled(regex, 0, meter);
+  }
+
+  public static void compiled(Object regex, long flags, Meter meter) {
     meter.spendTicks(LibrarySizes.count(regex) * TICKS_PER_COMPILED_CHARACTER);
     if (regex instanceof String text) {
-      RegexBacktracking.requireFew(text, meter);
+      RegexBacktracking.requireFew(text, (int) flags, meter);
+      for (int at = text.indexOf('{'), end; at >= 0; at = text.indexOf('{', end)) {
+        end = text.indexOf('}', at) < 0 ? text.length() : text.indexOf('}', at);
+        Cases.folded(text.substring(at, end), meter); // It may name a class of characters.
+      }
     }
   }
 

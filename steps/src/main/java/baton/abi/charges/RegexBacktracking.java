@@ -3,6 +3,7 @@ package baton.abi.charges;
 import baton.abi.meter.Meter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.regex.Pattern;
 
 /**
  * Estimates from a pattern's text how far it can backtrack without reading a character, as {@code
@@ -49,6 +50,7 @@ final class RegexBacktracking {
 
   private static final class Group {
     boolean looksAround;
+    int flagsOutside;
     Paths branches = Paths.NONE;
     Paths before = Paths.ZERO_WIDTH;
     Paths last = Paths.ZERO_WIDTH;
@@ -67,21 +69,25 @@ final class RegexBacktracking {
   }
 
   private final String regex;
+  private final Meter meter;
   private final Deque<Group> outer = new ArrayDeque<>();
   private Group group = new Group();
+  private int flags;
   private int next;
 
-  private RegexBacktracking(String regex) {
-    this.regex = regex;
+  private RegexBacktracking(String regex, int flags, Meter meter) {
+    this.regex = withoutQuotations(regex);
+    this.flags = flags;
+    this.meter = meter;
   }
 
   /** A malformed pattern may pass, for the JDK to refuse. */
-  static void requireFew(String regex, Meter meter) {
-    if (regex.indexOf('(') < 0 && regex.indexOf('{') < 0) {
+  static void requireFew(String regex, int flags, Meter meter) {
+    if ((flags & Pattern.LITERAL) != 0 || (regex.indexOf('(') < 0 && regex.indexOf('{') < 0)) {
       return;
     }
-    RegexBacktracking reader = new RegexBacktracking(regex);
-    while (reader.next < regex.length()) {
+    RegexBacktracking reader = new RegexBacktracking(regex, flags, meter);
+    while (reader.hasNext()) {
       reader.readOne();
       if (reader.outer.size() > Math.max(meter.limits().depth(), 100)) {
         throw meter.tooDeep();
@@ -92,9 +98,34 @@ final class RegexBacktracking {
     }
   }
 
+  /** The JDK turns quotations into escapes before it looks at anything else, even at comments. */
+  private static String withoutQuotations(String regex) {
+    StringBuilder plain = new StringBuilder();
+    for (int at = 0; at < regex.length(); ) {
+      if (regex.startsWith("\\Q", at)) {
+        int end = regex.indexOf("\\E", at + 2);
+        end = end < 0 ? regex.length() : end;
+        for (int i = at + 2; i < end; i++) {
+          char c = regex.charAt(i);
+          if (i == at + 2 && c >= '0' && c <= '9') {
+            plain.append("\\x3");
+          } else if (c < 0x80 && !Character.isLetterOrDigit(c)) {
+            plain.append('\\');
+          }
+          plain.append(c);
+        }
+        at = end + 2;
+      } else {
+        int end = Math.min(at + (regex.charAt(at) == '\\' ? 2 : 1), regex.length());
+        plain.append(regex, at, end);
+        at = end;
+      }
+    }
+    return plain.toString();
+  }
+
   private void readOne() {
-    char letter = regex.charAt(next++);
-    switch (letter) {
+    switch (regex.charAt(next++)) {
       case '(' -> open();
       case ')' -> close();
       case '|' -> group.endBranch();
@@ -111,20 +142,35 @@ final class RegexBacktracking {
   private void open() {
     outer.push(group);
     group = new Group();
-    if (take("?")) {
-      group.looksAround = take("=") || take("!") || take("<=") || take("<!");
-      while (!group.looksAround && next < regex.length() && regex.charAt(next) != ')') {
-        if (take(":") || take(">")) {
-          return;
-        }
-        next++;
+    group.flagsOutside = flags;
+    if (!take('?')) {
+      return;
+    }
+    boolean isBehindOrNamed = take('<');
+    group.looksAround = take('=') || take('!');
+    if (group.looksAround || take('>')) {
+      return;
+    } else if (isBehindOrNamed) {
+      skipPast('>');
+      return;
+    }
+    for (boolean sets = true; hasNext() && !take(':'); ) {
+      char letter = regex.charAt(next++);
+      if (letter == ')') { // Only flags, which last to the end of the group around them.
+        group = outer.pop();
+        group.add(Paths.ZERO_WIDTH);
+        return;
       }
+      int flag = letter == 'x' ? Pattern.COMMENTS : letter == 'd' ? Pattern.UNIX_LINES : 0;
+      sets &= letter != '-';
+      flags = sets ? flags | flag : flags & ~flag;
     }
   }
 
   private void close() {
     if (!outer.isEmpty()) {
       Paths whole = group.endBranch();
+      flags = group.flagsOutside;
       group = outer.pop();
       group.add(whole);
     }
@@ -132,55 +178,98 @@ final class RegexBacktracking {
 
   private void repeat(double leastTimes) {
     group.last = group.last.atLeast(leastTimes);
-    var _ = take("?") || take("+");
+    var _ = take('?') || take('+');
+    group.add(Paths.ZERO_WIDTH); // The JDK applies a further count to the empty text.
   }
 
   private double count() {
     double count = 0;
-    while (next < regex.length() && Character.isDigit(regex.charAt(next))) {
+    while (hasNext() && Character.isDigit(regex.charAt(next))) {
       count = Math.min(count * 10 + Character.digit(regex.charAt(next++), 10), Integer.MAX_VALUE);
     }
-    skipPast("}");
+    skipPast('}');
     return count;
   }
 
   private void characterClass() {
-    take("^");
-    take("]");
-    for (int depth = 1; depth > 0 && next < regex.length(); ) {
+    openClass();
+    for (int depth = 1; depth > 0 && hasNext(); ) {
       switch (regex.charAt(next++)) {
         case '\\' -> escape();
-        case '[' -> depth++;
+        case '[' -> {
+          openClass();
+          depth++;
+        }
         case ']' -> depth--;
+        case '-', '&' -> requireNoBracketAfterBlanks();
         default -> {}
       }
     }
     group.add(Paths.CHARACTER);
   }
 
+  /** A class cannot be empty, so a bracket that would close it at once is a member. */
+  private void openClass() {
+    next += regex.startsWith("^", next) ? 1 : 0;
+    take(']');
+  }
+
+  /** Whether the JDK then takes the bracket for a member depends on more than is known here. */
+  private void requireNoBracketAfterBlanks() {
+    int before = next;
+    if (hasNext()
+        && next > before
+        && (regex.charAt(before) == '#' || "[]&".indexOf(regex.charAt(next)) >= 0)) {
+      throw meter.unsupported(
+          "a regular expression with a comment, or a blank and a bracket, right after - or & in a class");
+    }
+  }
+
   private Paths escape() {
     char letter = next < regex.length() ? regex.charAt(next++) : '\\';
-    if (letter == 'Q') {
-      if (take("\\E")) {
-        return Paths.ZERO_WIDTH;
-      }
-      skipPast("\\E");
-    } else if ("pPxN".indexOf(letter) >= 0 && take("{")) {
-      skipPast("}");
+    if ("pPxN".indexOf(letter) >= 0 && take('{')) {
+      skipPast('}');
     } else if (letter == 'k') {
-      skipPast(">");
+      skipPast('>');
+    } else if (letter == 'b' && regex.startsWith("{g}", next)) {
+      skipPast('}');
+    } else if (letter == 'c' && hasNext()) {
+      next++;
+    } else if (letter >= '1' && letter <= '9') {
+      while (hasNext() && Character.isDigit(regex.charAt(next))) {
+        next++; // They may be part of the group's number.
+      }
     }
     return "bBAGZzk123456789".indexOf(letter) >= 0 ? Paths.ZERO_WIDTH : Paths.CHARACTER;
   }
 
-  private boolean take(String text) {
-    boolean isNext = regex.startsWith(text, next);
-    next += isNext ? text.length() : 0;
+  /** Under the flag x, it first passes over blanks and comments. */
+  private boolean hasNext() {
+    boolean inComment = false;
+    for (; (flags & Pattern.COMMENTS) != 0 && next < regex.length(); next++) {
+      char c = regex.charAt(next);
+      inComment = inComment ? !endsComment(c) : c == '#';
+      if (!inComment && c != ' ' && (c < '\t' || c > '\r')) {
+        break;
+      }
+    }
+    return next < regex.length();
+  }
+
+  private boolean endsComment(char c) {
+    boolean isOtherLineEnd = c == '\r' || c == 0x85 || c == 0x2028 || c == 0x2029;
+    return c == 0 || c == '\n' || (isOtherLineEnd && (flags & Pattern.UNIX_LINES) == 0);
+  }
+
+  private boolean take(char wanted) {
+    boolean isNext = hasNext() && regex.charAt(next) == wanted;
+    next += isNext ? 1 : 0;
     return isNext;
   }
 
-  private void skipPast(String end) {
-    int found = regex.indexOf(end, next);
-    next = found < 0 ? regex.length() : found + end.length();
+  private void skipPast(char end) {
+    while (hasNext() && !take(end)) {
+      next++;
+    }
   }
 }
