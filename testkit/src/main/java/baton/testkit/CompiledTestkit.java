@@ -134,11 +134,18 @@ public final class CompiledTestkit extends Testkit {
     return state;
   }
 
+  /** An entity's fields as the feed and an export give them. */
+  String exported(String entity) {
+    EntityName name = existing(entity).findFirst().orElseThrow();
+    return program.newStateWriter().json(name.type(), name.key(), cluster.stored().get(name));
+  }
+
   private static <T> T onDeepStack(Supplier<T> task) {
     if (Thread.currentThread() instanceof RunnerThread) {
-      return task.get();
+      return WorkerDefaults.during(task);
     }
-    return CompletableFuture.supplyAsync(task, body -> new RunnerThread("testkit", body).start())
+    return CompletableFuture.supplyAsync(
+            () -> WorkerDefaults.during(task), body -> new RunnerThread("testkit", body).start())
         .join();
   }
 

@@ -101,7 +101,7 @@ final class PlainTestkit extends Testkit {
     Thread.currentThread().setContextClassLoader(target.getClassLoader());
     try (Rollback rollback = Rollback.begin()) {
       try {
-        reply = work.get();
+        reply = WorkerDefaults.during(work);
         if (world.abort() != null) {
           reply = Reply.aborted(world.abort().getClass().getName(), world.abort().getMessage());
         }

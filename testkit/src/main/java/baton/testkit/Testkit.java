@@ -61,7 +61,7 @@ public abstract class Testkit {
 
   /** Compiles and loads. It uses the application up. */
   public static Program compile(Application application) {
-    return Programs.load(Compiler.compile(application));
+    return WorkerDefaults.during(() -> Programs.load(Compiler.compile(application)));
   }
 
   /** Runs a transaction under exactly these facts. */

@@ -9,11 +9,18 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -71,21 +78,43 @@ public final class StateJson {
   public static String of(Entity entity, Length length) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(text)) {
-      new StateJson(json, text, length).writeFields(entity);
+      new StateJson(json, text, length).writeFields(entity, entity.getClass());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toString();
+    return escapeLoneSurrogates(text.toString());
   }
 
-  private void write(Object value) throws IOException {
+  /** UTF-8 has no form for them. */
+  private static String escapeLoneSurrogates(String json) {
+    if (json.chars().noneMatch(c -> Character.isSurrogate((char) c))) {
+      return json;
+    }
+    StringBuilder escaped = new StringBuilder();
+    json.codePoints()
+        .forEach(
+            c ->
+                escaped.append(
+                    Character.getType(c) == Character.SURROGATE
+                        ? "\\u%04X".formatted(c)
+                        : Character.toString(c)));
+    return escaped.toString();
+  }
+
+  private void write(Object value, Type declared) throws IOException {
     valuesLeft = text.getBuffer().length() > MOST_CHARS ? -1 : valuesLeft - 1;
     switch (value) {
       case null -> json.writeNull();
       case Boolean flag -> json.writeBoolean(flag);
+      case Enum<?> constant when declared instanceof Class<?> type && type.isInterface() -> {
+        json.writeStartObject();
+        json.writeStringField(Shape.TYPE_MEMBER, nameOf(constant.getDeclaringClass()));
+        json.writeStringField("name", constant.name());
+        json.writeEndObject();
+      }
       case Enum<?> constant -> json.writeString(constant.name());
       case Entity entity -> json.writeString(entity.toString());
-      case Optional<?> optional -> write(optional.orElse(null));
+      case Optional<?> optional -> write(optional.orElse(null), argumentOf(declared, 0));
       case Number number
           when !StoredClasses.isOwn(number.getClass()) && Double.isFinite(number.doubleValue()) ->
           json.writeNumber(number.toString());
@@ -93,46 +122,98 @@ public final class StateJson {
         if (valuesLeft < 0 || path.size() > length.deepest || !path.add(value)) {
           json.writeString(CUT);
         } else {
-          writeComposite(value);
+          writeComposite(value, declared);
           path.remove(value);
         }
       }
     }
   }
 
-  private void writeComposite(Object value) throws IOException {
+  private void writeComposite(Object value, Type declared) throws IOException {
     if (StoredClasses.isOwn(value.getClass())) {
-      writeFields(value);
+      writeFields(value, declared);
     } else if (value.getClass().isArray()) {
 
       writeElements(
-          IntStream.range(0, Array.getLength(value)).mapToObj(i -> Array.get(value, i)).iterator());
+          IntStream.range(0, Array.getLength(value)).mapToObj(i -> Array.get(value, i)).iterator(),
+          argumentOf(declared, 0));
     } else if (value instanceof Collection<?> elements) {
-      writeElements(elements.iterator());
+      writeElements(elements.iterator(), argumentOf(declared, 0));
     } else if (value instanceof Map<?, ?> map) {
-      writeMap(map);
+      writeMap(map.entrySet(), declared);
     } else if (value instanceof Map.Entry<?, ?> entry) {
       json.writeStartArray();
-      write(entry.getKey());
-      write(entry.getValue());
+      write(entry.getKey(), argumentOf(declared, 0));
+      write(entry.getValue(), argumentOf(declared, 1));
       json.writeEndArray();
     } else {
       json.writeString(value.toString());
     }
   }
 
-  private void writeFields(Object owner) throws IOException {
+  private void writeFields(Object owner, Type declared) throws IOException {
     json.writeStartObject();
+    if (owner.getClass()
+        != (declared instanceof ParameterizedType generic ? generic.getRawType() : declared)) {
+      json.writeStringField(Shape.TYPE_MEMBER, nameOf(owner.getClass()));
+    }
     for (Map.Entry<String, Field> field : FIELDS.get(owner.getClass()).entrySet()) {
       if (!HiddenMembers.isField(field.getKey())) {
         json.writeFieldName(field.getKey());
-        write(StoredClasses.read(field.getValue(), owner));
+        write(StoredClasses.read(field.getValue(), owner), field.getValue().getGenericType());
       }
+    }
+    if (StoredClasses.standInBeneath(owner.getClass()) instanceof Class<?> base) {
+      json.writeFieldName("$contents");
+      writeContents(owner, base);
     }
     if (owner instanceof Entity entity) {
       writePending(entity);
     }
     json.writeEndObject();
+  }
+
+  /** What a subclass of a collection holds, whatever it has overridden. */
+  private void writeContents(Object owner, Class<?> base) throws IOException {
+    if (Map.class.isAssignableFrom(base)) {
+      writeMap((Set<?>) inherited(owner, base, "entrySet", Set.class), Object.class);
+    } else if (Collection.class.isAssignableFrom(base)) {
+      writeElements((Iterator<?>) inherited(owner, base, "iterator", Iterator.class), Object.class);
+    } else if (Map.Entry.class.isAssignableFrom(base)) {
+      Object key = inherited(owner, base, "getKey", Object.class);
+      writeElements(
+          Arrays.asList(key, inherited(owner, base, "getValue", Object.class)).iterator(),
+          Object.class);
+    } else {
+      json.writeString((String) inherited(owner, base, "toString", String.class));
+    }
+  }
+
+  private static Object inherited(Object owner, Class<?> base, String method, Class<?> result) {
+    try {
+      return MethodHandles.privateLookupIn(base, MethodHandles.lookup())
+          .findSpecial(base, method, MethodType.methodType(result), base)
+          .invoke(owner);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(base + " has no usable " + method, e);
+    }
+  }
+
+  /** The declared type of a container's parts, or Object if it does not say. */
+  private static Type argumentOf(Type container, int index) {
+    return switch (container) {
+      case ParameterizedType generic when index < generic.getActualTypeArguments().length ->
+          generic.getActualTypeArguments()[index];
+      case GenericArrayType array -> array.getGenericComponentType();
+      case Class<?> array when array.isArray() -> array.getComponentType();
+      default -> Object.class;
+    };
+  }
+
+  private static String nameOf(Class<?> type) {
+    return type.getSimpleName().isEmpty() ? type.getName() : type.getSimpleName();
   }
 
   private void writePending(Entity entity) throws IOException {
@@ -154,10 +235,10 @@ public final class StateJson {
     }
   }
 
-  private void writeElements(Iterator<?> elements) throws IOException {
+  private void writeElements(Iterator<?> elements, Type declared) throws IOException {
     json.writeStartArray();
     for (int i = 0; i < length.mostElements && valuesLeft > 0 && elements.hasNext(); i++) {
-      write(elements.next());
+      write(elements.next(), declared);
     }
     if (elements.hasNext()) {
       json.writeString(CUT);
@@ -166,23 +247,42 @@ public final class StateJson {
   }
 
   /** An object if the keys are plain, and otherwise an array of pairs. */
-  private void writeMap(Map<?, ?> map) throws IOException {
-    if (map.size() > length.mostElements
-        || !map.keySet().stream().allMatch(StateJson::isPlainKey)) {
-      writeElements(map.entrySet().iterator());
+  private void writeMap(Set<?> entries, Type declared) throws IOException {
+    if (!hasPlainKeys(entries)) {
+      writeElements(entries.iterator(), declared); // An entry has the type arguments of its map.
       return;
     }
     json.writeStartObject();
-    for (Map.Entry<?, ?> entry : map.entrySet()) {
+    for (Object each : entries) {
+      Map.Entry<?, ?> entry = (Map.Entry<?, ?>) each;
       Object key = entry.getKey();
       if (valuesLeft < 0) {
         json.writeStringField(CUT, CUT);
         break;
       }
       json.writeFieldName(key instanceof Enum<?> constant ? constant.name() : key.toString());
-      write(entry.getValue());
+      write(entry.getValue(), argumentOf(declared, 1));
     }
     json.writeEndObject();
+  }
+
+  /** Keys of different classes, such as 1 and "1", could have the same name. */
+  private boolean hasPlainKeys(Set<?> entries) {
+    Set<Class<?>> classes = new HashSet<>();
+    int count = 0;
+    for (Object entry : entries) {
+      Object key = ((Map.Entry<?, ?>) entry).getKey();
+      if (++count > length.mostElements || !isPlainKey(key)) {
+        return false;
+      }
+      classes.add(
+          switch (key) {
+            case Enum<?> constant -> constant.getDeclaringClass();
+            case Entity _ -> Entity.class;
+            default -> key.getClass();
+          });
+    }
+    return classes.size() <= 1;
   }
 
   private static boolean isPlainKey(Object key) {

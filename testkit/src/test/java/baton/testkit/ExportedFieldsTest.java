@@ -1,0 +1,65 @@
+package baton.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportedFieldsTest {
+  @Test
+  void eachValueKeepsItsClassAndContents(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("Account.java"),
+        """
+        import java.util.*;
+
+        public class Account extends baton.Entity {
+          interface Entry {}
+          record Deposit(long cents) implements Entry {}
+          enum Closed implements Entry { FOR_GOOD }
+          static class Recent extends LinkedHashMap<String, Long> {
+            int most = 2;
+          }
+          static class Lines extends ArrayList<String> {}
+          static class Tags extends TreeSet<String> {}
+          static class Prices extends TreeMap<String, Long> {}
+
+          List<Entry> a = List.of(new Deposit(5), Closed.FOR_GOOD);
+          Map<String, List<Deposit>> b = Map.of("x", List.of(new Deposit(6)));
+          Recent c = new Recent();
+          List<String> d = new Lines();
+          Map<Object, Long> e = new LinkedHashMap<>();
+          Tags f = new Tags();
+          Prices g = new Prices();
+
+          Account(String key) {
+            super(key);
+            c.put("rent", 7L);
+            d.add("half " + (char) 0xD800);
+            e.put(1, 1L);
+            f.add("new");
+            g.put("tea", 3L);
+            e.put("1", 2L);
+          }
+
+          @baton.Workflow public static void open() { new Account("a"); }
+        }
+        """);
+    CompiledTestkit testkit = (CompiledTestkit) Testkit.compiled(folder);
+    testkit.run(Call.of("Account", "open")).result();
+
+    assertThat(testkit.exported("Account/a"))
+        .isEqualToIgnoringWhitespace(
+            """
+            {"a": [{"@type": "Deposit", "cents": 5}, {"@type": "Closed", "name": "FOR_GOOD"}],
+             "b": {"x": [{"cents": 6}]},
+             "c": {"most": 2, "$contents": {"rent": 7}},
+             "d": {"@type": "Lines", "$contents": ["half \\uD800"]},
+             "e": [[1, 1], ["1", 2]],
+             "f": {"$contents": ["new"]},
+             "g": {"$contents": {"tea": 3}}}""");
+  }
+}
