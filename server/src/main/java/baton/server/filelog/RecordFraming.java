@@ -9,9 +9,15 @@ import java.util.zip.CRC32C;
 /**
  * The framing of a segment. A record is its length, its body's CRC-32C, a CRC-32C of those two and
  * of its position in the file, and its body.
+ *
+ * <p>The last record is followed by a seal once it has been synced: a header with no body, which
+ * the next record overwrites. A bad record with a seal behind it was whole once, so it is not torn.
  */
 final class RecordFraming {
   static final int HEADER_BYTES = 12;
+
+  /** Stands in the place of a body's checksum. */
+  private static final int SEAL = 0x5EA1ED;
 
   private RecordFraming() {}
 
@@ -22,6 +28,14 @@ final class RecordFraming {
         .putInt(bodyChecksum)
         .putInt(headerChecksum(position, length, bodyChecksum))
         .put(body, 0, length)
+        .flip();
+  }
+
+  static ByteBuffer seal(int position) {
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .putInt(0)
+        .putInt(SEAL)
+        .putInt(headerChecksum(position, 0, SEAL))
         .flip();
   }
 
@@ -49,7 +63,7 @@ final class RecordFraming {
       position = (int) end;
     }
     for (int later = position + 1; later < segment.length; later++) {
-      if (isHeader(bytes, later)) {
+      if (isHeader(bytes, later) || isSeal(bytes, later)) {
         throw damageAt(position);
       }
     }
@@ -68,6 +82,12 @@ final class RecordFraming {
     return length > 0
         && bytes.getInt(position + 8)
             == headerChecksum(position, length, bytes.getInt(position + 4));
+  }
+
+  private static boolean isSeal(ByteBuffer bytes, int position) {
+    return bytes.limit() - position >= HEADER_BYTES
+        && bytes.getInt(position + 4) == SEAL
+        && bytes.slice(position, HEADER_BYTES).equals(seal(position));
   }
 
   private static int headerChecksum(int position, int length, int bodyChecksum) {

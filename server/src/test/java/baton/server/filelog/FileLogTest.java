@@ -28,7 +28,10 @@ class FileLogTest {
   void aTornLastRecordIsDroppedWhereverItEnds() throws IOException {
     int soundBytes = writeTwoRecords();
     Path file = segments().getFirst();
-    byte[] whole = Files.readAllBytes(file);
+    // A record that was never synced has no seal.
+    byte[] whole =
+        Arrays.copyOf(
+            Files.readAllBytes(file), (int) Files.size(file) - RecordFraming.HEADER_BYTES);
     for (int end = soundBytes; end < whole.length; end++) {
       byte[] cut = Arrays.copyOf(whole, end);
       for (byte[] torn : List.of(cut, Arrays.copyOf(cut, whole.length))) {
@@ -43,11 +46,11 @@ class FileLogTest {
   }
 
   @Test
-  void damageToAnyEarlierByteStopsTheStartAndChangesNothing() throws IOException {
-    int soundBytes = writeTwoRecords();
+  void damageToAnyByteOfASyncedRecordStopsTheStartAndChangesNothing() throws IOException {
+    writeTwoRecords();
     Path file = segments().getFirst();
     byte[] whole = Files.readAllBytes(file);
-    for (int at = 0; at < soundBytes; at++) {
+    for (int at = 0; at < whole.length - RecordFraming.HEADER_BYTES; at++) {
       byte[] damaged = whole.clone();
       damaged[at] ^= 0x10;
       Files.write(file, damaged);
@@ -55,6 +58,20 @@ class FileLogTest {
           .isInstanceOf(FatalException.class)
           .hasMessageContainingAll("damaged", file.toString());
       assertThat(file).hasBinaryContent(damaged);
+    }
+  }
+
+  @Test
+  void aSealThatIsMissingOrCutShortLosesNothingAndIsWrittenAgain() throws IOException {
+    writeTwoRecords();
+    Path file = segments().getFirst();
+    byte[] whole = Files.readAllBytes(file);
+    for (int end = whole.length - RecordFraming.HEADER_BYTES; end <= whole.length; end++) {
+      Files.write(file, Arrays.copyOf(whole, end));
+      try (FileLog log = new FileLog(folder)) {
+        assertThat(texts(log, 3)).containsExactly("three", "four");
+      }
+      assertThat(file).hasBinaryContent(whole);
     }
   }
 
@@ -120,7 +137,7 @@ class FileLogTest {
   private int writeTwoRecords() throws IOException {
     try (FileLog log = new FileLog(folder)) {
       log.append(0, bytes("one", "two"));
-      int soundBytes = (int) Files.size(segments().getFirst());
+      int soundBytes = (int) Files.size(segments().getFirst()) - RecordFraming.HEADER_BYTES;
       log.append(3, bytes("three", "four"));
       return soundBytes;
     }
