@@ -26,7 +26,7 @@ final class KafkaAppender implements AutoCloseable {
   private Producer<byte[], byte[]> producer;
   private volatile boolean closed;
 
-  /** Runs {@code late} when an append has waited for half of a request's time, or has failed. */
+  /** Runs {@code late} when an append is slow, or has failed. */
   KafkaAppender(KafkaSettings settings, ProducerProfile profile, Runnable late) {
     this.settings = settings;
     this.profile = profile;
@@ -67,7 +67,7 @@ final class KafkaAppender implements AutoCloseable {
   private RecordMetadata await(Future<RecordMetadata> sent)
       throws ExecutionException, InterruptedException {
     try {
-      return sent.get(profile.requestMillis() / 2, TimeUnit.MILLISECONDS);
+      return sent.get(profile.lateMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException notYet) {
       late.run();
       return sent.get();

@@ -18,17 +18,25 @@ import org.apache.kafka.common.KafkaException;
 final class KafkaClients implements AutoCloseable {
   private static final int MAX_IDLE_READERS = 4;
 
+  /**
+   * A broker serves one request of a connection at a time, fsync and replication included. So a
+   * manifest must not share one with the next sub-batch, nor either with a snapshot.
+   */
+  private record Lanes(KafkaAppender control, KafkaAppender input, KafkaAppender bulk) {
+    List<KafkaAppender> all() {
+      return List.of(control, input, bulk);
+    }
+  }
+
   private final KafkaSettings settings;
   private final ReplicaClient replicas;
   private final Runnable late;
   private final BlockingDeque<KafkaReader> idleReaders =
       new LinkedBlockingDeque<>(MAX_IDLE_READERS);
   private final Set<KafkaReader> busyReaders = ConcurrentHashMap.newKeySet();
-  // A broker serves one request of a connection at a time, fsync and replication included. So a
-  // manifest must not share one with the next sub-batch, nor either with a snapshot.
-  private final KafkaAppender control;
-  private final KafkaAppender input;
-  private final KafkaAppender bulk;
+  private final Patience patience = new Patience();
+  private final Lanes usual;
+  private final Lanes patient;
   private volatile boolean closed;
 
   /** Runs {@code late} when a call is slow or has failed. */
@@ -36,17 +44,38 @@ final class KafkaClients implements AutoCloseable {
     this.replicas = replicas;
     this.settings = settings;
     this.late = late;
-    control = new KafkaAppender(settings, ProducerProfile.URGENT, late);
-    input = new KafkaAppender(settings, ProducerProfile.URGENT, late);
-    bulk = new KafkaAppender(settings, ProducerProfile.BULK, late);
+    usual = lanes(ProducerProfile.URGENT, ProducerProfile.BULK, late);
+    patient =
+        lanes(
+            ProducerProfile.URGENT.patient(),
+            ProducerProfile.BULK.patient(),
+            () -> {
+              patience.wasSlow();
+              late.run();
+            });
+  }
+
+  private Lanes lanes(ProducerProfile urgent, ProducerProfile bulk, Runnable slow) {
+    return new Lanes(
+        new KafkaAppender(settings, urgent, slow),
+        new KafkaAppender(settings, urgent, slow),
+        new KafkaAppender(settings, bulk, slow));
+  }
+
+  Patience patience() {
+    return patience;
   }
 
   KafkaAppender appenderFor(int stream) {
-    return stream == Streams.CONTROL ? control : Streams.isReplayed(stream) ? input : bulk;
+    Lanes lanes = patience.isNeeded() ? patient : usual;
+    return stream == Streams.CONTROL
+        ? lanes.control()
+        : Streams.isReplayed(stream) ? lanes.input() : lanes.bulk();
   }
 
+  /** The usual ones. The others connect only if they are needed. */
   List<KafkaAppender> appenders() {
-    return List.of(control, input, bulk);
+    return usual.all();
   }
 
   <T> T reading(Function<KafkaReader, T> read) {
@@ -93,7 +122,8 @@ final class KafkaClients implements AutoCloseable {
   public void close() {
     closed = true;
     busyReaders.forEach(KafkaReader::abort);
-    appenders().forEach(KafkaAppender::close);
+    usual.all().forEach(KafkaAppender::close);
+    patient.all().forEach(KafkaAppender::close);
     closeIdleReaders();
   }
 }
