@@ -73,8 +73,20 @@ public final class Launcher {
         .registerConverter(Address.class, Flags::address)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Launcher::execute)
         .setParameterExceptionHandler(Launcher::misused)
         .setExecutionExceptionHandler(Launcher::failed);
+  }
+
+  /** A {@link PrintWriter} swallows its errors, and output that was lost is no success. */
+  private static int execute(ParseResult parsed) {
+    int status = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.asCommandLineList().getLast();
+    if (status == 0 && command.getOut().checkError()) {
+      command.getErr().println("baton: Cannot write the output, so it is incomplete.");
+      return FAILED;
+    }
+    return status;
   }
 
   private static int misused(ParameterException problem, String[] arguments) {
