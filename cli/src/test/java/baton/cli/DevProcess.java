@@ -18,12 +18,17 @@ import java.util.List;
 final class DevProcess implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final int port = FreePorts.run(1);
+  private final int port;
   private final HttpClient http = HttpClient.newHttpClient();
   private final Process process;
 
   /** Returns once it serves. Its output is in a file beside the data. */
   DevProcess(Path application, Path data, String... flags) throws Exception {
+    this(FreePorts.run(1), application, data, flags);
+  }
+
+  DevProcess(int port, Path application, Path data, String... flags) throws Exception {
+    this.port = port;
     Path output = Files.createTempFile(data.getParent(), "output", null);
     List<Object> arguments =
         new ArrayList<>(List.of("dev", application, "--dir", data, "--port", port));

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -32,6 +33,12 @@ public final class ExportCommand implements Callable<Integer> {
       description = "A new or empty folder.")
   Path folder;
 
+  @Option(
+      names = "--allow-incomplete",
+      description =
+          "If no worker takes a snapshot, export the last one, which lacks later requests.")
+  boolean allowsIncomplete;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -48,15 +55,15 @@ public final class ExportCommand implements Callable<Integer> {
 
   private LogHead export(LogReader reader) throws IOException {
     PrintWriter notes = spec.commandLine().getErr();
-    LogHead head =
-        reader
-            .awaitSnapshot()
-            .orElseGet(
-                () -> {
-                  notes.println(
-                      "No worker takes snapshots, so the last requests in the log are left out.");
-                  return reader.head();
-                });
+    Optional<LogHead> complete = reader.awaitSnapshot();
+    if (complete.isEmpty()) {
+      if (!allowsIncomplete) {
+        throw new UsageException(
+            "No worker takes snapshots, so an export would lack the last requests; try again once one runs, or give --allow-incomplete.");
+      }
+      notes.println("No worker takes snapshots, so the last requests in the log are left out.");
+    }
+    LogHead head = complete.orElseGet(reader::head);
     Export.write(reader, head, folder)
         .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
     return head;

@@ -101,7 +101,7 @@ final class AdminClient {
   /**
    * Opens a response that has no end. Throws an {@link IOException} for what is worth another try.
    */
-  InputStream open(HttpClient http, URI worker, String path)
+  HttpResponse<InputStream> open(HttpClient http, URI worker, String path)
       throws IOException, InterruptedException {
     HttpRequest request = settings.request(worker, path).timeout(OPENING_TIMEOUT).build();
     HttpResponse<InputStream> response =
@@ -112,7 +112,7 @@ final class AdminClient {
             response.statusCode(), new String(body.readAllBytes(), StandardCharsets.UTF_8), worker);
       }
     }
-    return response.body();
+    return response;
   }
 
   HttpClient newHttpClient() {

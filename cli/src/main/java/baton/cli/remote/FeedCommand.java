@@ -1,6 +1,7 @@
 package baton.cli.remote;
 
 import baton.command.UsageException;
+import baton.server.http.admin.FeedRoutes;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.io.Writer;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -70,6 +72,7 @@ public final class FeedCommand implements Callable<Integer> {
 
   private final AtomicLong heardAtNanos = new AtomicLong();
   private volatile boolean isPrinting;
+  private String cluster = "";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -85,7 +88,7 @@ public final class FeedCommand implements Callable<Integer> {
       boolean hasConnected = false;
       for (int attempt = 0; !isDone(); attempt++) {
         URI worker = admin.workers().get(attempt % admin.workers().size());
-        try (InputStream body = admin.open(http, worker, path())) {
+        try (InputStream body = open(admin, http, worker)) {
           hasConnected = true;
           follow(body, spool);
           deadline = Instant.now().plus(admin.timeout());
@@ -108,14 +111,23 @@ public final class FeedCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Every later stream must be of the same cluster, or its marks would mean other things. */
+  private InputStream open(AdminClient admin, HttpClient http, URI worker)
+      throws IOException, InterruptedException {
+    HttpResponse<InputStream> response = admin.open(http, worker, path());
+    cluster = response.headers().firstValue(FeedRoutes.CLUSTER_HEADER).orElse(cluster);
+    return response.body();
+  }
+
   private boolean isDone() {
     return (after != null && after >= until) || spec.commandLine().getOut().checkError();
   }
 
   private String path() {
     return "/v1/admin/feed?after=%s&only=%s&shard=%s"
-        .formatted(
-            after == null ? "" : after, AdminClient.encode(kinds), AdminClient.encode(shard));
+            .formatted(
+                after == null ? "" : after, AdminClient.encode(kinds), AdminClient.encode(shard))
+        + (cluster.isEmpty() ? "" : "&cluster=" + AdminClient.encode(cluster));
   }
 
   /** Returns when the stream ends, or enough has been printed. */

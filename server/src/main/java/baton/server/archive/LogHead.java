@@ -1,8 +1,10 @@
 package baton.server.archive;
 
+import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -15,5 +17,11 @@ public record LogHead(Snapshot snapshot, DeployedCode code, List<Manifest> manif
   /** Every position that had been acknowledged is below this. */
   public long endPosition() {
     return manifests.isEmpty() ? snapshot.position() : manifests.getLast().endPosition();
+  }
+
+  /** Differs after a restore. It is a hash, since the cluster's ID is a secret. */
+  public String clusterName() {
+    byte[] id = ByteBuffer.allocate(Long.BYTES).putLong(snapshot.clusterId()).array();
+    return ProgramCache.hashOf(id).substring(0, 16);
   }
 }

@@ -74,13 +74,12 @@ public final class Backup {
       for (int tries = 1; ; tries++) {
         LogHead head = log.head();
         BackupListing before = found.orElse(BackupListing.empty(head.snapshot().clusterId()));
-        if (before.clusterId() != head.snapshot().clusterId()
-            || before.endPosition() > head.endPosition()) {
-          throw new BackupRefused(
-              path
-                  + " holds a backup of another cluster, or of this one before a restore; use a new folder.");
-        }
         try {
+          if (!new HistoryCheck(log, head, folder, before).passes()) {
+            throw new BackupRefused(
+                path
+                    + " holds a backup of another cluster, or of this one before its log was restored or put back; use a new folder.");
+          }
           return new Backup(log, folder, head, before, bytesPerSecond).copy();
         } catch (LogTrimmed trimmed) {
           if (tries == TRIES) {
@@ -133,10 +132,16 @@ public final class Backup {
     }
   }
 
+  /** Oldest first. */
+  static List<DeployedCode.Ancestor> releasesOf(DeployedCode code) {
+    List<DeployedCode.Ancestor> all = new ArrayList<>(code.ancestors());
+    all.add(new DeployedCode.Ancestor(code.blobRef(), Long.MAX_VALUE));
+    return all;
+  }
+
   /** A cluster's releases only grow in number, so the folder has the first few. */
   private List<BackupListing.Release> copyCode() throws IOException {
-    List<DeployedCode.Ancestor> all = new ArrayList<>(head.code().ancestors());
-    all.add(new DeployedCode.Ancestor(head.code().blobRef(), Long.MAX_VALUE));
+    List<DeployedCode.Ancestor> all = releasesOf(head.code());
     List<BackupListing.Release> releases = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
       if (i < before.releases().size()) {

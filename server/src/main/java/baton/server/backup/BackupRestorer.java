@@ -19,11 +19,14 @@ import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.SnapshotStamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -63,6 +66,28 @@ public final class BackupRestorer {
     wantedEnd = position.isPresent() ? position.getAsLong() + 1 : listing.endPosition();
     keepsLastDeploy = position.isEmpty();
     point = RestorePoint.find(folder, listing, wantedEnd);
+    requireOneHistory();
+  }
+
+  /** 0.2.0 could add the deltas of one history to those of another. */
+  private void requireOneHistory() throws IOException {
+    Map<Long, SnapshotStamp> seen = new HashMap<>();
+    seen.put(point.snapshot().number(), SnapshotStamp.of(point.snapshot()));
+    for (BackupListing.Segment segment : point.deltas()) {
+      folder.read(
+          segment.file(),
+          item -> {
+            if (item instanceof BackupRecord.Cut(Snapshot cut)
+                && cut.number() <= point.snapshot().number()) {
+              SnapshotStamp stamp = SnapshotStamp.of(cut);
+              if (!seen.computeIfAbsent(cut.number(), _ -> stamp).equals(stamp)) {
+                throw new BackupRefused(
+                    "The backup mixes two histories of its cluster, which differ at snapshot %d; restore an earlier position, or another backup."
+                        .formatted(cut.number()));
+              }
+            }
+          });
+    }
   }
 
   /** Call it once. Returns the last position that it restored. */

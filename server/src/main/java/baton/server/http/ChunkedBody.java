@@ -38,6 +38,7 @@ final class ChunkedBody implements BodyStream {
   static void begin(HttpExchange exchange, Channel channel, Duration timeout, Runnable hangUp) {
     var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, exchange.response().contentType());
+    exchange.response().streamHeaders().forEach(head.headers()::set);
     HttpUtil.setKeepAlive(head, false);
     HttpUtil.setTransferEncodingChunked(
         head, exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_1));

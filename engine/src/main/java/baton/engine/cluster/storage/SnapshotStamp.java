@@ -21,7 +21,7 @@ public record SnapshotStamp(
     int indexChecksum) {
   static final RecordCodec<SnapshotStamp> CODEC = RecordCodec.of(SnapshotStamp.class);
 
-  static SnapshotStamp of(Snapshot snapshot) {
+  public static SnapshotStamp of(Snapshot snapshot) {
     return new SnapshotStamp(
         snapshot.clusterId(),
         snapshot.fingerprintKey(),

@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -41,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * bounded by the heap, and they share nothing with calls.
  */
 public final class FeedRoutes {
+  /** Names the cluster whose positions a feed's marks are. A restore uses positions again. */
+  public static final String CLUSTER_HEADER = "Baton-Cluster";
+
   private static final Logger LOG = LoggerFactory.getLogger(FeedRoutes.class);
   private static final int HEAP_BYTES_FOR_A_READER = 32 << 20;
   private static final int MAX_LISTINGS = 2;
@@ -87,7 +91,8 @@ public final class FeedRoutes {
   }
 
   public void feed(HttpExchange exchange) {
-    Query query = new Query(exchange.head.uri(), "after", "only", "shard");
+    Query query = new Query(exchange.head.uri(), "after", "cluster", "only", "shard");
+    Optional<String> cluster = query.text("cluster");
     OptionalLong after = query.number("after", -1, Long.MAX_VALUE);
     Set<Feed.Kind> kinds =
         query.text("only").map(FeedRoutes::kinds).orElse(EnumSet.allOf(Feed.Kind.class));
@@ -100,13 +105,17 @@ public final class FeedRoutes {
         feedThreads,
         log -> {
           LogHead head = log.head();
-          if (after.orElse(-1) >= head.endPosition()) {
+          if (cluster.isPresent() && !cluster.get().equals(head.clusterName())) {
+            throw new Refusal(
+                Refusal.Kind.CONFLICT,
+                "the mark is of another cluster, or of this one before a restore; export it again");
+          } else if (after.orElse(-1) >= head.endPosition()) {
             throw new Refusal(
                 Refusal.Kind.CONFLICT,
                 "the log ends at position %d; if it was restored from a backup, export it again"
                     .formatted(head.endPosition() - 1));
           }
-          stream(exchange, Feed.open(log, head, after, kinds, partitions));
+          stream(exchange, head.clusterName(), Feed.open(log, head, after, kinds, partitions));
         });
   }
 
@@ -173,12 +182,13 @@ public final class FeedRoutes {
     };
   }
 
-  private void stream(HttpExchange exchange, Feed feed) {
+  private void stream(HttpExchange exchange, String cluster, Feed feed) {
     CompletableFuture<BodyStream> begun = new CompletableFuture<>();
     exchange.respondLater(
         () ->
             Response.streaming(
                 "application/x-ndjson",
+                Map.of(CLUSTER_HEADER, cluster),
                 stream -> {
                   if (!begun.complete(stream)) {
                     stream.abort();

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -19,15 +20,21 @@ import java.util.function.Consumer;
  *     connection then serves no other request.
  */
 public record Response(
-    int status, CharSequence contentType, byte[] body, int length, Consumer<BodyStream> streamer) {
+    int status,
+    CharSequence contentType,
+    byte[] body,
+    int length,
+    Map<String, String> streamHeaders,
+    Consumer<BodyStream> streamer) {
   private static final String PAGE_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
   public Response(int status, CharSequence contentType, byte[] body, int length) {
-    this(status, contentType, body, length, null);
+    this(status, contentType, body, length, Map.of(), null);
   }
 
-  public static Response streaming(String contentType, Consumer<BodyStream> streamer) {
-    return new Response(200, contentType, new byte[0], 0, streamer);
+  public static Response streaming(
+      String contentType, Map<String, String> headers, Consumer<BodyStream> streamer) {
+    return new Response(200, contentType, new byte[0], 0, headers, streamer);
   }
 
   public static Response json(int status, JsonWriter json) {

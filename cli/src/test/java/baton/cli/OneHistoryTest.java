@@ -1,0 +1,171 @@
+package baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup, an export or a feed is complete and of one history, or fails. */
+@Timeout(300)
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
+class OneHistoryTest {
+  private static final String[] OFTEN = {"--set", "snapshotMillis=100"};
+  private static final String[] SELDOM = {"--set", "snapshotMillis=60000"};
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  private Path application;
+  private Path data;
+  private Path backup;
+
+  /** Leaves a log with one snapshot, and an old copy of it. */
+  @BeforeEach
+  void begin() throws Exception {
+    application = Tallies.writeSource(folder.resolve("app"), "one");
+    data = folder.resolve("data");
+    backup = folder.resolve("backup");
+    try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
+      addAndAwaitSnapshot(dev, "first");
+    }
+    Path copy = Files.createDirectories(folder.resolve("copy/log"));
+    try (Stream<Path> files = Files.list(data.resolve("log"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  @Test
+  void aBackupRefusesALogThatWasPutBackAndHasPassedIt() throws Exception {
+    try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
+      addAndAwaitSnapshot(dev, "abandoned");
+      assertThat(backUp(data).status()).isZero();
+    }
+    Path copy = folder.resolve("copy");
+    try (DevProcess dev = new DevProcess(application, copy, OFTEN)) {
+      for (int i = 0; i < 3; i++) {
+        addAndAwaitSnapshot(dev, "other");
+      }
+    }
+
+    assertThat(backUp(copy).errors()).contains("use a new folder");
+    assertThat(backUp(data).status()).isZero();
+  }
+
+  @Test
+  void requestsThatNoSnapshotHoldsCountForBackupsAndExports() throws Exception {
+    Path copy = folder.resolve("copy");
+    for (Path each : List.of(data, copy)) {
+      try (DevProcess dev = new DevProcess(application, each, SELDOM)) {
+        for (int i = 0; i < (each == data ? 3 : 6); i++) {
+          add(dev, each.getFileName().toString());
+        }
+      }
+    }
+    assertThat(backUp(data).status()).isZero();
+    assertThat(backUp(copy).errors()).contains("use a new folder");
+
+    Path export = folder.resolve("export");
+    var allowed =
+        CompletableFuture.supplyAsync(
+            () ->
+                Commands.run(
+                    "export", "--log", copy, "-o", folder.resolve("old"), "--allow-incomplete"));
+    Commands.Outcome refused = Commands.run("export", "--log", data, "-o", export);
+    assertThat(refused.status()).isOne();
+    assertThat(refused.errors()).contains("--allow-incomplete");
+    assertThat(export).isEmptyDirectory();
+    assertThat(allowed.get().status()).isZero();
+  }
+
+  @Test
+  void aFeedStopsAtARestoreAndTheOldDiskDoesNot() throws Exception {
+    assertThat(backUp(data).status()).isZero();
+    Path restored = folder.resolve("restored");
+    assertThat(Commands.run("restore", backup, "--log", restored).status()).isZero();
+
+    HeldOutput out = new HeldOutput();
+    StringWriter errors = new StringWriter();
+    CompletableFuture<Integer> status;
+    int port = FreePorts.run(1);
+    try (DevProcess dev = new DevProcess(port, application, data, OFTEN)) {
+      long abandoned = addAndAwaitSnapshot(dev, "abandoned");
+      String[] feed = {
+        "feed",
+        "--url",
+        "http://127.0.0.1:" + port,
+        "--after",
+        "" + (abandoned - 1),
+        "--until",
+        "" + (abandoned + 5)
+      };
+      status =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Main.commandLine()
+                      .setOut(new PrintWriter(out))
+                      .setErr(new PrintWriter(errors, true))
+                      .execute(feed));
+      out.begun.await();
+    }
+    Files.move(data.resolve("store"), restored.resolve("store"));
+    try (DevProcess dev = new DevProcess(port, application, restored, OFTEN)) {
+      for (int i = 0; i < 10; i++) {
+        addAndAwaitSnapshot(dev, "restored");
+      }
+      out.released.complete(null);
+
+      assertThat(status.get()).isOne();
+      assertThat(errors.toString()).contains("before a restore");
+    }
+  }
+
+  private Commands.Outcome backUp(Path log) {
+    return Commands.run("backup", "--log", log, "-o", backup);
+  }
+
+  private static long add(DevProcess dev, String key) throws Exception {
+    var request = DevProcess.request(UUID.randomUUID().toString(), "Tally", "add", key, 0, 1);
+    return dev.call(List.of(request)).at("/0/position").asLong();
+  }
+
+  private static long addAndAwaitSnapshot(DevProcess dev, String key) throws Exception {
+    long position = add(dev, key);
+    assertThat(dev.get("/v1/admin/entities/Tally").path("keys").toString()).contains(key);
+    return position;
+  }
+
+  /** Holds up its writer, as a slow consumer would. */
+  private static final class HeldOutput extends Writer {
+    final CountDownLatch begun = new CountDownLatch(1);
+    final CompletableFuture<Void> released = new CompletableFuture<>();
+
+    @Override
+    public void write(char[] text, int from, int length) throws IOException {
+      begun.countDown();
+      released.join();
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,10 @@
+# operations-8: the feed went on across a restore
+
+**How it showed.** `baton feed` was held up while its cluster was restored and passed the old mark again. It then went on, and its lines added up to a state that never existed.
+
+**Cause.** A mark is only a position, and a restore uses positions again.
+
+**Fix.** Each stream names its cluster in a header, and a request that names another gets a 409. `baton feed` sends the name of its first stream with every later one.
+A follower that stores its mark must store the name too. A new `baton feed --after` has no name to send, so it still needs a fresh export after a restore.
+
+**Test.** `OneHistoryTest.aFeedStopsAtARestoreAndTheOldDiskDoesNot`.

@@ -1,0 +1,138 @@
+package baton.server.backup;
+
+import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.cluster.storage.SnapshotStamp;
+import baton.server.archive.LogHead;
+import baton.server.archive.LogReader;
+import baton.server.archive.RetainedSnapshots;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells whether a log continues the history that a backup's folder holds. After old copies of a log
+ * have been put back, it has the same ID and soon the same positions, but other contents.
+ */
+final class HistoryCheck {
+  private final LogReader log;
+  private final LogHead head;
+  private final BackupFolder folder;
+  private final BackupListing listing;
+
+  /** The folder's last snapshot. */
+  private Snapshot cut;
+
+  /** Its batches after that, by their first positions. */
+  private final Map<Long, Manifest> tail = new HashMap<>();
+
+  HistoryCheck(LogReader log, LogHead head, BackupFolder folder, BackupListing listing) {
+    this.log = log;
+    this.head = head;
+    this.folder = folder;
+    this.listing = listing;
+  }
+
+  /** Call it once. */
+  boolean passes() throws IOException {
+    return listing.clusterId() == head.snapshot().clusterId()
+        && listing.endPosition() <= head.endPosition()
+        && hasTheSameReleases()
+        && (listing.segments().isEmpty() || hasTheSameEnd());
+  }
+
+  /** Deploys come between snapshots, so equal snapshots do not show this. */
+  private boolean hasTheSameReleases() throws IOException {
+    List<DeployedCode.Ancestor> logged = Backup.releasesOf(head.code());
+    if (logged.size() < listing.releases().size()) {
+      return false;
+    }
+    for (int i = 0; i < listing.releases().size(); i++) {
+      BackupListing.Release held = listing.releases().get(i);
+      List<byte[]> jar = new ArrayList<>();
+      folder.read(held.file(), item -> jar.add(((BackupRecord.Jar) item).bytes()));
+      BlobRef blobRef = logged.get(i).blobRef();
+      if (blobRef.length() != jar.getFirst().length
+          || blobRef.checksum() != Blobs.checksum(jar.getFirst(), 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasTheSameEnd() throws IOException {
+    readEnd();
+    Snapshot latest = head.snapshot();
+    if (cut.number() < latest.oldestKeptNumber()) {
+      return true; // Nothing can be compared, but the run then begins a chain of its own.
+    }
+    RetainedSnapshots snapshots = new RetainedSnapshots(log, latest);
+    if (cut.number() > latest.number()
+        || !SnapshotStamp.of(cut).equals(SnapshotStamp.of(snapshots.get(cut.number())))) {
+      return false;
+    }
+    if (cut.number() == latest.number()) {
+      return agreesWithTail(head.manifests());
+    }
+    SnapshotIndex delta = snapshots.delta(cut.number() + 1);
+    return delta.manifests().equals(BlobRef.NONE)
+        ? agreesWithTail(snapshots.get(delta.number()))
+        : agreesWithTail(
+            SnapshotIndex.Manifests.CODEC
+                .decode(log.state(delta.number(), delta.manifests()))
+                .all());
+  }
+
+  /** Each run writes a segment that begins with its latest snapshot. */
+  private void readEnd() throws IOException {
+    BackupListing.Segment last =
+        listing.segments().stream()
+            .max(
+                Comparator.comparingLong(BackupListing.Segment::firstNumber)
+                    .thenComparingLong(BackupListing.Segment::endPosition))
+            .orElseThrow();
+    folder.read(
+        last.file(),
+        item -> {
+          if (item instanceof BackupRecord.Cut(Snapshot snapshot)) {
+            cut = snapshot;
+            tail.clear();
+          } else if (item instanceof BackupRecord.Input(Manifest manifest)
+              && hasPositions(manifest)) {
+            tail.put(manifest.batch().firstPosition(), manifest.withParts(List.of()));
+          }
+        });
+  }
+
+  /** Where two histories part, each has a batch of its own that begins at the same position. */
+  private boolean agreesWithTail(List<Manifest> logged) {
+    return logged.stream()
+        .filter(HistoryCheck::hasPositions)
+        .allMatch(
+            batch -> {
+              Manifest held = tail.get(batch.batch().firstPosition());
+              return held == null || held.equals(batch.withParts(List.of()));
+            });
+  }
+
+  /**
+   * Without the log's input, only a snapshot at the end of one of these batches can be compared.
+   */
+  private boolean agreesWithTail(Snapshot next) {
+    return tail.values().stream()
+        .filter(batch -> batch.endPosition() == next.position())
+        .allMatch(
+            batch -> batch.digest() == next.digest() || batch.digest() == Manifest.UNKNOWN_DIGEST);
+  }
+
+  private static boolean hasPositions(Manifest manifest) {
+    return manifest.endPosition() > manifest.batch().firstPosition();
+  }
+}
