@@ -214,6 +214,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
 
   void answered(WireFrame.Pong pong) {
     links.answered(pong);
+    services.crashes().heard(pong.incarnation(), pong.stuck());
     monitor.answered(pong);
     failover.claimIfSupported();
   }

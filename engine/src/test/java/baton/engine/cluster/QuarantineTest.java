@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Crash.Evidence;
+import baton.steps.calls.CallBytes;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -105,6 +106,40 @@ class QuarantineTest {
     crash(Evidence.THREW, 9, "read-A.b");
     crash(Evidence.HEAVY, 10, "read-A.b");
     assertThat(held()).containsExactly("read-A.b");
+  }
+
+  @Test
+  void readsThatRanInFullHeapsAreHeldButNoWholeWorkflow() {
+    for (int i = 0; i < 5; i++) {
+      crash(Evidence.HEAP_FULL, i, "bystander " + i);
+    }
+    crash(Evidence.HEAP_FULL, 7, "read-A.b");
+    crash(Evidence.HEAP_FULL, 8, "read-A.b");
+
+    assertThat(held()).containsExactly("read-A.b");
+  }
+
+  @Test
+  void aStuckRequestIsHeldAtOnceAndThreeHoldTheirWorkflow() {
+    crash(Evidence.STUCK, 7, "a");
+    crash(Evidence.STUCK, 7, "a"); // Several workers may report it.
+    assertThat(held()).containsExactly("a");
+    assertThat(term()).isEqualTo(Quarantine.FIRST_TERM_MILLIS);
+
+    crash(Evidence.STUCK, 8, "b");
+    crash(Evidence.STUCK, 9, "c");
+    assertThat(held()).containsExactly("a", "b", "all-A.b");
+  }
+
+  @Test
+  void noClientsIdPassesForAReadOrAWorkflow() {
+    for (String id : List.of("read-A.b", "all-A.b")) {
+      crash(7, CallBytes.nameOfCall(id));
+      crash(8, CallBytes.nameOfCall(id));
+    }
+
+    assertThat(held()).containsExactly("escaped-read-A.b", "escaped-all-A.b");
+    assertThat(quarantine.holds()).noneMatch(Quarantine.Hold::isForWorkflow);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Keeps the crash markers in a memory-mapped file. Each write reaches the page cache at once, with
@@ -34,16 +35,23 @@ public final class MappedCrashMarkers implements CrashMarkers {
   // The offsets within one thread's marker.
   private static final int IS_SET = 0;
   private static final int IS_HEAVY = 1;
+  private static final int IS_HEAP_FULL = 2;
   private static final int GENERATION = 8;
   private static final int REQUEST_ID = 16;
   private static final int WORKFLOW = REQUEST_ID + TEXT_BYTES;
+  private static final int THREAD_ID = WORKFLOW + TEXT_BYTES;
+  private static final int VISIT = THREAD_ID + Long.BYTES;
+  private static final int STUCK_VISIT = VISIT + Long.BYTES;
   private static final int NOTE_BYTES = 2_048;
 
   public static final int FILE_BYTES = THREAD_COUNT * NOTE_BYTES;
 
+  /** One run of a request's code on a thread. Each has a higher number than the thread's last. */
+  record Visit(long threadId, long number) {}
+
   private final Path file;
   private final MemorySegment notes;
-  private Optional<Crash> lastCrash;
+  private volatile Optional<Crash> lastCrash;
 
   /** Takes over what the last process left in that file, or makes it. */
   public MappedCrashMarkers(Path file) throws IOException {
@@ -54,7 +62,8 @@ public final class MappedCrashMarkers implements CrashMarkers {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       notes = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.global());
     }
-    lastCrash = read();
+    // Whatever ran beside a stuck request did not end the process.
+    lastCrash = read(this::isStuck).or(() -> read(_ -> true));
   }
 
   @Override
@@ -70,9 +79,37 @@ public final class MappedCrashMarkers implements CrashMarkers {
   @Override
   public void forgetLastCrash() {
     if (lastCrash.isPresent()) {
-      lastCrash = Optional.empty();
       notes.fill((byte) 0);
+      lastCrash = Optional.empty();
     }
+  }
+
+  /** What that thread is running now, or null. Any thread may call this, and the next three. */
+  Visit visitOf(int thread) {
+    VarHandle.acquireFence();
+    MemorySegment note = segmentOf(thread);
+    // What an earlier process left stays set until it has been reported.
+    return lastCrash.isEmpty() && note.get(JAVA_BOOLEAN, IS_SET)
+        ? new Visit(note.get(JAVA_LONG, THREAD_ID), note.get(JAVA_LONG, VISIT))
+        : null;
+  }
+
+  /** It names the visit, so it says nothing of the next one if this has just ended. */
+  void markStuck(int thread, Visit visit) {
+    segmentOf(thread).set(JAVA_LONG, STUCK_VISIT, visit.number);
+    VarHandle.releaseFence();
+  }
+
+  void setHeapFull(boolean isFull) {
+    if (lastCrash.isEmpty()) {
+      segmentOf(WORKER_THREAD).set(JAVA_BOOLEAN, IS_HEAP_FULL, isFull);
+    }
+  }
+
+  /** The requests that are stuck in this process now, if any. */
+  Optional<Crash> stuck() {
+    VarHandle.acquireFence();
+    return lastCrash.isEmpty() ? read(this::isStuck) : Optional.empty();
   }
 
   /** The process is ending for a reason that no request is to blame for. */
@@ -84,15 +121,31 @@ public final class MappedCrashMarkers implements CrashMarkers {
     return notes.asSlice((long) thread * NOTE_BYTES, NOTE_BYTES);
   }
 
-  private Optional<Crash> read() {
+  private boolean isStuck(MemorySegment note) {
+    long visit = note.get(JAVA_LONG, VISIT);
+    return visit != 0 && visit == note.get(JAVA_LONG, STUCK_VISIT);
+  }
+
+  private Evidence evidenceIn(MemorySegment note) {
+    if (isStuck(note)) {
+      return Evidence.STUCK;
+    } else if (note.get(JAVA_BOOLEAN, IS_HEAVY)) {
+      return Evidence.HEAVY;
+    }
+    return segmentOf(WORKER_THREAD).get(JAVA_BOOLEAN, IS_HEAP_FULL)
+        ? Evidence.HEAP_FULL
+        : Evidence.RUNNING;
+  }
+
+  private Optional<Crash> read(Predicate<MemorySegment> isWanted) {
     List<Crash.Suspect> suspects = new ArrayList<>();
     long generation = Long.MIN_VALUE;
     for (int thread = 0; thread < THREAD_COUNT; thread++) {
       MemorySegment note = segmentOf(thread);
-      if (note.get(JAVA_BOOLEAN, IS_SET)) {
+      if (note.get(JAVA_BOOLEAN, IS_SET) && isWanted.test(note)) {
         generation = Math.max(generation, note.get(JAVA_LONG, GENERATION));
-        Evidence evidence = note.get(JAVA_BOOLEAN, IS_HEAVY) ? Evidence.HEAVY : Evidence.RUNNING;
-        suspects.add(new Crash.Suspect(textAt(note, REQUEST_ID), textAt(note, WORKFLOW), evidence));
+        suspects.add(
+            new Crash.Suspect(textAt(note, REQUEST_ID), textAt(note, WORKFLOW), evidenceIn(note)));
       }
     }
     return suspects.isEmpty()
@@ -110,6 +163,8 @@ public final class MappedCrashMarkers implements CrashMarkers {
   private record Marker(MemorySegment note, long generation) implements CrashMarker {
     @Override
     public void set(String requestId, String workflow) {
+      note.set(JAVA_LONG, VISIT, note.get(JAVA_LONG, VISIT) + 1);
+      note.set(JAVA_LONG, THREAD_ID, Thread.currentThread().threadId());
       note.set(JAVA_BOOLEAN, IS_HEAVY, false);
       note.set(JAVA_LONG, GENERATION, generation);
       note.setString(REQUEST_ID, shortened(requestId));

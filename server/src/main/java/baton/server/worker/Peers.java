@@ -22,6 +22,7 @@ import java.util.function.BiConsumer;
 final class Peers {
   private final EngineThread engine;
   private final ClusterMember self;
+  private final MappedCrashMarkers markers;
   private final EventLoop heartbeatLoop =
       new MultiThreadIoEventLoopGroup(
               1, new DefaultThreadFactory("heartbeat", true), Sockets.ioHandler())
@@ -33,7 +34,9 @@ final class Peers {
   private final TraceContexts traceContexts;
   private final PendingCollector collector;
 
-  Peers(EngineThread engine, ClusterMember self, PeerIdentity identity) {
+  Peers(
+      EngineThread engine, ClusterMember self, PeerIdentity identity, MappedCrashMarkers markers) {
+    this.markers = markers;
     this.engine = engine;
     this.self = self;
     frames = new PeerTransport(engine.sockets(), identity, 0, new ToEngine());
@@ -110,7 +113,7 @@ final class Peers {
           || collector.receive(fromAddress, frame)) {
         return;
       }
-      byte[] answer = HeartbeatResponder.answer(self, frame);
+      byte[] answer = HeartbeatResponder.answer(self, frame, markers.stuck());
       if (answer == null) {
         super.received(fromAddress, HeartbeatResponder.timed(frame, System.nanoTime()));
       } else {

@@ -68,6 +68,7 @@ public final class RunningWorker {
     JvmPlatform platform =
         new JvmPlatform(engine, sender, parts.markers(), parts.webhooks(), spans);
     end = engine.end().thenRun(parts.markers()::discard);
+    VisitWatch.start(parts.settings(), parts.markers(), engine::fail);
     Admin admin =
         new WorkerAdmin(
             engine, self, loadPoller, pending, platform.events(), parts.log(), parts.disk());
@@ -94,7 +95,7 @@ public final class RunningWorker {
     EngineThread engine = new EngineThread(parts.settings());
     ClusterMember self =
         new ClusterMember(name, identity.address().toString(), zone, new SecureRandom().nextLong());
-    Peers peers = new Peers(engine, self, identity);
+    Peers peers = new Peers(engine, self, identity, parts.markers());
     peers.listen();
     return new RunningWorker(
         engine,

@@ -12,6 +12,8 @@ import baton.abi.values.Context;
 import baton.steps.Facts;
 import baton.steps.Host;
 import baton.steps.UnreadableState;
+import baton.steps.calls.CallBytes;
+import baton.steps.calls.Endpoint;
 import baton.steps.calls.InternalCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,13 +93,15 @@ public final class Execution extends Context {
   }
 
   void announceVisit() {
-    String id =
-        transaction.requestId.isEmpty()
-            ? program.endpoint(transaction.endpoint).nameOfRead()
-            : transaction.requestId;
-    boolean isInternal = program.endpoint(transaction.endpoint).isInternal();
-    host.visiting(
-        isInternal ? InternalCall.stableName(id) : id, program.nameOf(transaction.endpoint));
+    Endpoint endpoint = program.endpoint(transaction.endpoint);
+    String id = transaction.requestId;
+    String name;
+    if (id.isEmpty()) {
+      name = endpoint.nameOfRead();
+    } else {
+      name = endpoint.isInternal() ? InternalCall.stableName(id) : CallBytes.nameOfCall(id);
+    }
+    host.visiting(name, program.nameOf(transaction.endpoint));
   }
 
   void beginVisit(Facts facts) {

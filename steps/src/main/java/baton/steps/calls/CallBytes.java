@@ -73,6 +73,19 @@ public final class CallBytes {
     return nameOfRead(in.readString());
   }
 
+  /**
+   * What a client's call is named in reports of crashes: its ID, unless that could be taken for one
+   * of the names that reads, whole workflows and internal calls have there.
+   */
+  public static String nameOfCall(String requestId) {
+    boolean looksReserved =
+        requestId.startsWith("read-")
+            || requestId.startsWith("all-")
+            || requestId.startsWith("internal-")
+            || requestId.startsWith("escaped-");
+    return looksReserved ? "escaped-" + requestId : requestId;
+  }
+
   static String nameOfRead(String signature) {
     return "read-" + signature.substring(0, signature.indexOf('/')).replace('#', '.');
   }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * The list of suspected poison requests, which workers refuse for a while. A request gets on it if
  * it was running at crashes in two generations. One crash proves nothing, since a busy worker is
  * always running some request when it is killed. Several may be chance too, so no refusal lasts for
- * ever.
+ * ever. A request that stuck is not there by chance, and gets on the list at once.
  *
  * @param holds oldest first
  * @param unexplained the last crashes that name no quarantined request, oldest first
@@ -83,7 +83,8 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
     } else if (holds.stream().anyMatch(hold -> hold.explains(crash))) {
       return withLongerTerms(crash, generation);
     }
-    Optional<Suspect> convicted = repeatedRequest(crash).or(() -> repeatedWorkflow(crash));
+    Optional<Suspect> convicted =
+        repeatedRequest(crash).or(() -> repeatedWorkflow(crash)).or(() -> stuckRequest(crash));
     if (convicted.isEmpty()) {
       return new Quarantine(holds, append(unexplained, crash, MAX_UNEXPLAINED), releaseGeneration);
     }
@@ -146,13 +147,22 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
         .findFirst();
   }
 
+  private static Optional<Suspect> stuckRequest(Crash crash) {
+    return crash.suspects().stream().filter(it -> it.evidence() == Evidence.STUCK).findFirst();
+  }
+
+  /** Whether it was itself seen to take much of the heap, or of a thread's time. */
+  private static boolean isHeavy(Suspect suspect) {
+    return suspect.evidence() == Evidence.HEAVY || suspect.evidence() == Evidence.STUCK;
+  }
+
   /**
-   * A workflow is quarantined as a whole only for requests that were filling the heap. Otherwise
-   * any three kills would stop a cluster's busiest workflow.
+   * A workflow is quarantined as a whole only for requests that were heavy or stuck. Otherwise any
+   * three kills would stop a cluster's busiest workflow.
    */
   private Optional<Suspect> repeatedWorkflow(Crash crash) {
     return crash.suspects().stream()
-        .filter(suspect -> suspect.evidence() == Evidence.HEAVY)
+        .filter(Quarantine::isHeavy)
         .map(Suspect::workflow)
         .filter(workflow -> heavyCountOf(workflow, crash) >= REQUESTS_TO_HOLD_A_WORKFLOW)
         .findFirst()
@@ -174,9 +184,7 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
   }
 
   private static List<Suspect> heavyAmong(List<Suspect> suspects, String workflow) {
-    return suspects.stream()
-        .filter(it -> it.evidence() == Evidence.HEAVY && it.workflow().equals(workflow))
-        .toList();
+    return suspects.stream().filter(it -> isHeavy(it) && it.workflow().equals(workflow)).toList();
   }
 
   private static String nameOfAll(String workflow) {

@@ -3,7 +3,8 @@ package baton.engine.cluster.port;
 import java.util.List;
 
 /**
- * One worker stopped, or its scheduler did, while it was running the code of some requests.
+ * One worker stopped or stuck, or its scheduler stopped, while it was running the code of some
+ * requests.
  *
  * @param suspects one for each thread at most, the likeliest first
  */
@@ -17,7 +18,11 @@ public record Crash(long generation, List<Suspect> suspects) {
     /**
      * Running it threw something that cannot be a request's outcome, such as an OutOfMemoryError.
      */
-    THREW
+    THREW,
+    /** It was running while the heap was nearly full, though it was not known to take much. */
+    HEAP_FULL,
+    /** It held its thread for far longer than the limits let any request run. */
+    STUCK
   }
 
   /** {@code workflow} is its class and method. */

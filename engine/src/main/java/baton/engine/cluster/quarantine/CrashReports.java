@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Holds the report of this worker's last crash, which names the requests that were running, until
@@ -26,6 +27,9 @@ public final class CrashReports {
 
   /** By the name of each worker that has left lately, until when its return is awaited. */
   private final Map<String, Long> awaitedUntil = new HashMap<>();
+
+  /** By incarnation, what the members that were stuck at their last pong were stuck in. */
+  private final Map<Long, Crash> stuckMembers = new TreeMap<>();
 
   private List<ClusterMember> lastMembers = List.of();
   private final WorkerClock clock;
@@ -59,7 +63,22 @@ public final class CrashReports {
     unlogged = Optional.of(new Crash(generation, List.of(suspect)));
   }
 
+  /**
+   * Takes what a member's pong says. If that member is then dismissed, this worker reports it, so
+   * that the request is refused before a retry can stick in the next one.
+   */
+  public void heard(long incarnation, List<Crash> stuck) {
+    if (stuck.isEmpty()) {
+      stuckMembers.remove(incarnation);
+    } else {
+      stuckMembers.put(incarnation, stuck.getFirst());
+    }
+  }
+
   void generationBegan(List<ClusterMember> members) {
+    members.forEach(member -> stuckMembers.remove(member.incarnation()));
+    unlogged = unlogged.or(() -> stuckMembers.values().stream().findFirst());
+    stuckMembers.clear();
     long until = clock.now() + REPORT_TIMEOUT_MILLIS;
     lastMembers.forEach(member -> awaitedUntil.put(member.name(), until));
     members.forEach(member -> awaitedUntil.remove(member.name()));

@@ -127,6 +127,6 @@ public final class QuarantineView {
     }
     return InternalCall.isInternal(call.call())
         ? InternalCall.stableName(call.requestId())
-        : call.requestId();
+        : CallBytes.nameOfCall(call.requestId());
   }
 }

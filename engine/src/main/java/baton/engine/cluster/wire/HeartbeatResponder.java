@@ -2,9 +2,11 @@ package baton.engine.cluster.wire;
 
 import baton.engine.cluster.format.RecordCodec;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.wire.WireFrame.Ping;
 import baton.engine.cluster.wire.WireFrame.Pong;
 import baton.steps.bytes.MalformedBytes;
+import java.util.Optional;
 
 /** Answers pings without the worker's thread, so that a busy worker is not taken for a dead one. */
 public final class HeartbeatResponder {
@@ -20,12 +22,21 @@ public final class HeartbeatResponder {
    * Returns a frame to send straight back, or null.
    */
   public static byte[] answer(ClusterMember self, byte[] frame) {
+    return answer(self, frame, Optional.empty());
+  }
+
+  /** The same, from a worker that may be stuck in some requests. */
+  public static byte[] answer(ClusterMember self, byte[] frame, Optional<Crash> stuck) {
     if (!isPing(frame)) {
       return null;
     }
     try {
       return WireFrame.CODEC.encode(
-          new Pong((Ping) WireFrame.CODEC.decode(frame), self.incarnation(), 0));
+          new Pong(
+              (Ping) WireFrame.CODEC.decode(frame),
+              self.incarnation(),
+              0,
+              stuck.stream().toList()));
     } catch (MalformedBytes _) {
       return null; // The worker reports it.
     }
@@ -42,7 +53,8 @@ public final class HeartbeatResponder {
     try {
       Pong pong = (Pong) WireFrame.CODEC.decode(frame);
       long micros = (monotonicNanos - pong.ping().sentNanos()) / 1_000;
-      return WireFrame.CODEC.encode(new Pong(pong.ping(), pong.incarnation(), Math.max(0, micros)));
+      return WireFrame.CODEC.encode(
+          new Pong(pong.ping(), pong.incarnation(), Math.max(0, micros), pong.stuck()));
     } catch (MalformedBytes _) {
       return frame; // The worker reports it.
     }

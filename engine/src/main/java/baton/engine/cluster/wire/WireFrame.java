@@ -8,6 +8,7 @@ import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.RecordCodec;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.Crash;
 import java.util.BitSet;
 import java.util.List;
 
@@ -39,8 +40,16 @@ public sealed interface WireFrame {
   /**
    * Shows only that the process lives. The pinger's {@link HeartbeatResponder} fills in the round
    * trip.
+   *
+   * @param stuck empty, or else names the requests that are stuck on the sender's threads. The
+   *     sender could not report those itself before it has been started again
    */
-  record Pong(Ping ping, long incarnation, long roundTripMicros) implements WireFrame {}
+  record Pong(Ping ping, long incarnation, long roundTripMicros, List<Crash> stuck)
+      implements WireFrame {
+    public Pong(Ping ping, long incarnation, long roundTripMicros) {
+      this(ping, incarnation, roundTripMicros, List.of());
+    }
+  }
 
   /** Answers a ping from the worker's own thread, which has got that many messages. */
   record Received(long generation, int from, long count) implements InGeneration {}

@@ -1,0 +1,103 @@
+package baton.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.port.Crash;
+import baton.engine.cluster.port.Crash.Evidence;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.settings.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VisitWatchTest {
+  @TempDir Path folder;
+
+  private final List<FatalException> ends = new ArrayList<>();
+  private MappedCrashMarkers markers;
+  private VisitWatch watch;
+  private long cpuNanos;
+  private boolean isHeapFull;
+
+  @BeforeEach
+  void start() throws IOException {
+    markers = open();
+    watch = new VisitWatch(Settings.DEFAULT, markers, _ -> cpuNanos, () -> isHeapFull, ends::add);
+  }
+
+  @Test
+  void aRequestThatHoldsTheWorkersThreadIsNamedBeforeTheDismissalAndThenEndsTheProcess()
+      throws IOException {
+    markers.noteOf(0, 7).set("sticks", "A.b");
+    pass(29);
+    assertThat(markers.stuck()).isEmpty();
+
+    markers.noteOf(1, 7).set("innocent", "A.c");
+    pass(2);
+    assertThat(markers.stuck()).contains(crash("sticks", Evidence.STUCK));
+    assertThat(ends).isEmpty();
+
+    pass(31);
+    assertThat(ends).singleElement().asString().contains("sticks");
+    assertThat(open().lastCrash()).contains(crash("sticks", Evidence.STUCK));
+  }
+
+  @Test
+  void aRehearsalMayTakeAsLongAsItsLimitsExplain() {
+    watch =
+        new VisitWatch(
+            Settings.DEFAULT.with("loopTurns", 1_000_000_000L),
+            markers,
+            _ -> cpuNanos,
+            () -> false,
+            ends::add);
+    markers.noteOf(1, 7).set("long", "A.b");
+    pass(599);
+    assertThat(markers.stuck()).isEmpty();
+
+    pass(3);
+    assertThat(markers.stuck()).contains(crash("long", Evidence.STUCK));
+    assertThat(ends).hasSize(1);
+  }
+
+  @Test
+  void neitherManyVisitsNorTheOneAfterAStuckOneAreBlamed() {
+    for (int visit = 0; visit < 5; visit++) {
+      markers.noteOf(0, 7).set("read-A.b", "A.b");
+      assertThat(markers.stuck()).isEmpty();
+      pass(40);
+      markers.noteOf(0, 7).clear();
+    }
+    assertThat(ends).isEmpty();
+  }
+
+  @Test
+  void aFullHeapCountsAgainstWhateverWasRunning() throws IOException {
+    markers.noteOf(2, 7).set("read-A.b", "A.b");
+    isHeapFull = true;
+    watch.look();
+    assertThat(open().lastCrash()).contains(crash("read-A.b", Evidence.HEAP_FULL));
+
+    isHeapFull = false;
+    watch.look();
+    assertThat(open().lastCrash()).contains(crash("read-A.b", Evidence.RUNNING));
+  }
+
+  private void pass(int cpuSeconds) {
+    watch.look();
+    cpuNanos += cpuSeconds * 1_000_000_000L;
+    watch.look();
+  }
+
+  private static Crash crash(String requestId, Evidence evidence) {
+    return new Crash(7, List.of(new Crash.Suspect(requestId, "A.b", evidence)));
+  }
+
+  private MappedCrashMarkers open() throws IOException {
+    return new MappedCrashMarkers(folder.resolve("visits"));
+  }
+}
