@@ -251,6 +251,7 @@ public final class Scheduler {
     // Crash markers are used only from here on. A replayed request is committed, so it could not be
     // quarantined anyway.
     space.executor().noteVisitsIn(callbacks.marker());
+    callbacks.marker().expectTurns(first.limits().loopTurns());
     batch = first;
     nextPosition = first.firstPosition();
     subBatchLimit = new SubBatchLimit(tuning.firstSubBatchSize(), maxSubBatchSize);

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -51,6 +52,7 @@ public final class MappedCrashMarkers implements CrashMarkers {
 
   private final Path file;
   private final MemorySegment notes;
+  private final AtomicLong loopTurns = new AtomicLong();
   private volatile Optional<Crash> lastCrash;
 
   /** Takes over what the last process left in that file, or makes it. */
@@ -68,7 +70,7 @@ public final class MappedCrashMarkers implements CrashMarkers {
 
   @Override
   public CrashMarker noteOf(int thread, long generation) {
-    return new Marker(segmentOf(thread), generation);
+    return new Marker(segmentOf(thread), generation, loopTurns);
   }
 
   @Override
@@ -82,6 +84,11 @@ public final class MappedCrashMarkers implements CrashMarkers {
       notes.fill((byte) 0);
       lastCrash = Optional.empty();
     }
+  }
+
+  /** The most that a request may take on any thread. */
+  long loopTurns() {
+    return loopTurns.get();
   }
 
   /** What that thread is running now, or null. Any thread may call this, and the next three. */
@@ -160,7 +167,13 @@ public final class MappedCrashMarkers implements CrashMarkers {
         .getString(0);
   }
 
-  private record Marker(MemorySegment note, long generation) implements CrashMarker {
+  private record Marker(MemorySegment note, long generation, AtomicLong loopTurns)
+      implements CrashMarker {
+    @Override
+    public void expectTurns(long turns) {
+      loopTurns.set(turns);
+    }
+
     @Override
     public void set(String requestId, String workflow) {
       note.set(JAVA_LONG, VISIT, note.get(JAVA_LONG, VISIT) + 1);

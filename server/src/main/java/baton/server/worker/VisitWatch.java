@@ -34,7 +34,6 @@ final class VisitWatch {
   private final BooleanSupplier isHeapFull;
   private final Consumer<FatalException> end;
   private final long stuckMillis;
-  private final long longestVisitMillis;
   private final long noticeMillis;
   private final Visit[] visits = new Visit[CrashMarkers.THREAD_COUNT];
   private final long[] firstSeenNanos = new long[CrashMarkers.THREAD_COUNT];
@@ -50,8 +49,6 @@ final class VisitWatch {
     this.isHeapFull = isHeapFull;
     this.end = end;
     stuckMillis = settings.membership().stuckMillis();
-    longestVisitMillis =
-        Math.max(stuckMillis, settings.limits().loopTurns() * MAX_NANOS_FOR_A_TURN / 1_000_000);
     noticeMillis = 2L * settings.membership().silenceMillis();
   }
 
@@ -114,6 +111,8 @@ final class VisitWatch {
    * {@code stuckMillis} if its own thread is held, and otherwise when it ends.
    */
   private void judge(int thread, Visit visit, long millis) {
+    long longestVisitMillis =
+        Math.max(stuckMillis, markers.loopTurns() * MAX_NANOS_FOR_A_TURN / 1_000_000);
     if (millis >= (thread == CrashMarkers.WORKER_THREAD ? stuckMillis / 2 : longestVisitMillis)) {
       markers.markStuck(thread, visit);
     }

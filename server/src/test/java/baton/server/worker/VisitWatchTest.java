@@ -48,13 +48,7 @@ class VisitWatchTest {
 
   @Test
   void aRehearsalMayTakeAsLongAsItsLimitsExplain() {
-    watch =
-        new VisitWatch(
-            Settings.DEFAULT.with("loopTurns", 1_000_000_000L),
-            markers,
-            _ -> cpuNanos,
-            () -> false,
-            ends::add);
+    markers.noteOf(0, 7).expectTurns(1_000_000_000);
     markers.noteOf(1, 7).set("long", "A.b");
     pass(599);
     assertThat(markers.stuck()).isEmpty();

@@ -18,6 +18,9 @@ public interface CrashMarker {
         public void clear() {}
       };
 
+  /** Says how many loop turns a request may take from now on, which the leader decides. */
+  default void expectTurns(long loopTurns) {}
+
   void set(String requestId, String workflow);
 
   /** The request that was last set is about to take enough memory to fill the heap. */
