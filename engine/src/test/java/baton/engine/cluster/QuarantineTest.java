@@ -124,7 +124,7 @@ class QuarantineTest {
     crash(Evidence.STUCK, 7, "a");
     crash(Evidence.STUCK, 7, "a"); // Several workers may report it.
     assertThat(held()).containsExactly("a");
-    assertThat(term()).isEqualTo(Quarantine.FIRST_TERM_MILLIS);
+    assertThat(term()).isEqualTo(4 * Quarantine.FIRST_TERM_MILLIS);
 
     crash(Evidence.STUCK, 8, "b");
     crash(Evidence.STUCK, 9, "c");

@@ -88,7 +88,9 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
     if (convicted.isEmpty()) {
       return new Quarantine(holds, append(unexplained, crash, MAX_UNEXPLAINED), releaseGeneration);
     }
-    Hold hold = new Hold(convicted.get(), generation, FIRST_TERM_MILLIS);
+    // A request that sticks stops the cluster for about as long as the usual first term.
+    long termMillis = FIRST_TERM_MILLIS * (stuckRequest(crash).isPresent() ? TERM_GROWTH : 1);
+    Hold hold = new Hold(convicted.get(), generation, termMillis);
     return new Quarantine(
         append(holds, hold, MAX_HOLDS), except(unexplained, hold::explains), releaseGeneration);
   }
