@@ -33,6 +33,7 @@ import baton.steps.calls.Catalogue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -163,19 +164,21 @@ public final class Worker {
    */
   public void submit(
       long client, List<Submission> submissions, Consumer<SubmissionReply[]> replies) {
-    submit(client, submissions, null, replies);
+    submit(client, submissions, null, replies, () -> true);
   }
 
   /**
    * The same for calls that a catalogue has read. One whose workflow a deploy changes is refused.
+   * Once {@code isAwaited} is false, those that have not begun may be handed back.
    */
   public void submit(
       long client,
       List<Submission> submissions,
       Catalogue readWith,
-      Consumer<SubmissionReply[]> replies) {
-    if (room() > 0 && !submissions.isEmpty()) {
-      admission.admit(client, submissions, readWith, replies);
+      Consumer<SubmissionReply[]> replies,
+      BooleanSupplier isAwaited) {
+    if (room() > 0 && !submissions.isEmpty() && !admission.shedsLoad(submissions.size())) {
+      admission.admit(client, submissions, readWith, replies, isAwaited);
     } else {
       telemetry.count("submissions_refused", submissions.size());
       replies.accept(new SubmissionReply[submissions.size()]);

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -54,6 +55,8 @@ public final class AdmissionQueue {
   private final LinkedHashMap<Long, ArrayDeque<SubmissionGroup.QueuedSubmission>> queues =
       new LinkedHashMap<>();
 
+  private final DrainRate drainRate = new DrainRate();
+  private long overloadedUntilMillis = Long.MIN_VALUE;
   private int queuedCount;
   private int countedCount;
   private int heldCount;
@@ -104,27 +107,44 @@ public final class AdmissionQueue {
     if (heldBytes >= settings.maxHeldBytes()) {
       return 0;
     }
-    boolean isStale =
-        !queues.isEmpty() && waitMillis(queues.firstEntry().getValue()) > settings.maxQueueMillis();
-    int maxQueued = isStale ? quotas.shareCount() : quotas.queueCount();
+    int maxQueued = isStale() ? quotas.shareCount() : quotas.queueCount();
     return Math.max(
         0, Math.min(maxQueued - countedCount, settings.maxHeldSubmissions() - heldCount));
+  }
+
+  /**
+   * Whether that many submissions of one client must be refused, since they would wait too long for
+   * those of the others. Or else all might be given up before any is answered. It holds from when a
+   * wait has been too long until refusals have ceased for a while.
+   */
+  public boolean shedsLoad(int count) {
+    boolean sheds =
+        clock.realMillis() < overloadedUntilMillis
+            && hasMoreAhead(count, drainRate.countWithin(settings.maxQueueMillis()));
+    if (sheds) {
+      noteOverload();
+    }
+    return sheds;
   }
 
   /** {@code client} is any number that tells its connection from the others. */
   public void admit(
       long client, List<Submission> submissions, Consumer<SubmissionReply[]> callback) {
-    admit(client, submissions, null, callback);
+    admit(client, submissions, null, callback, () -> true);
   }
 
-  /** {@code readWith} made the calls from a client's JSON. It is null if they fit any code. */
+  /**
+   * {@code readWith} made the calls from a client's JSON. It is null if they fit any code. What has
+   * not begun is dropped once {@code isAwaited} is false.
+   */
   public void admit(
       long client,
       List<Submission> submissions,
       Catalogue readWith,
-      Consumer<SubmissionReply[]> callback) {
+      Consumer<SubmissionReply[]> callback,
+      BooleanSupplier isAwaited) {
     SubmissionGroup group =
-        new SubmissionGroup(client, submissions, readWith, callback, clock.realMillis());
+        new SubmissionGroup(client, submissions, readWith, callback, isAwaited, clock.realMillis());
     groups.add(group);
     heldCount += submissions.size();
     heldBytes += group.bytes();
@@ -177,11 +197,15 @@ public final class AdmissionQueue {
   }
 
   public void tick() {
-    handBackWhile(queue -> waitMillis(queue) > settings.queueTimeoutMillis());
+    if (isStale()) {
+      noteOverload();
+    }
+    handBackWhile(queue -> waitMillis(queue) > settings.queueTimeoutMillis() || isAbandoned(queue));
   }
 
   /** Queues again everything that is in a batch, or deferred. */
   public void generationEnded() {
+    drainRate.interrupted();
     int wasQueued = queuedCount;
     queues.clear();
     queuedCount = 0;
@@ -254,11 +278,13 @@ public final class AdmissionQueue {
     if (!queues.isEmpty()) {
       telemetry.count("sub_batches_capped", 1);
     }
+    drainRate.took(count, maxCount, !queues.isEmpty(), clock.realMillis());
     return interleave(turns, count);
   }
 
   /** Puts requests for which their batch had no room back at the front of their clients' queues. */
   void requeue(List<ClientRequest> requests) {
+    drainRate.gotBack(requests.size());
     for (ClientRequest request : requests.reversed()) {
       SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) request;
       ArrayDeque<SubmissionGroup.QueuedSubmission> queue = queueOf(queued.group());
@@ -278,6 +304,47 @@ public final class AdmissionQueue {
       resolve(queued, group.isFull() ? null : answer.reply());
     }
     telemetry.count("submissions_answered", answers.size());
+  }
+
+  private boolean isStale() {
+    return !queues.isEmpty()
+        && waitMillis(queues.firstEntry().getValue()) > settings.maxQueueMillis();
+  }
+
+  /**
+   * A short wait is no sign of overload, so a client that just sends and leaves is still served.
+   */
+  private boolean isAbandoned(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+    return waitMillis(queue) > settings.maxQueueMillis() / 2
+        && !queue.getFirst().group().isAwaited();
+  }
+
+  private void noteOverload() {
+    overloadedUntilMillis = clock.realMillis() + settings.queueTimeoutMillis();
+  }
+
+  /**
+   * Whether the others' turns would take more than {@code maxAhead} submissions before a newcomer's
+   * last. The longest queue is left out, so that no single client can have the others refused.
+   */
+  private boolean hasMoreAhead(int count, long maxAhead) {
+    if (queuedCount <= maxAhead) {
+      return false;
+    }
+    long ahead = 0;
+    int longest = 0;
+    for (var entry : queues.entrySet()) {
+      int taken =
+          isInternal(entry.getKey())
+              ? 0
+              : Math.min(entry.getValue().size(), Math.max(count, TURN_COUNT));
+      ahead += taken;
+      longest = Math.max(longest, taken);
+      if (ahead - longest > maxAhead) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isInternal(long client) {

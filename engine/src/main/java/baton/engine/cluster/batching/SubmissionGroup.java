@@ -5,6 +5,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.steps.calls.Catalogue;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Submissions that came together and are answered together, though maybe not in one batch. */
@@ -19,6 +20,7 @@ final class SubmissionGroup {
   private final long admittedMillis;
   private final Catalogue readWith;
   private final Consumer<SubmissionReply[]> callback;
+  private final BooleanSupplier isAwaited;
   private final SubmissionReply[] replies;
 
   /** Null for each that has been resolved. */
@@ -34,7 +36,9 @@ final class SubmissionGroup {
       List<Submission> submissions,
       Catalogue readWith,
       Consumer<SubmissionReply[]> callback,
+      BooleanSupplier isAwaited,
       long admittedMillis) {
+    this.isAwaited = isAwaited;
     this.client = client;
     this.readWith = readWith;
     this.callback = callback;
@@ -72,6 +76,10 @@ final class SubmissionGroup {
 
   long admittedMillis() {
     return admittedMillis;
+  }
+
+  boolean isAwaited() {
+    return isAwaited.getAsBoolean();
   }
 
   long bytes() {

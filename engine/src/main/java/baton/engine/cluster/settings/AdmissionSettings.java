@@ -15,7 +15,7 @@ import baton.steps.Range;
  * @param maxHeldBytes the memory that unanswered submissions and their replies may take on one
  *     worker.
  * @param maxQueueMillis while its oldest submission has waited this long, a worker queues only for
- *     one batch.
+ *     one batch. It then also refuses what would wait longer than this for other clients' calls.
  * @param queueTimeoutMillis a submission that has found no batch for this long is handed back, to
  *     be retried.
  */

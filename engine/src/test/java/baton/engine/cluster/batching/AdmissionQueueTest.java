@@ -129,6 +129,55 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void underOverloadOnlyWhatCanBeServedSoonIsAdmitted() {
+    for (int client = 0; client < 6; client++) {
+      assertThat(admission.shedsLoad(250)).isFalse();
+      admit(250);
+    }
+    drainSlowly(12);
+    assertThat(admission.shedsLoad(250)).isTrue();
+
+    while (admission.shedsLoad(250)) {
+      drainSlowly(1);
+    }
+    // Two seconds' worth, and one client's queue.
+    assertThat(admission.queuedCount()).isBetween(1, 500 + 250);
+  }
+
+  @Test
+  void oneClientsBacklogHasNobodyRefused() {
+    admit(10_000);
+    drainSlowly(15);
+
+    assertThat(admission.shedsLoad(1)).isFalse();
+    assertThat(admission.shedsLoad(5_000)).isFalse();
+  }
+
+  @Test
+  void callsThatNobodyWaitsForAreDroppedUnlessTheyHaveBegun() {
+    List<Submission> calls = Collections.nCopies(100, new Submission.Lookup("gone"));
+    admission.admit(nextClient++, calls, null, _ -> {}, () -> false);
+    admit(7);
+    admission.take(10);
+    admission.tick();
+    assertThat(admission.queuedCount()).isEqualTo(97);
+
+    nanos += settings.admission().maxQueueMillis() * 1_000_000L;
+    admission.tick();
+    assertThat(admission.queuedCount()).isEqualTo(7);
+    assertThat(admission.heldCount()).isEqualTo(17);
+  }
+
+  /** At 250 a second. */
+  private void drainSlowly(int batchCount) {
+    for (int batch = 0; batch < batchCount; batch++) {
+      admission.take(50);
+      nanos += 200_000_000;
+      admission.tick();
+    }
+  }
+
+  @Test
   void batchesGrowWithTheClusterUnlessTheirSizeIsSet() {
     assertThat(Quotas.of(settings.admission(), 4).batchCount()).isEqualTo(32_768);
     assertThat(Quotas.of(settings.admission(), WORKERS).batchCount()).isEqualTo(WORKERS * SHARE);

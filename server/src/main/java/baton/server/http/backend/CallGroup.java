@@ -22,6 +22,7 @@ public final class CallGroup {
   private final Consumer<CallGroup> onComplete;
   private final AtomicReferenceArray<Object> answers;
   private final AtomicInteger unanswered;
+  private volatile boolean isAbandoned;
 
   /** {@code onComplete} runs once, on the thread that gives the last answer. */
   public CallGroup(
@@ -68,6 +69,16 @@ public final class CallGroup {
     for (int i = 0; i < answers.length(); i++) {
       retry(i);
     }
+  }
+
+  /** Its request has had a response, or its connection has closed. */
+  public void abandon() {
+    isAbandoned = true;
+  }
+
+  /** Whether an answer could still reach the client. */
+  public boolean isAwaited() {
+    return !isAbandoned;
   }
 
   /** Null if the client must retry. */

@@ -67,6 +67,7 @@ public final class HttpExchange {
   private boolean isReleased;
   private boolean mayHaveRun;
   private long arrivedNanos;
+  private CallGroup handed;
   private Response response;
 
   public HttpExchange(
@@ -213,6 +214,7 @@ public final class HttpExchange {
   public boolean hand(CallGroup callGroup, Backend backend) {
     hold((long) SUBMISSION_OVERHEAD_BYTES * callGroup.submissions().size());
     onTimeout = callGroup::retryRest;
+    handed = callGroup;
     return backend.submit(callGroup);
   }
 
@@ -232,6 +234,10 @@ public final class HttpExchange {
       response = first;
       body = NO_BODY;
       onTimeout = () -> {}; // It would keep the call group, with all its replies.
+      if (handed != null) {
+        handed.abandon();
+        handed = null;
+      }
       release();
       onResponse.accept(this);
     }
