@@ -93,6 +93,7 @@ final class Huddle implements StepExecutor.Scope {
   private boolean isRead;
   private boolean hasMissed;
   private boolean isUnderBudget;
+  private boolean assumesInLookUps;
 
   Huddle(
       RoundOutbox outbox,
@@ -285,7 +286,9 @@ final class Huddle implements StepExecutor.Scope {
   @Override
   public ObjectSlot enter(EntityType type, String key, boolean creates) {
     ObjectSlot slot =
-        hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key, creates && !hasMissed);
+        hasMissed && RunAhead.isUnknown(key)
+            ? null
+            : reach(type, key, (creates || assumesInLookUps) && !hasMissed);
     if (slot == null) {
       hasMissed = true;
       return runAhead.standIn(type, key, creates, touched.size(), executor);
@@ -451,8 +454,11 @@ final class Huddle implements StepExecutor.Scope {
         && transaction == 0
         && order.isAtLeast(transaction, Rank.OVERDUE)) {
       // It depends on its position, which no rehearsal knows, so it runs here however long it is.
+      // Nobody can have claimed the keys that it makes from its position, but those are mostly new.
       touched.forEach(slot -> slot.use(ObjectSlot.NEVER));
+      assumesInLookUps = true;
       execute(call, batch, batch.limits());
+      assumesInLookUps = false;
       return executor.usage().turns();
     } else if (result.turns() > maxTurns) {
       strike(transaction, Strike.OVER_BUDGET, Footprint.EMPTY);

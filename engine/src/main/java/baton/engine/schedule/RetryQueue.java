@@ -241,7 +241,7 @@ final class RetryQueue {
 
   private void retry(Attempt next, Strike strike, boolean wasRehearsed, Batch batch) {
     boolean isTooLong = strike == Strike.OVER_BUDGET;
-    if (strike == Strike.MISS
+    if ((strike == Strike.MISS || strike == Strike.WRONG_ASSUMPTION)
         && wasRehearsed
         && next.history().strikes() > tuning.strikesBeforeOverdue()
         && InternalCall.isInternal(next.call().call())) {

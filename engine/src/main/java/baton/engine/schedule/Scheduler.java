@@ -208,7 +208,8 @@ public final class Scheduler {
               callbacks.marker(lane),
               fetcher,
               this::runInBackground,
-              tuning.budgetBytes()));
+              tuning.budgetBytes(),
+              tuning.maxRepeatedTurns()));
     }
     retryQueue =
         new RetryQueue(

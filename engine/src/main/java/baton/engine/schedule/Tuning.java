@@ -31,7 +31,8 @@ import java.util.Map;
  * @param budgetAllocatedBytes likewise for the bytes that it allocates, and for those that one
  *     visit decodes or searches.
  * @param maxRepeatedTurns the loop turns that a host may spend in one batch on requests whose
- *     rehearsal went stale.
+ *     rehearsal went stale. A worker also keeps its reservations for no further request after this
+ *     many.
  * @param rehearsedSubBatchBytes a sub-batch takes no further rehearsed results after this many
  *     bytes of them. The time budget does not cover checking and logging those.
  * @param missesBeforeRehearsal after this many misses along a chain, or one more otherwise, a

@@ -36,6 +36,7 @@ final class Rehearsal {
   private final CrashMarker marker;
   private final Batch batch;
   private final List<Submission.Call> calls;
+  private final long maxTurns;
   private final List<RehearsalResult> results = new ArrayList<>();
   private final SlotTable copies = new SlotTable();
   private final List<ObjectSlot> arrived = new ArrayList<>();
@@ -45,6 +46,7 @@ final class Rehearsal {
   private long largestCopyBytes;
   private long roomBytes;
   private int fetchCount;
+  private long spentTurns;
   private boolean allowsHeavy;
 
   /** Whether a call needed more memory than it was allowed, and so has no result. */
@@ -53,7 +55,16 @@ final class Rehearsal {
   /** The call in progress, or null. */
   private Run run;
 
-  Rehearsal(Program program, CrashMarker marker, Batch batch, List<Submission.Call> calls) {
+  /**
+   * No further call starts after {@code maxTurns}, since others wait for the objects and the clock.
+   */
+  Rehearsal(
+      Program program,
+      CrashMarker marker,
+      Batch batch,
+      List<Submission.Call> calls,
+      long maxTurns) {
+    this.maxTurns = maxTurns;
     this.marker = marker;
     this.program = program;
     this.batch = batch;
@@ -76,6 +87,11 @@ final class Rehearsal {
    */
   long unlimitedBytes() {
     return sizeBytes - allocatedBytes - largestCopyBytes;
+  }
+
+  /** The loop turns of all its calls so far. */
+  long spentTurns() {
+    return spentTurns;
   }
 
   boolean isInACall() {
@@ -142,6 +158,7 @@ final class Rehearsal {
   private boolean mayStartAnother(long maxBytes) {
     return results.isEmpty()
         || (results.size() < calls.size()
+            && spentTurns < maxTurns
             && fetchCount < MAX_FETCHES_BEFORE_A_CALL
             && sizeBytes < maxBytes / 2);
   }
@@ -182,6 +199,7 @@ final class Rehearsal {
       }
       Runner.Usage usage = executor.usage();
       hasReadTime |= usage.readTime();
+      spentTurns += Math.max(0, usage.turns() - turns);
       turns = usage.turns();
       if (outcome instanceof Outcome.Call next) {
         waiting = next;
@@ -202,7 +220,9 @@ final class Rehearsal {
     private void rewind() {
       parking.clear();
       for (ObjectSlot copy : touched) {
+        sizeBytes -= copy.memoryBytes();
         copy.load(copy.storedOrNull());
+        sizeBytes += copy.memoryBytes();
         copy.endBatch();
       }
       touched.clear();

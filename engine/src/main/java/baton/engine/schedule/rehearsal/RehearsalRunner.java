@@ -68,6 +68,9 @@ public final class RehearsalRunner {
   private final Background background;
   private final long roomBytes;
 
+  /** After this many loop turns, the results so far are given before more calls are begun. */
+  private final long maxTurns;
+
   /** Only the lane's thread uses it. */
   private final RunAhead runAhead;
 
@@ -90,7 +93,9 @@ public final class RehearsalRunner {
       CrashMarker marker,
       ObjectFetcher fetcher,
       Background background,
-      long roomBytes) {
+      long roomBytes,
+      long maxTurns) {
+    this.maxTurns = maxTurns;
     this.marker = marker;
     this.lane = lane;
     this.program = program;
@@ -162,7 +167,7 @@ public final class RehearsalRunner {
   }
 
   private void activate(Entry entry) {
-    entry.rehearsal = new Rehearsal(program, marker, entry.batch, entry.calls);
+    entry.rehearsal = new Rehearsal(program, marker, entry.batch, entry.calls, maxTurns);
     entry.id = nextId++;
     active.put(entry.id, entry);
     ready.add(entry);
@@ -183,9 +188,12 @@ public final class RehearsalRunner {
           List<List<ObjectSlot>> wanted = new ArrayList<>();
           // Stop once much has been allocated, so that oversized rehearsals are dealt with before
           // others grow too.
-          for (long grown = 0; wanted.size() < entries.size() && grown <= roomBytes / 2; ) {
+          for (long grown = 0, turns = 0;
+              wanted.size() < entries.size() && grown <= roomBytes / 2 && turns < maxTurns; ) {
             Rehearsal rehearsal = entries.get(wanted.size()).rehearsal;
+            long turnsBefore = rehearsal.spentTurns();
             wanted.add(rehearsal.advance(runAhead, roomBytes, jobAllowsHeavy));
+            turns += rehearsal.spentTurns() - turnsBefore;
             grown += Math.max(0, rehearsal.sizeBytes() - smallBytes);
           }
           return () -> jobEnded(entries, wanted);

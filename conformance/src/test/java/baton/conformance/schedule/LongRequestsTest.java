@@ -1,0 +1,117 @@
+package baton.conformance.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.compiler.application.ApplicationReader;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.schedule.Tuning;
+import baton.engine.state.Placement;
+import baton.simulator.batch.BatchSimulator;
+import baton.steps.calls.InternalCall;
+import baton.testkit.Call;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests that are too long to run in a batch must end, and must let the others in between. */
+class LongRequestsTest {
+  private static final PlainAndCompiled PAYROLLS =
+      PlainAndCompiled.of(
+          ApplicationReader.fromSources(
+              """
+              import baton.*;
+              public class Payroll extends Entity implements Timed {
+                public static class Slip extends Entity { Slip(String key) { super(key); } }
+                private long count;
+                Payroll(String key) { super(key); wakeAt(Request.time()); }
+                static long work(long sum) { for (int n = 0; n < 300_000; n++) sum += n; return sum; }
+                @Workflow public static void open() { new Payroll("p"); }
+                @Workflow public static long stamp() { return work(Request.time().toEpochMilli()); }
+                @Workflow public long add() { return ++count; }
+                @Workflow(readOnly = true) public long forecast(int from) { return work(count + from); }
+                @Override public void wake() {
+                  count = work(count);
+                  for (int n = 0; n < 20; n++) {
+                    String key = Request.id() + "-" + n;
+                    if (find(Slip.class, key).isEmpty()) new Slip(key);
+                  }
+                }
+              }
+              """));
+
+  private final SerialRun serial = new SerialRun(PAYROLLS);
+  private final BatchSimulator cluster =
+      new BatchSimulator(
+          PAYROLLS.program(),
+          Placement.even(4),
+          Tuning.DEFAULT.with("maxRepeatedTurns", 250_000),
+          new HashMap<>(),
+          new SplittableRandom(1),
+          new BatchSimulator.Options());
+  private long timeMillis;
+  private int requestCount;
+
+  @BeforeEach
+  void open() {
+    cluster.serve(SerialRun.FIRST_BATCH);
+    submit(Call.of("Payroll", "open"));
+    runAll();
+  }
+
+  @Test
+  void theClockGoesOnBetweenLongRequestsThatReadIt() {
+    for (int n = 0; n < 10; n++) {
+      submit(Call.of("Payroll", "stamp"));
+    }
+
+    assertThat(runAll().stream().map(SubmissionReply::timeMillis))
+        .hasSize(10)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void writersGetInBetweenLongReads() {
+    for (int n = 0; n < 10; n++) {
+      submit(Call.on("Payroll", "p", "forecast", n));
+    }
+
+    for (int readCount = 0; readCount < 10; ) {
+      submit(Call.on("Payroll", "p", "add"));
+      long reads = runBatch().stream().filter(answer -> answer.submission().isRead()).count();
+      assertThat(reads).isLessThanOrEqualTo(1);
+      readCount += (int) reads;
+    }
+  }
+
+  @Test
+  void aLongWakeMayLookUpKeysThatItMakesFromItsId() {
+    cluster.submit(
+        0, new Submission.Call("internal-1", new InternalCall.Wake("Payroll", "p").toBytes()));
+
+    assertThat(runAll())
+        .singleElement()
+        .matches(reply -> reply != null && reply.status() == SubmissionReply.Status.COMMITTED);
+  }
+
+  private void submit(Call call) {
+    cluster.submit(0, serial.submissionOf(new Scenario.Request("r" + requestCount++, call)));
+  }
+
+  private List<SubmissionReply> runAll() {
+    List<SubmissionReply> replies = new ArrayList<>();
+    while (cluster.unansweredCount() > 0) {
+      runBatch().forEach(answer -> replies.add(answer.reply()));
+    }
+    return replies;
+  }
+
+  private List<BatchSimulator.Answer> runBatch() {
+    BatchSimulator.Result result = cluster.runBatch(++timeMillis);
+    serial.check(result);
+    return result.answers();
+  }
+}
