@@ -130,13 +130,19 @@ public final class AdmissionQueue {
   /** {@code client} is any number that tells its connection from the others. */
   public void admit(
       long client, List<Submission> submissions, Consumer<SubmissionReply[]> callback) {
-    admit(client, submissions, null, callback, () -> true);
+    admit(client, submissions, null, callback);
   }
 
-  /**
-   * {@code readWith} made the calls from a client's JSON. It is null if they fit any code. What has
-   * not begun is dropped once {@code isAwaited} is false.
-   */
+  /** {@code readWith} made the calls from a client's JSON. It is null if they fit any code. */
+  public void admit(
+      long client,
+      List<Submission> submissions,
+      Catalogue readWith,
+      Consumer<SubmissionReply[]> callback) {
+    admit(client, submissions, readWith, callback, () -> true);
+  }
+
+  /** Likewise. What has not begun is dropped once {@code isAwaited} is false. */
   public void admit(
       long client,
       List<Submission> submissions,
