@@ -5,6 +5,7 @@ import baton.abi.jar.ResourceLoader;
 import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
 import baton.compiler.application.JsonMembers;
+import baton.compiler.application.Substitutes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ final class WatchingLoader extends ResourceLoader {
     if (loaded != null) {
       return loaded;
     }
+    String internalName = name.replace('.', '/');
+    setClassAssertionStatus(
+        name, Substitutes.hasAssertions(internalName, classPath.own().contains(internalName)));
     byte[] watched = watch(original);
     return defineClass(name, watched, 0, watched.length);
   }

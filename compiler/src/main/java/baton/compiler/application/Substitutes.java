@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
@@ -92,7 +93,12 @@ public final class Substitutes {
     for (MethodNode method : type.methods) {
       method.access &= ~ACC_SYNCHRONIZED;
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
-        if (instruction instanceof MethodInsnNode call) {
+        if (instruction instanceof MethodInsnNode call
+            && (call.owner + "." + call.name).equals("java/lang/Class.desiredAssertionStatus")
+            && hasAssertions(type.name, isOwn)) {
+          method.instructions.insertBefore(call, new InsnNode(POP));
+          method.instructions.set(call, new InsnNode(ICONST_1));
+        } else if (instruction instanceof MethodInsnNode call) {
           boolean isSuperCall =
               call.getOpcode() == INVOKESPECIAL && call.owner.equals(type.superName);
           call.owner = isSuperCall ? parent : call.owner;
@@ -120,6 +126,14 @@ public final class Substitutes {
             ? type.signature
             : type.signature.replace(entry, parent);
     return type;
+  }
+
+  /**
+   * The application's own assertions are checked, as they are in its unit tests, and those of its
+   * dependencies are not. Kotlin's {@code assert} asks one class of its library.
+   */
+  public static boolean hasAssertions(String className, boolean isOwn) {
+    return isOwn || className.equals("kotlin/_Assertions");
   }
 
   private static void postponeRandomness(MethodInsnNode call) {

@@ -1,6 +1,10 @@
 package baton.compiler.library;
 
 import java.io.Serializable;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Date;
+import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 
@@ -50,7 +54,7 @@ public class AtomicReference<V> implements Serializable {
   public final V getAndUpdate(UnaryOperator<V> function) {
     while (true) {
       V old = value;
-      if (compareAndSet(old, function.apply(old))) {
+      if (setIfStill(old, function.apply(old))) {
         return old;
       }
     }
@@ -64,7 +68,7 @@ public class AtomicReference<V> implements Serializable {
   public final V getAndAccumulate(V operand, BinaryOperator<V> function) {
     while (true) {
       V old = value;
-      if (compareAndSet(old, function.apply(old, operand))) {
+      if (setIfStill(old, function.apply(old, operand))) {
         return old;
       }
     }
@@ -73,6 +77,20 @@ public class AtomicReference<V> implements Serializable {
   public final V accumulateAndGet(V operand, BinaryOperator<V> function) {
     getAndAccumulate(operand, function);
     return value;
+  }
+
+  /** {@code ==} would abort on these classes, since an equal one might be a copy. */
+  private boolean setIfStill(V old, V next) {
+    boolean comparesByValue =
+        old instanceof BigDecimal
+            || old instanceof BigInteger
+            || old instanceof UUID
+            || old instanceof Date;
+    boolean isStill = comparesByValue ? old.equals(value) : value == old;
+    if (isStill) {
+      value = next;
+    }
+    return isStill;
   }
 
   @Override

@@ -1,31 +1,45 @@
 package baton.compiler.library;
 
+import baton.abi.run.LockHolds;
 import baton.abi.run.Refusals;
 import java.io.Serializable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 
-/** A request is already isolated from all others, so a lock is always free. */
+/** A request is already isolated from all others, so a lock never waits. See {@link LockHolds}. */
 public abstract class ErasedLock implements Lock, Serializable {
-  @Override
-  public void lock() {}
+  /** Its name is one that a subclass of the application's will not have. */
+  int batonKind() {
+    return LockHolds.EXCLUSIVE;
+  }
 
   @Override
-  public void lockInterruptibly() {}
+  public void lock() {
+    LockHolds.lock(batonKind());
+  }
+
+  @Override
+  public void lockInterruptibly() {
+    LockHolds.lock(batonKind());
+  }
 
   @Override
   public boolean tryLock() {
+    LockHolds.tryLock(batonKind());
     return true;
   }
 
   @Override
   public boolean tryLock(long time, TimeUnit unit) {
+    LockHolds.tryLock(batonKind());
     return true;
   }
 
   @Override
-  public void unlock() {}
+  public void unlock() {
+    LockHolds.unlock(batonKind());
+  }
 
   @Override
   public Condition newCondition() {

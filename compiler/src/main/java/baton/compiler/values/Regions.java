@@ -198,7 +198,9 @@ final class Regions {
         && !slot.isNull()
         && !Types.isAlwaysValue(slot.type(), hierarchy)
         && !slot.type().getInternalName().startsWith("baton/abi/")
-        && !slot.type().getInternalName().matches("java/(time|math)/[A-Za-z]*|java/lang/Class");
+        && !slot.type()
+            .getInternalName()
+            .matches("java/(time|math)/(?!Clock|InstantSource)[A-Za-z]*|java/lang/Class");
   }
 
   private Set<AbstractInsnNode> regionsOf(Set<AbstractInsnNode> members) {

@@ -7,7 +7,7 @@ import baton.steps.bytes.ByteWriter;
 
 /**
  * What every message of a transaction carries besides its meter and its frames: its request ID, its
- * workflow, its counts of calls and random draws, and its log lines.
+ * workflow, its counts of calls, random draws and locks, and its log lines.
  */
 final class TransactionHeader {
   Facts facts;
@@ -16,6 +16,7 @@ final class TransactionHeader {
   int calls;
   long lookups;
   final LogBuffer log = new LogBuffer();
+  final LockHolds locks = new LockHolds();
 
   /** Whether this visit has asked for the time. */
   boolean hasReadTime;
@@ -36,6 +37,7 @@ final class TransactionHeader {
     endpoint = 0;
     calls = 0;
     log.clear();
+    locks.clear();
     lookups = 0;
     hasReadTime = false;
     hasMetDeletable = false;
@@ -76,7 +78,10 @@ final class TransactionHeader {
     }
     out.writeUnsigned(calls)
         .writeUnsigned(lookups)
-        .writeUnsigned(draws << 1 | (hasMetDeletable ? 1 : 0));
+        .writeUnsigned(draws << 2 | (locks.isEmpty() ? 0 : 2) | (hasMetDeletable ? 1 : 0));
+    if (!locks.isEmpty()) {
+      locks.write(out);
+    }
   }
 
   void read(Facts facts, ByteReader in) {
@@ -90,8 +95,11 @@ final class TransactionHeader {
     }
     calls = (int) in.readUnsigned();
     lookups = in.readUnsigned();
-    long drawsAndFlag = in.readUnsigned();
-    draws = drawsAndFlag >> 1;
-    hasMetDeletable = (drawsAndFlag & 1) != 0;
+    long drawsAndFlags = in.readUnsigned();
+    draws = drawsAndFlags >> 2;
+    hasMetDeletable = (drawsAndFlags & 1) != 0;
+    if ((drawsAndFlags & 2) != 0) {
+      locks.read(in);
+    }
   }
 }

@@ -256,11 +256,41 @@ public final class Reachability {
     if (!(instruction instanceof InvokeDynamicInsnNode)) {
       return false;
     }
+    int laterLambdas = 0;
     AbstractInsnNode next = instruction.getNext();
     while (next != null && (next.getOpcode() < 0 || next instanceof InvokeDynamicInsnNode)) {
+      laterLambdas += next.getOpcode() < 0 ? 0 : 1;
       next = next.getNext();
     }
-    return !(next instanceof MethodInsnNode && CallTarget.of(next).runsLambdasAtOnce());
+    if (!(next instanceof MethodInsnNode call && CallTarget.of(call).runsLambdasAtOnce())) {
+      return true;
+    }
+    // As in Optional.of, a method may take the lambda as a mere value.
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    int index = parameters.length - 1 - laterLambdas;
+    return index < 0
+        || parameters[index].getInternalName().equals(Hierarchy.OBJECT)
+        || (makesCollector(call) && !isCollectedAtOnce(call));
+  }
+
+  private static boolean makesCollector(MethodInsnNode call) {
+    return call.owner.matches("java/util/stream/(Collector|Gatherer).*");
+  }
+
+  /**
+   * Whether nothing but the making of collectors stands between that call and a stream's use of
+   * one.
+   */
+  private static boolean isCollectedAtOnce(MethodInsnNode maker) {
+    AbstractInsnNode next = maker;
+    while (next.getOpcode() < 0
+        || next instanceof InvokeDynamicInsnNode
+        || (next instanceof MethodInsnNode call && makesCollector(call))) {
+      next = next.getNext();
+    }
+    return next instanceof MethodInsnNode call
+        && call.owner.equals("java/util/stream/Stream")
+        && call.name.matches("collect|gather");
   }
 
   private boolean canBeUsed(ClassNode type) {

@@ -76,7 +76,17 @@ public final class ViolationReporter {
     }
   }
 
-  /** The same, for an instruction that a dependency may still run from a static initialiser. */
+  /**
+   * For what only a static initialiser may do, in code that no request is thought to reach. If that
+   * is wrong, the request aborts.
+   */
+  public void guardAgainstRequests(Rule rule, CodeLocation site, String what) {
+    aborts.add(site, rule, what, true);
+  }
+
+  /**
+   * As {@link #code}, for an instruction that a dependency may still run from a static initialiser.
+   */
   public void unlessLoading(Rule rule, CodeLocation site, String what, String fix) {
     if (reach.isChecked(site.method())) {
       code(rule, List.of(site), what, fix);

@@ -84,6 +84,14 @@ public final class StaticsCheck {
     boolean inRequest = reach.duringRequests(site.method());
     boolean isChecked = reach.isChecked(site.method());
     boolean ofEnum = (field.owner().access & ACC_ENUM) != 0;
+    // A lambda or method of an initialiser's may be kept in some way that the analysis cannot see.
+    if (!inRequest
+        && isChecked
+        && !site.method().isStaticInitialiser()
+        && usesMutableStatic(opcode, field)) {
+      findings.guardAgainstRequests(
+          Rule.MUTABLE_STATIC, site, "a request uses the mutable static field " + field);
+    }
     if (opcode == PUTSTATIC && inRequest) {
       refuse(site, field, "the static field %s (%s) is assigned during a request");
     } else if (opcode == PUTSTATIC
@@ -97,6 +105,13 @@ public final class StaticsCheck {
     } else if (opcode == GETSTATIC || opcode == GETFIELD) {
       checkRead(site, field, inRequest, isChecked);
     }
+  }
+
+  private boolean usesMutableStatic(int opcode, Field field) {
+    return opcode == PUTSTATIC
+        || (opcode == GETSTATIC
+            && (changesAsItIsUsed(field.node().desc, hierarchy)
+                || feedback.mutableIn(field) != null));
   }
 
   /**
