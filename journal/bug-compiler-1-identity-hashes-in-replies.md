@@ -22,6 +22,6 @@ arguments and on each other's results, in three JVMs with different identity has
 
 Samples cannot show that nothing is left.
 
-**Test.** `TwoProcessesTest` runs each case in two JVMs.
+**Test.** `TwoProcessesTest` runs each case in two JVMs, and `RepeatabilityTest`, a long one, the corpus and twenty random programs.
 
 **Cost.** The message of a field that contradicts its date no longer names the field. A caught message, the orders and the inherited `toString` are the compiler's work, so they take a deploy.

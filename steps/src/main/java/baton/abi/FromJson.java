@@ -19,6 +19,9 @@ public @interface FromJson {
 
     /** The parameters that have one of Kotlin's default values. */
     String[] optional() default {};
+
+    /** The fields that were matched only by their types, and so must be checked afterwards. */
+    String[] guessed() default {};
   }
 
   /** Kotlin's constructor that fills in the defaults, for the one that makes these fields. */

@@ -61,6 +61,16 @@ class PlainArgumentsTest {
             this(cents, (mask & 2) != 0 ? 30 : fee);
           }
         }
+        static final class Checked {
+          private final long cents;
+          Checked(long value) { cents = positive(value); }
+        }
+        static final class Scaled {
+          private final long cents;
+          Scaled(long euros) { cents = 100 * euros; }
+        }
+        @Workflow public static Checked checked(Checked it) { return it; }
+        @Workflow public static Scaled scaled(Scaled it) { return it; }
         static class Item { int quantity = 1; }
         static class Part { int quantity = 2; }
         static class Batch<T> { List<T> items; }
@@ -115,6 +125,9 @@ class PlainArgumentsTest {
           Shop.amount [{"cents": 7}]                          | {"cents":7}
           Shop.amount [{"cents": -7}]                         | not positive
           Shop.deep [{"amounts": {"a": [{"cents": -7}]}}]     | not positive
+          Shop.checked [{"cents": 7}]                         | {"cents":7}
+          Shop.checked [{"cents": -7}]                        | not positive
+          Shop.scaled [{"cents": 7}]                          | Scaled.cents cannot be given
           Shop.price [{}]                                     | {"cents":1,"withFee":31}
           Shop.price [{"cents": 7}]                           | {"cents":7,"withFee":37}
           Shop.price [{"cents": 7, "withFee": 37}]            | {"cents":7,"withFee":37}
@@ -151,7 +164,7 @@ class PlainArgumentsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "private final long cents; Money(long euros) { cents = 100 * euros; }",
+        "private final long cents; Money(String text) { cents = text.length(); }",
         "final long cents; private Money(long cents) { this.cents = cents; }",
         "private long cents; long cents() { return cents; }"
       })

@@ -4,7 +4,7 @@ import static org.objectweb.asm.Opcodes.*;
 
 import baton.abi.FromJson;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,11 +28,11 @@ public final class JsonMembers {
   private static final String MARKS = "L" + Type.getInternalName(FromJson.class);
   private static final String KOTLIN_MARKER = "Lkotlin/jvm/internal/DefaultConstructorMarker;";
 
-  /** Each of its parameters stands for the field at the same index. */
-  private record Maker(MethodNode method, List<String> fields) {}
+  /** Each of its parameters stands for the field at the same index, for some only by a guess. */
+  private record Maker(MethodNode method, List<String> fields, List<String> guessed) {}
 
   private final ClassNode type;
-  private final Map<String, FieldNode> fields = new HashMap<>();
+  private final Map<String, FieldNode> fields = new LinkedHashMap<>();
 
   private JsonMembers(List<ClassNode> lineage) {
     type = lineage.getFirst();
@@ -45,7 +45,9 @@ public final class JsonMembers {
     lineage.forEach(each -> instanceFields(each).forEach(field -> markField(each, field)));
     if (!hasMaker(lineage.getFirst())) {
       JsonMembers members = new JsonMembers(lineage);
-      members.makers().forEach(members::markMaker);
+      List<Maker> certain = members.makers(false);
+      boolean takesFields = certain.stream().anyMatch(maker -> !maker.fields.isEmpty());
+      (takesFields ? certain : members.makers(true)).forEach(members::markMaker);
     }
   }
 
@@ -98,13 +100,13 @@ public final class JsonMembers {
   }
 
   /** A constructor that is less visible than a factory may leave its checks to that factory. */
-  private List<Maker> makers() {
+  private List<Maker> makers(boolean guesses) {
     List<Maker> all =
         type.methods.stream()
             .filter(method -> (method.access & ACC_SYNTHETIC) == 0)
             .filter(method -> method.name.equals("<init>") || isFactory(method))
             .map(this::match)
-            .filter(Objects::nonNull)
+            .filter(each -> each != null && (guesses || each.guessed.isEmpty()))
             .toList();
     List<Maker> constructors =
         all.stream()
@@ -146,20 +148,39 @@ public final class JsonMembers {
     return (method.access & ACC_PRIVATE) != 0 ? 0 : (method.access & ACC_PUBLIC) != 0 ? 2 : 1;
   }
 
-  /** Null unless each parameter has a field's name, or is assigned to a field as it is. */
+  /**
+   * A parameter stands for the field that has its name, or to which it is assigned as it is.
+   * Failing that, the guess is the first free field of its type. Null if there is none.
+   */
   private Maker match(MethodNode method) {
+    Type[] parameters = Type.getArgumentTypes(method.desc);
     List<String> names = new ArrayList<>();
     int slot = isFactory(method) ? 0 : 1;
-    for (Type parameter : Type.getArgumentTypes(method.desc)) {
+    for (Type parameter : parameters) {
       String name = nameOf(method, names.size(), slot);
       FieldNode field = fields.get(fields.containsKey(name) ? name : assignedFrom(method, slot));
-      if (field == null || !accepts(parameter, field) || names.contains(field.name)) {
-        return null;
-      }
-      names.add(field.name);
+      names.add(field != null && isFree(field, parameter, names) ? field.name : null);
       slot += parameter.getSize();
     }
-    return new Maker(method, names);
+    List<String> guessed = new ArrayList<>();
+    for (int i = names.indexOf(null); i >= 0; i = names.indexOf(null)) {
+      Type parameter = parameters[i];
+      FieldNode guess =
+          fields.values().stream()
+              .filter(field -> isFree(field, parameter, names))
+              .findFirst()
+              .orElse(null);
+      if (guess == null) {
+        return null;
+      }
+      names.set(i, guess.name);
+      guessed.add(guess.name);
+    }
+    return new Maker(method, names, guessed);
+  }
+
+  private static boolean isFree(FieldNode field, Type parameter, List<String> taken) {
+    return accepts(parameter, field) && !taken.contains(field.name);
   }
 
   private static String nameOf(MethodNode method, int index, int slot) {
@@ -229,7 +250,9 @@ public final class JsonMembers {
             "value",
             maker.fields,
             "optional",
-            optional);
+            optional,
+            "guessed",
+            maker.guessed);
   }
 
   /** Kotlin's constructor tests one bit of a mask for each parameter that has a default. */

@@ -128,8 +128,7 @@ final class JsonForms {
     String name = Names.simple(type.name);
     if (!JsonMembers.hasMaker(type)) {
       return Optional.of(
-          name
-              + " has no constructor, other than private, whose parameters are named after its fields");
+          name + " has no constructor, other than private, whose parameters match its fields");
     }
     return JsonMembers.takesAnyField(ArgumentTypes.lineageOf(application, type.name))
         ? Optional.empty()

@@ -105,6 +105,8 @@ class TwoProcessesTest {
     CASES.put("new Rows(new int[0])", REFUSED);
     CASES.put("new Rows(1)", "[1, (this Collection)]");
     CASES.put("new Named(new int[0])", REFUSED);
+    CASES.put(
+        "Stream.<Object>iterate(1, Rows::new).skip(1_500).findFirst().get()", "a call depth over");
     CASES.put("new Named(1)", "named{a=1}");
     CASES.put("new Pair(new int[0])", REFUSED);
     CASES.put("new Pair(DayOfWeek.MONDAY).hashCode() + \" \" + new Pair(2)", " 2=1");

@@ -51,7 +51,11 @@ public final class Printing {
   private static String of(Object value) {
     Meter meter = meter();
     Nesting.printed(value, meter);
+    // These collections may nest without end, and no method of the application's need be between.
+    Context context = Context.current();
+    int depth = context.descend();
     String text = String.valueOf(value);
+    context.depth = depth - 1;
     Text.characters(text, meter);
     return text;
   }

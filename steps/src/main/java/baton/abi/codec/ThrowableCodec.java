@@ -28,6 +28,7 @@ final class ThrowableCodec extends TypeCodec {
           return Arrays.<Constructor<?>>stream(type.getConstructors())
               .filter(each -> each.getParameterCount() == 1 && keepsOnlyItsMessage(type))
               .filter(each -> each.getParameterTypes()[0].isAssignableFrom(String.class))
+              .filter(ThrowableCodec::keepsTheMessageAsItIs)
               .findFirst();
         }
       };
@@ -152,6 +153,15 @@ final class ThrowableCodec extends TypeCodec {
       return (Throwable) FROM_MESSAGE.get(type).orElseThrow().newInstance(message);
     } catch (ReflectiveOperationException e) {
       throw new MalformedBytes("cannot make a " + type.getName());
+    }
+  }
+
+  /** False too if the JDK keeps the class to itself. */
+  private static boolean keepsTheMessageAsItIs(Constructor<?> constructor) {
+    try {
+      return "sample".equals(((Throwable) constructor.newInstance("sample")).getMessage());
+    } catch (ReflectiveOperationException e) {
+      return false;
     }
   }
 

@@ -27,7 +27,11 @@ import java.util.stream.Stream;
 public final class PlainClass {
   /** {@code fillsDefaults} is null unless some fields are optional. */
   private record Maker(
-      Executable code, List<String> fields, List<String> optional, Constructor<?> fillsDefaults) {
+      Executable code,
+      List<String> fields,
+      List<String> optional,
+      List<String> guessed,
+      Constructor<?> fillsDefaults) {
     /** The indexes of the parameters that would be null or zero. */
     IntStream missing(Set<String> given) {
       return IntStream.range(0, fields.size())
@@ -80,7 +84,12 @@ public final class PlainClass {
       }
     }
     code.setAccessible(true);
-    return new Maker(code, List.of(makes.value()), List.of(makes.optional()), fillsDefaults);
+    return new Maker(
+        code,
+        List.of(makes.value()),
+        List.of(makes.optional()),
+        List.of(makes.guessed()),
+        fillsDefaults);
   }
 
   /**
@@ -88,7 +97,9 @@ public final class PlainClass {
    * a client expects for the fields that it leaves out. Then the longest.
    */
   private int preference(Maker maker) {
-    if (maker.fields.size() == fields.size() || !maker.optional.isEmpty()) {
+    if (!maker.guessed.isEmpty()) {
+      return Integer.MAX_VALUE;
+    } else if (maker.fields.size() == fields.size() || !maker.optional.isEmpty()) {
       return 0;
     }
     return maker.fields.isEmpty() ? 1 : 2 + fields.size() - maker.fields.size();
@@ -142,7 +153,9 @@ public final class PlainClass {
     }
     List<String> unassigned = new ArrayList<>();
     for (String name : given.keySet()) {
-      if (maker.fields.contains(name)) {
+      if (maker.guessed.contains(name)) {
+        unassigned.add(name);
+      } else if (maker.fields.contains(name)) {
         continue;
       } else if (setters.get(name) instanceof Method setter) {
         setter.invoke(made, given.get(name));
@@ -218,7 +231,7 @@ public final class PlainClass {
           type.getSimpleName()
               + "."
               + field.getName()
-              + " cannot be given, since no constructor or setter takes it");
+              + " cannot be given that value, since no constructor or setter leaves it so");
     }
   }
 }
