@@ -112,7 +112,14 @@ public class Main extends Boxes {
   }
 
   @Workflow
-  public static int assertionsAreOff() {
+  public static int anAssertionThatHoldsSkipsItsMessage() {
+    assert a().tick() != 0 : b().name();
+    return a().get();
+  }
+
+  // > aborts
+  @Workflow
+  public static int anAssertionThatFails() {
     assert a().tick() < 0 : b().name();
     return a().get();
   }
