@@ -10,6 +10,7 @@ certificates.
 **Fix.** `KeptSettings` keeps the log, the topic, `--listen`, and every file of tokens, secrets and certificates in `cluster-settings.json`. Variables
 are written to files in `cluster-secrets`. What a command leaves out is as before, and another log or topic is refused while workers hold this one.
 With tokens, log nodes of its own on loopback and no `--peer-cert`, `cluster up` makes a certificate.
+A worker that is started by hand notes in its folder which kinds of protection it has (`Protections`), and refuses to start with fewer.
 
 **Test.** `KeptSettingsTest`, and `OwnFilesTest` on a real cluster.
 

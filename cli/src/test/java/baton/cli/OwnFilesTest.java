@@ -46,6 +46,20 @@ class OwnFilesTest {
   }
 
   @Test
+  void aFolderThatWasServedWithATokenIsNotServedWithout() throws Exception {
+    Path application = Files.createDirectory(folder.resolve("app"));
+    String dev =
+        "dev %s --dir %s --port %d"
+            .formatted(application, folder.resolve("data"), FreePorts.run(1));
+    write("data/log"); // It ends each start, just after the point in question.
+
+    assertThat(run(dev + " --call-token-file " + write("tokens"))).contains("in the way");
+    assertThat(run(dev)).contains("last served with a call token");
+    Files.delete(folder.resolve("data/baton-protections"));
+    assertThat(run(dev)).contains("in the way");
+  }
+
+  @Test
   void aLogNodeDoesNotTakeAFolderForAReplica() throws Exception {
     Path file = write("data/logs-2026/access.log");
     int port = FreePorts.run(9);

@@ -24,6 +24,10 @@ public final class TokenFiles {
     return parse(text, file == null ? variable : file.toString());
   }
 
+  public static boolean isGiven(Path file, String variable) {
+    return file != null || System.getenv(variable) != null;
+  }
+
   /** The source is what a complaint names. */
   public static List<String> parse(String text, String source) {
     List<String> tokens = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();

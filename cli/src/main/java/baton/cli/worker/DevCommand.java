@@ -61,6 +61,7 @@ public final class DevCommand implements Callable<Integer> {
     Flags.requireFreePorts(address, 1);
     CompiledApplication.fingerprint(application); // A wrong path should leave no folder behind.
     try (Closeable _ = WorkerFolder.take(folder)) {
+      effects.addTo(http.protections()).keepIn(folder);
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
       FutureTask<CompiledApplication> compiled =
           new FutureTask<>(() -> CompiledApplication.in(folder, application));

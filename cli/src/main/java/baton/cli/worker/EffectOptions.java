@@ -31,6 +31,11 @@ final class EffectOptions {
       description = "How long a receiver may take. Default: 30.")
   long timeoutSeconds = Webhooks.USUAL_TIMEOUT.toSeconds();
 
+  Protections addTo(Protections others) {
+    return others.with(
+        "a secret for effects", TokenFiles.isGiven(secretFile, TokenFiles.EFFECT_VARIABLE));
+  }
+
   Webhooks webhooks() {
     urls.forEach(
         (name, url) -> {

@@ -78,6 +78,14 @@ final class HttpOptions {
         HttpLimits.forThisMachine());
   }
 
+  Protections protections() {
+    return new Protections()
+        .with("a call token", TokenFiles.isGiven(callTokenFile, TokenFiles.CALL_VARIABLE))
+        .with("an admin token", TokenFiles.isGiven(adminTokenFile, TokenFiles.ADMIN_VARIABLE))
+        .with("a monitor token", TokenFiles.isGiven(monitorTokenFile, TokenFiles.MONITOR_VARIABLE))
+        .with("--tls-cert", certificates != null);
+  }
+
   static Address addressOf(HttpSettings settings) {
     return new Address(settings.address().getHostString(), settings.address().getPort());
   }
