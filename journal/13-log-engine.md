@@ -51,6 +51,8 @@ empty folder if need be, or give `--trust-disk`.
 moves that often); two bad disks at once; a blackout with an old disk while the only current node's
 broker is still catching up; and a Kafka of your own, which has no such check.
 
+Since 0.2.1 the nodes [compare their records](bug-log-1-short-replica-leads.md), which covers all but the last.
+
 ## What the tests found
 
 - A wiped node that had been the controller leader crashed when a follower told it that it leads. It

@@ -25,6 +25,20 @@ public record RejoinCheck(int self, RaftPosition mark) {
         nodes.stream().map(NodeStatus::position).max(Comparator.naturalOrder()).orElseThrow());
   }
 
+  /**
+   * The mark comes down if no node is there any more, as when the furthest has lost its disk
+   * meanwhile. That is the mark which this node would have taken, had it started later.
+   */
+  public RejoinCheck loweredTo(List<NodeStatus> nodes) {
+    RejoinCheck later = after(self, nodes);
+    return later.mark.reaches(mark) ? this : later;
+  }
+
+  /** No controller can be elected, because too few of the disks that had a vote are left. */
+  public static boolean hasLostItsMajority(List<NodeStatus> nodes) {
+    return 2 * nodes.stream().filter(NodeStatus::voting).count() <= nodes.size();
+  }
+
   /** No controller has ever been elected, so there is nothing to lose. */
   public boolean isFirstStart() {
     return mark.equals(RaftPosition.NONE);

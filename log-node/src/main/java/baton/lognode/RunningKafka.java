@@ -1,9 +1,16 @@
 package baton.lognode;
 
+import baton.lognode.folder.Salvage;
+import baton.server.kafka.status.Holdings.Replica;
+import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.StreamId;
 import java.lang.reflect.Field;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -11,6 +18,7 @@ import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -23,6 +31,9 @@ import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
+import org.apache.kafka.storage.internals.log.LogManager;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import scala.Option;
 
 /**
@@ -30,60 +41,80 @@ import scala.Option;
  * such as fencing a broker, through Kafka's internal classes and reflection.
  */
 final class RunningKafka {
-  private static final int POLL_MILLIS = 20;
-
   private final KafkaRaftServer server;
   private final BrokerServer broker;
   private final ControllerServer controller;
   private final Field readyToUnfence;
   private final int self;
 
-  /**
-   * Returns once the broker takes requests.
-   *
-   * @param inDoubt whether its replicas may be shorter than they were
-   */
-  RunningKafka(KafkaConfig config, boolean inDoubt)
-      throws ReflectiveOperationException, InterruptedException {
+  /** Starts nothing yet. */
+  RunningKafka(KafkaConfig config) throws ReflectiveOperationException {
     self = config.nodeId();
     readyToUnfence = opened(BrokerLifecycleManager.class, "readyToUnfence");
     server = new KafkaRaftServer(config, Time.SYSTEM);
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
     Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "kafka-shutdown"));
-    if (inDoubt) {
-      awaitLossOfLeadership();
-    }
+  }
+
+  void startController() {
+    controller.startup();
+  }
+
+  /** Returns once the broker takes requests. */
+  void startBroker(Salvage salvage) {
+    TruncationGuard.installSoon(broker, salvage);
     server.startup();
   }
 
-  /**
-   * A broker that starts while it is still listed as a leader begins its old epoch again, at the
-   * end of a shortened replica. Kafka then forgets where the epoch before that began.
-   */
-  private void awaitLossOfLeadership() throws InterruptedException {
-    controller.startup();
-    for (; ; Thread.sleep(POLL_MILLIS)) {
-      MetadataImage image = controller.metadataCache().currentImage();
-      if (!image.isEmpty()
-          && partitionsIn(image).noneMatch(partition -> partition.leader == self)) {
-        return;
-      }
-    }
+  /** What this node's controller knows to be committed. */
+  MetadataImage image() {
+    return controller.metadataCache().currentImage();
+  }
+
+  /** From memory, since damage to the file would make it look shorter. Empty once stopped. */
+  Optional<RaftPosition> position() {
+    return Optional.ofNullable(broker.sharedServer().raftManager())
+        .map(raft -> raft.raftLog())
+        .map(log -> new RaftPosition(log.lastFetchedEpoch(), log.endOffset().offset()));
+  }
+
+  ControllerRecords controllerRecords() throws ReflectiveOperationException {
+    return new ControllerRecords(controller.controller());
   }
 
   long brokerEpoch() {
     return broker.lifecycleManager().brokerEpoch();
   }
 
+  /** The replicas that the broker has opened so far. */
+  Set<UnifiedLog> logs() {
+    LogManager logs = broker.logManager();
+    return logs == null ? Set.of() : logs.allLogs();
+  }
+
+  Map<StreamId, Replica> replicasByStream() {
+    Map<StreamId, Replica> replicas = new HashMap<>();
+    for (UnifiedLog log : logs()) {
+      log.topicId()
+          .map(id -> new StreamId(id.toString(), log.topicPartition().partition()))
+          .ifPresent(stream -> replicas.put(stream, describe(log)));
+    }
+    return replicas;
+  }
+
   /** By the name of each replica's folder. */
-  Map<String, Long> startOffsets() {
-    Map<String, Long> offsets = new TreeMap<>();
-    broker
-        .logManager()
-        .allLogs()
-        .forEach(log -> offsets.put(log.topicPartition().toString(), log.logStartOffset()));
-    return offsets;
+  Map<String, Replica> replicasByName() {
+    Map<String, Replica> replicas = new TreeMap<>();
+    logs().forEach(log -> replicas.put(log.topicPartition().toString(), describe(log)));
+    return replicas;
+  }
+
+  private static Replica describe(UnifiedLog log) {
+    // The epoch comes first: a later one with an earlier end would claim too much.
+    int epoch = log.latestEpoch().orElse(0);
+    long firstOffset = log.logSegments().stream().mapToLong(LogSegment::baseOffset).min().orElse(0);
+    return new Replica(log.logStartOffset(), firstOffset, epoch, log.logEndOffset());
   }
 
   boolean hasVote() {
@@ -140,7 +171,7 @@ final class RunningKafka {
             new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
     try {
       return controller.controller().processBrokerHeartbeat(context, heartbeat).get().isFenced();
-    } catch (ExecutionException refused) {
+    } catch (ExecutionException | KafkaException refused) {
       return false;
     }
   }
@@ -166,7 +197,7 @@ final class RunningKafka {
     return ((Option<?>) opened(KafkaRaftServer.class, name).get(server)).get();
   }
 
-  private static Field opened(Class<?> type, String name) throws NoSuchFieldException {
+  static Field opened(Class<?> type, String name) throws NoSuchFieldException {
     Field field = type.getDeclaredField(name);
     field.setAccessible(true);
     return field;

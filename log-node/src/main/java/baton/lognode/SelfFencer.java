@@ -18,6 +18,9 @@ final class SelfFencer {
 
   private final DiskProbe disk;
   private final Supplier<List<LogNodeHealth>> peers;
+  private final SlowDiskPolicy policy = new SlowDiskPolicy();
+  private boolean wasAside;
+  private int ticksOutOfSync = LATELY_TICKS;
   private volatile boolean fit;
 
   SelfFencer(DiskProbe disk, Supplier<List<LogNodeHealth>> peers) {
@@ -29,26 +32,22 @@ final class SelfFencer {
     return new LogNodeHealth(fit, disk.syncMillis());
   }
 
-  /** Never returns. */
-  void run(RunningKafka kafka) throws InterruptedException {
-    SlowDiskPolicy policy = new SlowDiskPolicy();
-    boolean wasAside = false;
-    for (int ticksOutOfSync = LATELY_TICKS; ; Thread.sleep(SlowDiskPolicy.TICK_MILLIS)) {
-      int syncMillis = disk.syncMillis();
-      boolean aside = policy.tick(syncMillis, peers);
-      if (aside != wasAside) {
-        kafka.askToBeFenced(aside);
-        LOG.warn(
-            "This disk takes {} ms for a write; the node {}",
-            syncMillis,
-            aside ? "stands aside while the others can do without it" : "takes part again");
-        wasAside = aside;
-      }
-      if (aside) {
-        kafka.resignIfControllerLeads();
-      }
-      ticksOutOfSync = kafka.isInSyncEverywhere() ? 0 : Math.min(ticksOutOfSync + 1, LATELY_TICKS);
-      fit = !aside && ticksOutOfSync < LATELY_TICKS;
+  /** Call it every {@link SlowDiskPolicy#TICK_MILLIS}. */
+  void tick(RunningKafka kafka) {
+    int syncMillis = disk.syncMillis();
+    boolean aside = policy.tick(syncMillis, peers);
+    if (aside != wasAside) {
+      kafka.askToBeFenced(aside);
+      LOG.warn(
+          "This disk takes {} ms for a write; the node {}",
+          syncMillis,
+          aside ? "stands aside while the others can do without it" : "takes part again");
+      wasAside = aside;
     }
+    if (aside) {
+      kafka.resignIfControllerLeads();
+    }
+    ticksOutOfSync = kafka.isInSyncEverywhere() ? 0 : Math.min(ticksOutOfSync + 1, LATELY_TICKS);
+    fit = !aside && ticksOutOfSync < LATELY_TICKS;
   }
 }

@@ -3,6 +3,8 @@
  *
  * <p>Kafka trusts whatever it finds on its disk. So before it starts, the node asks the others how
  * far they have come ({@link baton.server.kafka.status.StatusServer}), and {@link
- * baton.lognode.RejoinCheck} decides whether an old or empty disk could do harm yet.
+ * baton.lognode.RejoinCheck} decides whether an old or empty disk could do harm yet as a voter.
+ * {@link baton.lognode.ReplicaCheck} decides which streams it must not lead, and the active
+ * controller's {@link baton.lognode.LeaderElector} has Kafka go by that.
  */
 package baton.lognode;

@@ -20,10 +20,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Three real log nodes, each a process, and the ways to harm them. */
 final class LogNodes implements AutoCloseable {
@@ -116,6 +123,11 @@ final class LogNodes implements AutoCloseable {
     shell("rm -r '%s' && mv '%<s.old' '%<s'", data(node));
   }
 
+  /** Puts back the copied replicas, and leaves the controller's files as they are. */
+  void restoreStreams(int node) throws Exception {
+    shell("cd '%s' && rm -r baton-[0-9]* && mv '%<s.old'/baton-[0-9]* .", data(node));
+  }
+
   void wipeDisk(int node) throws Exception {
     shell("rm -r '%s'", data(node));
   }
@@ -152,6 +164,54 @@ final class LogNodes implements AutoCloseable {
   void spreadLeaders() throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", settings().bootstrapServers()))) {
       admin.electLeaders(ElectionType.PREFERRED, null).partitions().get();
+    }
+  }
+
+  /** Returns once just these are in sync in every stream. */
+  void awaitInSync(Integer... nodes) throws InterruptedException {
+    String server = addresses.get(nodes[0]).toString();
+    for (; ; Thread.sleep(100)) {
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+        var options = new DescribeTopicsOptions().timeoutMs(1_000);
+        var topics = admin.describeTopics(List.of("baton"), options).allTopicNames().get();
+        if (topics.get("baton").partitions().stream()
+            .map(partition -> partition.isr().stream().map(Node::id).sorted().toList())
+            .allMatch(List.of(nodes)::equals)) {
+          return;
+        }
+      } catch (ExecutionException notYet) {
+        // The test's timeout ends this.
+      }
+    }
+  }
+
+  /** With no appends under way: returns once all three have every record. */
+  void awaitEqualCopies() throws Exception {
+    awaitInSync(0, 1, 2);
+    while (Set.copyOf(List.of(replicaBytes(0), replicaBytes(1), replicaBytes(2))).size() > 1) {
+      Thread.sleep(50);
+    }
+  }
+
+  private long replicaBytes(int node) throws IOException {
+    long bytes = 0;
+    for (Path replica : new KafkaFolder(Path.of(data(node))).replicas()) {
+      for (Segment segment : KafkaFolder.segmentsOf(replica)) {
+        bytes += Files.size(segment.file());
+      }
+    }
+    return bytes;
+  }
+
+  /** Has the first stream begin a second file, with a record whose date is a day later. */
+  void rollSegments() throws Exception {
+    Map<String, Object> client = Map.of("bootstrap.servers", settings().bootstrapServers());
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(client, bytes, bytes)) {
+      for (int count = 0; count < 2; count++) { // Enough for an entry in the first file's index.
+        producer.send(new ProducerRecord<>("baton", 0, 0L, null, new byte[8_000])).get();
+      }
+      producer.send(new ProducerRecord<>("baton", 0, 86_400_000L, null, new byte[8])).get();
     }
   }
 

@@ -47,6 +47,15 @@ class RejoinCheckTest {
   }
 
   @Test
+  void nobodyWaitsForAPositionThatNoNodeHasAnyMore() {
+    RejoinCheck check =
+        RejoinCheck.after(0, List.of(waiting(3, 80), waiting(9, 999), waiting(3, 80)));
+    List<NodeStatus> later = List.of(waiting(3, 80), waiting(3, 70), running(3, 80));
+    assertThat(check.admits(later)).isFalse();
+    assertThat(check.loweredTo(later).admits(later)).isTrue();
+  }
+
+  @Test
   void aNodeWithNoVoteHoldsNobodyUp() {
     NodeStatus wiped =
         new NodeStatus(

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -23,6 +24,7 @@ final class Writers implements AutoCloseable {
   private final List<List<Acknowledged>> acknowledged = new ArrayList<>();
   private final AtomicLong values = new AtomicLong();
   private final AtomicLong longestGapNanos = new AtomicLong();
+  private final Semaphore appending = new Semaphore(Streams.COUNT, true);
   private volatile boolean closed;
 
   Writers(KafkaSettings settings) throws InterruptedException {
@@ -44,6 +46,15 @@ final class Writers implements AutoCloseable {
         Thread.sleep(10);
       }
     }
+  }
+
+  /** Returns once no append is under way. */
+  void pause() {
+    appending.acquireUninterruptibly(Streams.COUNT);
+  }
+
+  void resume() {
+    appending.release(Streams.COUNT);
   }
 
   /** The longest that a stream of input or control has waited since the last call. */
@@ -82,6 +93,7 @@ final class Writers implements AutoCloseable {
   private void write(int stream, List<Acknowledged> record) {
     for (long last = System.nanoTime(); !closed; LockSupport.parkNanos(20_000_000)) {
       long value = values.incrementAndGet();
+      appending.acquireUninterruptibly();
       try {
         byte[] bytes = ByteBuffer.allocate(2_000).putLong(value).array();
         record.add(new Acknowledged(log.append(stream, List.of(bytes))[0], value));
@@ -91,6 +103,8 @@ final class Writers implements AutoCloseable {
         last = System.nanoTime();
       } catch (LogUnavailable | IllegalStateException unacknowledged) {
         // It may be in the log or not.
+      } finally {
+        appending.release();
       }
     }
   }

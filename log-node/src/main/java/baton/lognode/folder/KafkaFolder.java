@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
+import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.StreamId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -130,8 +133,8 @@ public final class KafkaFolder {
 
   /**
    * Tells Kafka that this broker lost nothing, which holds after a crash because every append is
-   * synced. Otherwise a blackout makes all replicas equally suspect, and Kafka elects the last
-   * leader even if that is the one with the old disk.
+   * synced. Otherwise Kafka would not let it lead any stream before it has caught up, even if it
+   * has the only copy. An old disk is no exception, since it is barred stream by stream.
    */
   public void vouchForBroker() throws Exception {
     String epoch = Files.exists(brokerEpoch) ? Files.readString(brokerEpoch, ISO_8859_1) : "";
@@ -169,13 +172,32 @@ public final class KafkaFolder {
         .toList();
   }
 
+  /** While the broker is stopped, and after {@link Scrubber#repair}: what it will find. */
+  public Map<StreamId, Replica> survey() throws IOException {
+    Map<String, Long> trims = new LogStartOffsets(this).read();
+    Map<StreamId, Replica> found = new HashMap<>();
+    for (Map.Entry<StreamId, Path> replica : replicasByStream().entrySet()) {
+      long trimmedOffset = trims.getOrDefault(replica.getValue().getFileName().toString(), 0L);
+      found.put(replica.getKey(), new ReplicaFolder(replica.getValue()).survey(trimmedOffset));
+    }
+    return found;
+  }
+
+  public Map<StreamId, Path> replicasByStream() throws IOException {
+    Map<StreamId, Path> found = new HashMap<>();
+    for (Path replica : replicas()) {
+      new ReplicaFolder(replica).stream().ifPresent(stream -> found.put(stream, replica));
+    }
+    return found;
+  }
+
   /** The replicas, and the controller's. */
   List<Path> logs() throws IOException {
     return Stream.concat(replicas().stream(), Stream.of(controllerLog())).toList();
   }
 
   /** Each replica, even a missing one, with an offset that it reached a few seconds ago. */
-  Map<Path, Long> replicasWithCommittedOffsets() throws IOException {
+  public Map<Path, Long> replicasWithCommittedOffsets() throws IOException {
     Map<Path, Long> offsets = new TreeMap<>();
     replicas().forEach(replica -> offsets.put(replica, 0L));
     new OffsetFile(folder.resolve("replication-offset-checkpoint"))
@@ -221,7 +243,7 @@ public final class KafkaFolder {
     }
   }
 
-  private static List<Path> newestFirst(Path parent, String suffix) throws IOException {
+  static List<Path> newestFirst(Path parent, String suffix) throws IOException {
     if (!Files.isDirectory(parent)) {
       return List.of();
     }

@@ -38,6 +38,13 @@ final class LeaderEpochs {
     return agree(offset, epoch);
   }
 
+  /** The epoch of the record before that offset, even if a trim has removed the record. */
+  int before(long offset) {
+    Map.Entry<Long, Long> listed = byFirstOffset.lowerEntry(offset);
+    long epoch = listed != null ? listed.getValue() : byFirstOffset.getOrDefault(offset, 0L);
+    return (int) epoch;
+  }
+
   private boolean agree(long offset, int epoch) {
     Map.Entry<Long, Long> listed = byFirstOffset.floorEntry(offset);
     if (listed != null) {

@@ -1,8 +1,10 @@
 package baton.lognode.folder;
 
+import baton.server.kafka.status.Holdings.Replica;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -11,7 +13,8 @@ import java.util.function.Supplier;
  * on the others as soon as this one leads.
  */
 public final class LogStartOffsets {
-  private static final Duration BETWEEN_COPIES = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_POLLS = Duration.ofMillis(200);
+  private static final int POLLS_BETWEEN_COPIES = 25;
 
   private final OffsetFile kafkas;
   private final OffsetFile ours;
@@ -31,11 +34,27 @@ public final class LogStartOffsets {
     }
   }
 
-  /** While Kafka runs, from its memory. Returns only by failing. */
-  public void keepCopying(Supplier<Map<String, Long>> startOffsets)
+  /** Our copy, by the name of each replica's folder. */
+  Map<String, Long> read() throws IOException {
+    return ours.readSealed();
+  }
+
+  /**
+   * While Kafka runs, from its memory. Returns only by failing. When Kafka gives up a file, the
+   * copy is made before the file is deleted, so that a start can tell a trim from a loss.
+   */
+  public void keepCopying(Supplier<Map<String, Replica>> replicas)
       throws IOException, InterruptedException {
-    for (; ; Thread.sleep(BETWEEN_COPIES)) {
-      copy(startOffsets.get());
+    Map<String, Long> copied = new TreeMap<>();
+    for (long polls = 0; ; polls++, Thread.sleep(BETWEEN_POLLS)) {
+      Map<String, Replica> now = replicas.get();
+      if (polls % POLLS_BETWEEN_COPIES == 0
+          || now.keySet().stream()
+              .anyMatch(name -> now.get(name).firstOffset() > copied.getOrDefault(name, 0L))) {
+        copied.clear();
+        now.forEach((name, replica) -> copied.put(name, replica.trimmedOffset()));
+        copy(copied);
+      }
     }
   }
 

@@ -1,11 +1,14 @@
 package baton.lognode.folder;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +26,6 @@ import org.apache.kafka.raft.FileQuorumStateStore;
  * answers a bad one with a parsing error that names no file.
  */
 public record MetadataFileChecks(KafkaFolder folder) {
-  private static final Pattern TOPIC_ID = Pattern.compile("version: 0\ntopic_id: [\\w-]{22}\n?");
-
   private interface Check {
     boolean passes(Path file) throws IOException;
   }
@@ -45,6 +46,35 @@ public record MetadataFileChecks(KafkaFolder folder) {
     return damaged;
   }
 
+  /**
+   * Writes a replica's topic ID again if it is missing or wrong, and most replicas of the topic in
+   * this folder agree on it. The records then count, and they may be the only copy.
+   *
+   * @return the files that were mended
+   */
+  public List<Path> mendTopicIds() throws IOException {
+    List<Path> mended = new ArrayList<>();
+    Map<String, List<ReplicaFolder>> byTopic =
+        folder.replicas().stream()
+            .map(ReplicaFolder::new)
+            .collect(groupingBy(ReplicaFolder::topic));
+    for (List<ReplicaFolder> replicas : byTopic.values()) {
+      List<Optional<String>> ids = replicas.stream().map(ReplicaFolder::topicId).toList();
+      Optional<String> agreed =
+          ids.stream()
+              .filter(id -> 2 * Collections.frequency(ids, id) > ids.size())
+              .findFirst()
+              .flatMap(id -> id);
+      for (ReplicaFolder replica : replicas) {
+        if (agreed.isPresent() && !replica.topicId().equals(agreed)) {
+          replica.writeTopicId(agreed.get());
+          mended.add(replica.topicIdFile());
+        }
+      }
+    }
+    return mended;
+  }
+
   /** A damaged one among those that say who the node is, how it voted and what its records are. */
   public Optional<Path> damagedEssential() throws IOException {
     Map<Path, Check> checks = new TreeMap<>();
@@ -54,14 +84,19 @@ public record MetadataFileChecks(KafkaFolder folder) {
     // Kafka drops a replica whose topic ID is wrong, and would then lead with an empty one.
     Map<String, String> idsByTopic = new HashMap<>();
     for (Path log : folder.logs()) {
-      String topic = log.getFileName().toString().replaceFirst("-\\d+$", "");
+      ReplicaFolder replica = new ReplicaFolder(log);
+      if (!Files.exists(replica.topicIdFile())
+          && !log.equals(folder.controllerLog())
+          && replica.hasRecords()) {
+        return Optional.of(replica.topicIdFile());
+      }
       checks.put(
-          log.resolve("partition.metadata"),
-          file -> {
-            String id = read(file);
-            return TOPIC_ID.matcher(id).matches()
-                && id.equals(idsByTopic.computeIfAbsent(topic, _ -> id));
-          });
+          replica.topicIdFile(),
+          _ ->
+              replica
+                  .topicId()
+                  .filter(id -> id.equals(idsByTopic.computeIfAbsent(replica.topic(), _ -> id)))
+                  .isPresent());
     }
     return checks.keySet().stream().filter(file -> fails(file, checks.get(file))).findFirst();
   }

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 public record Salvage(Path folder) {
   private static final Pattern NODES_FILE =
       Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-[a-z-]+");
+  private static final Pattern REPLICAS_FILE =
+      Pattern.compile("[a-z-]+-offset-checkpoint|baton-trims|baton-suspect");
 
   /**
    * Ends a replica within the first of its last segments. What comes before stays, since a power
@@ -29,12 +32,45 @@ public record Salvage(Path folder) {
     for (Segment later : lastSegments.subList(1, lastSegments.size()).reversed()) {
       Files.move(later.file(), keepingPlace(later.file()));
     }
-    Files.copy(first.file(), keepingPlace(first.file()));
+    DurableFiles.sync(Files.copy(first.file(), keepingPlace(first.file())));
     Files.deleteIfExists(first.index());
     DurableFiles.sync(replica);
+    DurableFiles.sync(folder);
     try (FileChannel channel = FileChannel.open(first.file(), StandardOpenOption.WRITE)) {
       channel.truncate(goodBytes).force(true);
     }
+  }
+
+  /**
+   * Empties a replica, which Kafka then copies from its start. The newest file goes first, so that
+   * after a crash in between the replica is only shorter.
+   */
+  public void setAside(Path replica) throws IOException {
+    for (Segment segment : KafkaFolder.segmentsOf(replica).reversed()) {
+      Files.move(segment.file(), keepingPlace(segment.file()));
+      DurableFiles.sync(replica);
+    }
+    Path topicId = new ReplicaFolder(replica).topicIdFile();
+    for (Path file : KafkaFolder.newestFirst(replica, "")) {
+      if (!file.equals(topicId)) {
+        Files.delete(file);
+      }
+    }
+    DurableFiles.sync(replica);
+  }
+
+  /** While Kafka runs: copies the files that hold a replica's records from that offset on. */
+  public List<Path> keepCopy(Path replica, long fromOffset) throws IOException {
+    List<Path> copies = new ArrayList<>();
+    for (Segment segment : KafkaFolder.segmentsOf(replica).reversed()) {
+      copies.addFirst(Files.copy(segment.file(), keepingPlace(segment.file())));
+      DurableFiles.sync(copies.getFirst());
+      if (segment.baseOffset() <= fromOffset) {
+        break;
+      }
+    }
+    DurableFiles.sync(folder);
+    return copies;
   }
 
   /** Kafka rebuilds it from the records, once it is made to read them all. */
@@ -44,12 +80,23 @@ public record Salvage(Path folder) {
   }
 
   /**
-   * Leaves the folder as good as empty, but keeps the records for the operator. The damaged file
-   * goes last, so that a crash in between leads here again.
+   * Has the node start as on an empty disk. The replicas stay, since they may be the only ones with
+   * some record, unless it is one of their files that is damaged.
    */
   public void giveUp(Path damaged) throws IOException {
+    List<Path> replicas = new KafkaFolder(folder).replicas();
+    giveUp(damaged, replicas.stream().anyMatch(damaged::startsWith) ? List.of() : replicas);
+  }
+
+  /** The damaged file goes last, so that a crash in between leads here again. */
+  private void giveUp(Path damaged, List<Path> staying) throws IOException {
     try (Stream<Path> tree = Files.walk(folder)) {
       for (Path file : tree.skip(1).sorted(Comparator.reverseOrder()).toList()) {
+        if (staying.stream().anyMatch(file::startsWith)
+            || (!staying.isEmpty()
+                && REPLICAS_FILE.matcher(file.getFileName().toString()).matches())) {
+          continue;
+        }
         if (file.toString().endsWith(".log") && !file.getParent().equals(folder)) {
           Files.move(file, keepingPlace(file));
         } else if (isTheNodes(file) && !damaged.startsWith(file)) {
@@ -58,7 +105,9 @@ public record Salvage(Path folder) {
       }
     }
     DurableFiles.sync(folder);
-    Files.move(damaged, keepingPlace(damaged));
+    if (Files.exists(damaged)) {
+      Files.move(damaged, keepingPlace(damaged));
+    }
     if (!damaged.getParent().equals(folder)) {
       Files.delete(damaged.getParent());
     }

@@ -10,11 +10,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +30,6 @@ public final class Scrubber {
   private static final int READER_COUNT = 8;
   private static final long PASS_BYTES_PER_MILLI = 32_000;
   private static final Duration BETWEEN_PASSES = Duration.ofSeconds(5);
-  private static final Duration BEFORE_SECOND_LOOK = Duration.ofMillis(500);
 
   private final KafkaFolder folder;
 
@@ -93,9 +95,10 @@ public final class Scrubber {
     try (ExecutorService readers = Executors.newFixedThreadPool(READER_COUNT)) {
       for (Path replica : replicas) {
         List<Segment> segments = KafkaFolder.segmentsOf(replica);
+        boolean mayHaveGap = new ReplicaFolder(replica).hasIndexWithoutRecords();
         for (int index = 0; index < segments.size(); index++) {
           Segment segment = segments.get(index);
-          if (folder.needsCheck(segment, segments.size() - 1 - index)) {
+          if (mayHaveGap || folder.needsCheck(segment, segments.size() - 1 - index)) {
             verdicts.put(segment, readers.submit(segment::check));
           }
         }
@@ -112,24 +115,44 @@ public final class Scrubber {
     }
   }
 
-  /** While Kafka runs: reads everything slowly, again and again, and returns a damaged file. */
-  public Path pass() throws IOException, InterruptedException {
+  /**
+   * While Kafka runs: reads everything slowly, again and again, and returns a damaged file.
+   *
+   * @param logs the broker's replicas, to compare the files with what it believes of them
+   */
+  public Path pass(Supplier<Set<UnifiedLog>> logs) throws IOException, InterruptedException {
     for (; ; Thread.sleep(BETWEEN_PASSES)) {
-      for (Path replica : folder.replicas()) {
-        for (Segment segment : KafkaFolder.segmentsOf(replica)) {
-          if (looksDamaged(segment) && stillLooksDamaged(segment)) {
-            folder.raiseSuspicion();
-            return segment.file();
-          }
+      OpenSegments open = new OpenSegments(logs);
+      Optional<Path> damaged = open.cutShort();
+      if (damaged.isEmpty()) {
+        damaged = firstDamaged(open);
+      }
+      if (damaged.isPresent()) {
+        folder.raiseSuspicion();
+        return damaged.get();
+      }
+    }
+  }
+
+  private Optional<Path> firstDamaged(OpenSegments open) throws IOException, InterruptedException {
+    for (Path log : folder.logs()) {
+      for (Segment segment : KafkaFolder.segmentsOf(log)) {
+        if (looksDamaged(segment) && stillLooksDamaged(segment)) {
+          return Optional.of(segment.file());
+        }
+        if (open.hasDamagedIndex(segment)) {
+          Files.deleteIfExists(segment.index()); // The next start makes it from the records.
+          return Optional.of(segment.index());
         }
       }
     }
+    return Optional.empty();
   }
 
   /** Kafka may have been cutting the file back and writing it again during the first look. */
   private static boolean stillLooksDamaged(Segment segment)
       throws IOException, InterruptedException {
-    Thread.sleep(BEFORE_SECOND_LOOK);
+    Thread.sleep(OpenSegments.BEFORE_SECOND_LOOK);
     return looksDamaged(segment);
   }
 

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** One file of a replica: record batches, in the format of Kafka's protocol guide. */
@@ -68,6 +69,28 @@ public record Segment(Path file) {
         position += HEADER_BYTES + restBytes;
       }
     }
+  }
+
+  /** The last whole batch's leader epoch, and the offset that follows it. */
+  record End(int epoch, long offset) {}
+
+  /** Reads only the headers, so the file must have passed {@link #check}. Empty if it is. */
+  Optional<End> end() throws IOException {
+    End end = null;
+    try (var in = open()) {
+      for (long leftBytes = Files.size(file); leftBytes >= HEADER_BYTES; ) {
+        ByteBuffer header = ByteBuffer.wrap(in.readNBytes(HEADER_BYTES));
+        long batchBytes = (long) header.getInt(LENGTH_AT) + LENGTH_COUNTS_FROM;
+        if (batchBytes < HEADER_BYTES || batchBytes > leftBytes) {
+          break;
+        }
+        long next = header.getLong(0) + header.getInt(LAST_OFFSET_DELTA_AT) + 1;
+        end = new End(header.getInt(EPOCH_AT), next);
+        in.skipNBytes(batchBytes - HEADER_BYTES);
+        leftBytes -= batchBytes;
+      }
+    }
+    return Optional.ofNullable(end);
   }
 
   /** The checksum leaves out the length, and a damaged length looks like an unfinished append. */

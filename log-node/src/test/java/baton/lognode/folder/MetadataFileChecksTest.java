@@ -76,8 +76,35 @@ class MetadataFileChecksTest {
         .map(name -> name.replaceFirst("-\\d{13}$", ""))
         .containsExactlyInAnyOrder(
             "notes-2026",
-            "damaged-baton-1-00000000000000000000.log",
+            "baton-0",
+            "baton-1",
+            "cleaner-offset-checkpoint",
+            "replication-offset-checkpoint",
+            STARTS,
             "damaged-__cluster_metadata-0-quorum-state");
+    assertThat(root.resolve("baton-1/00000000000000000000.log")).hasContent("records");
+  }
+
+  @Test
+  void aMissingTopicIdIsWrittenAgainIfMostReplicasAgree() throws IOException {
+    Path missing = root.resolve("baton-1/partition.metadata");
+    Files.delete(missing);
+    Files.writeString(
+        Files.createDirectory(root.resolve("baton-2")).resolve("partition.metadata"), TOPIC_ID);
+    assertThat(files.mendTopicIds()).containsExactly(missing);
+    assertThat(missing).hasContent(TOPIC_ID);
+  }
+
+  @Test
+  void recordsOfAnUnknownTopicAreSetAside() throws IOException {
+    Path missing = root.resolve("baton-1/partition.metadata");
+    Files.delete(missing);
+    assertThat(files.mendTopicIds()).isEmpty();
+    assertThat(files.damagedEssential()).contains(missing);
+    folder.salvage().giveUp(missing);
+    assertThat(List.of(root.toFile().list()))
+        .map(name -> name.replaceFirst("-\\d{13}$", ""))
+        .containsExactly("damaged-baton-1-00000000000000000000.log");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -84,7 +85,7 @@ class ScrubberTest {
       write(base, twoBatchesFrom(base));
     }
     Segment cutShort = write(4, Arrays.copyOf(twoBatchesFrom(4), 100));
-    assertThat(new Scrubber(folder).pass()).isEqualTo(cutShort.file());
+    assertThat(new Scrubber(folder).pass(Set::of)).isEqualTo(cutShort.file());
     assertThat(isTrustedAfterRepair()).isFalse();
     assertThat(KafkaFolder.segmentsOf(replica)).map(Segment::baseOffset).containsExactly(0L, 4L);
     assertThat(cutShort.check().endOffset()).isEqualTo(6);

@@ -15,7 +15,20 @@ public record NodeStatus(
     boolean running,
     boolean voting,
     boolean serving,
-    LogNodeHealth health) {
+    LogNodeHealth health,
+    Holdings holdings) {
+  /** As a node of 0.2.0 gives it. */
+  public NodeStatus(
+      String clusterId,
+      RaftPosition position,
+      Election election,
+      boolean running,
+      boolean voting,
+      boolean serving,
+      LogNodeHealth health) {
+    this(clusterId, position, election, running, voting, serving, health, Holdings.UNKNOWN);
+  }
+
   /** The latest that the node knows of. The leader is -1 if it knows of none. */
   public record Election(int epoch, int leader) {
     public static final Election NONE = new Election(0, -1);

@@ -1,11 +1,7 @@
 package baton.server.kafka.status;
 
-import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.net.Address;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -20,7 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
-  private static final int MAGIC = 0x42_57_49_31;
   private static final int TIMEOUT_MILLIS = 2_000;
 
   public interface Source {
@@ -51,22 +46,7 @@ public final class StatusServer {
     try (Socket socket = new Socket()) {
       socket.connect(address.resolve(), timeoutMillis);
       socket.setSoTimeout(timeoutMillis);
-      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      if (in.readInt() != MAGIC) {
-        return Optional.empty();
-      }
-      String clusterId = in.readUTF();
-      RaftPosition position = new RaftPosition(in.readInt(), in.readLong());
-      Election election = new Election(in.readInt(), in.readInt());
-      return Optional.of(
-          new NodeStatus(
-              clusterId,
-              position,
-              election,
-              in.readBoolean(),
-              in.readBoolean(),
-              in.readBoolean(),
-              new LogNodeHealth(in.readBoolean(), in.readInt())));
+      return Optional.of(StatusCodec.read(new BufferedInputStream(socket.getInputStream())));
     } catch (IOException unreachable) {
       return Optional.empty();
     }
@@ -75,21 +55,8 @@ public final class StatusServer {
   private static void answerAll(ServerSocket server, Source source) {
     while (!server.isClosed()) {
       try (Socket socket = server.accept()) {
-        NodeStatus status = source.status();
-        var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        out.writeInt(MAGIC);
-        out.writeUTF(status.clusterId());
-        out.writeInt(status.position().epoch());
-        out.writeLong(status.position().endOffset());
-        out.writeInt(status.election().epoch());
-        out.writeInt(status.election().leader());
-        out.writeBoolean(status.running());
-        out.writeBoolean(status.voting());
-        out.writeBoolean(status.serving());
-        out.writeBoolean(status.health().fit());
-        out.writeInt(status.health().syncMillis());
-        out.flush();
-      } catch (IOException failure) {
+        socket.getOutputStream().write(StatusCodec.encode(source.status()));
+      } catch (IOException | RuntimeException failure) {
         LOG.debug("No status given; the other node will ask again", failure);
       }
     }

@@ -1,0 +1,34 @@
+# An empty, old or damaged replica led, and the good ones were cut to match
+
+This is log-1, log-2, log-7, log-8, log-10 and promises-1.
+
+**How it showed.** One log node lost its disk in a blackout (log-1), or while another lagged (log-2, promises-1). The other two then said
+`Truncating baton-0 to offset 0 below high watermark`, and everything was gone. A missing `partition.metadata` did the same (log-7). One disk that was
+150 ms old (log-8), or two old ones (log-10), lost the last requests.
+
+**Cause.** A starting node judged its replicas by its controller's log, which says nothing about them. So whole replicas registered as unclean, and
+short ones as clean. Once no replica is in sync or eligible, Kafka elects the last known leader, whatever it holds, even with unclean elections off.
+
+**Fix.** Nodes tell each other the last leader epoch and the end of each replica.
+
+1. A starting node that is behind in a stream says so, and starts only its controller. The active controller takes it off that stream's eligible
+   replicas and last known leader. The broker starts once it sees that this is committed. From then on it becomes a candidate only by catching up.
+2. If a stream is left with no candidate, the controller hears all of its replicas, and elects a longest one. Kafka has no request for either step,
+   so `ControllerRecords` appends the records. Fencing whole brokers would not do: after a blackout under load, each is behind in some stream.
+3. A missing or wrong `partition.metadata` is written again from the other replicas in the folder. A node that has to start afresh keeps its replicas.
+4. As a second guard, a follower copies committed records to `damaged-*` before it drops them (`TruncationGuard`).
+5. With two empty disks no controller can be elected. `--trust-disk` on the third makes it the only voter, if it hears that both others are empty.
+
+Why the longest is enough: suppose that every leader so far had all acknowledged records when it was elected. A copy that ends in epoch *e* is a beginning
+of that leader's log, so it has all that was acknowledged before *e*. The longest of the latest epoch then has all that any disk has.
+
+**Test.** `LeadershipTest` walks through every state of a model of one stream, with any order of lagging, deaths, harm to disks and restarts. The same model
+without the check loses records. `LostDiskTest` runs a seeded sample on real nodes, two old disks, two empty ones, and the second guard.
+
+**Cost.** A node that is behind starts its broker only once its old session has ended, and no longer meanwhile. If the node with the longest copy dies again
+before the others have caught up, that stream waits for it, even if what they lack was never acknowledged. We depend on more of Kafka's internals.
+
+## What cannot be seen
+
+Let A and B acknowledge a record while C is cut off, and then put A and B back to the moment before. All three disks are now, bit for bit, those of a cluster in which
+that record was never sent, and that cluster must serve. So no check among the log nodes can refuse the first. Only a worker that kept its disk can tell.

@@ -1,0 +1,17 @@
+# Damage that no checksum shows
+
+This is log-6, log-15, log-16 and the log node's side of log-5.
+
+**How it showed.** A node lost the oldest file of a stream, led again, and the other two deleted theirs (log-6). A wrong bit in an index made reads skip
+records (log-5). A file that was cut short under a running node was never noticed (log-15). Damage to a running node's controller log made it report an early
+position, which locked a restarting peer out (log-16).
+
+**Cause.** The scrubber judged each file of records by itself, and a running node read its position from its file.
+
+**Fix.** A starting node compares where each replica begins with the last trim that any node has recorded. If it begins later, and a peer has the missing records, it is set
+aside and copied again. If it may have the only copy of the stream's end, the node stops and says which files to copy. A trim is now recorded before Kafka deletes its files.
+While it runs, the scrubber compares each file's length with the broker's, checks each index against its records, and reads the controller's log too. The position comes from memory.
+
+**Test.** `LostDiskTest.damageThatNoChecksumShowsIsFoundAndMended`, and `ReplicaCheckTest`.
+
+**Cost.** One more small synced write whenever a trim frees a file.

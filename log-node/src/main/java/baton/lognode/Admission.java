@@ -1,0 +1,173 @@
+package baton.lognode;
+
+import baton.command.UsageException;
+import baton.lognode.folder.KafkaFolder;
+import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Replica;
+import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.StreamId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The waits of a starting node, which cannot tell whether its disk is an old one: before its
+ * controller may vote ({@link RejoinCheck}), and before its broker may run ({@link ReplicaCheck}).
+ */
+final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
+  private static final int POLL_MILLIS = 50;
+  private static final int POLLS_BETWEEN_REMINDERS = 200;
+  private static final int ASK_MILLIS = 200;
+
+  private final LogNodeSettings settings;
+  private final KafkaFolder folder;
+  private final Peers peers;
+  private volatile Map<StreamId, Replica> replicas = Map.of();
+  private volatile Set<StreamId> behind = Set.of();
+
+  /** The latest from each node. It stays empty under {@code --trust-disk}. */
+  private List<NodeStatus> nodes = List.of();
+
+  private RaftPosition mark = RaftPosition.NONE;
+
+  Admission(LogNodeSettings settings, KafkaFolder folder, Peers peers) {
+    this.settings = settings;
+    this.folder = folder;
+    this.peers = peers;
+  }
+
+  /** Call it once the folder has been repaired, and before the node answers anybody. */
+  void survey() throws IOException {
+    replicas = folder.survey();
+  }
+
+  /** What the disk held before the broker started. */
+  Holdings holdings() {
+    return new Holdings(replicas, behind);
+  }
+
+  /** Returns once this node's controller can be started. It formats an empty folder. */
+  void awaitVote() throws Exception {
+    hearAll();
+    RejoinCheck rejoinCheck = RejoinCheck.after(settings.self(), nodes);
+    StorageFormatter formatting = new StorageFormatter(settings, folder);
+    String clusterId = formatting.agreedClusterId(nodes);
+    if (folder.clusterId().isEmpty()) {
+      formatting.format(clusterId, rejoinCheck.isFirstStart());
+      hearAll();
+    }
+    // Next to a node of 0.2.0, only the controllers' logs can be compared.
+    if (rejoinCheck.isCurrent(nodes) || nodes.stream().allMatch(node -> node.holdings().known())) {
+      folder.vouchForBroker();
+    } else {
+      folder.distrustBroker();
+    }
+    for (int polls = 1; !rejoinCheck.admits(nodes); polls++) {
+      if (polls % POLLS_BETWEEN_REMINDERS == 0) {
+        LOG.warn("{}", whyNoVote());
+      }
+      Thread.sleep(POLL_MILLIS);
+      hearAll();
+      rejoinCheck = rejoinCheck.loweredTo(nodes);
+    }
+    mark = rejoinCheck.mark();
+  }
+
+  private String whyNoVote() {
+    return RejoinCheck.hasLostItsMajority(nodes)
+        ? "Most log nodes have lost their disks. If those are gone for good, leave these nodes"
+            + " running, and start the one that has its disk again with --trust-disk."
+        : "This disk is behind; waiting until the other log nodes agree before voting";
+  }
+
+  /**
+   * With the controller running: returns once the broker can be started, because Kafka cannot elect
+   * it in any stream in which it is behind. The active {@link LeaderElector} sees to that, and from
+   * then on the broker becomes a candidate only by catching up.
+   */
+  void awaitHarmlessBroker(RunningKafka kafka) throws IOException, InterruptedException {
+    // A broker in doubt that starts while it is still listed as a leader begins its old epoch
+    // again, at the end of a shortened replica. Kafka then forgets where the epoch before began.
+    boolean inDoubt = folder.isBrokerInDoubt();
+    for (int polls = 1; (inDoubt || !behind.isEmpty()) && !isBarred(kafka.image()); polls++) {
+      if (polls % POLLS_BETWEEN_REMINDERS == 0) {
+        LOG.warn("Waiting for a controller to keep this node from leading with what it lacks");
+      }
+      Thread.sleep(POLL_MILLIS);
+      askAgain();
+    }
+    if (!behind.isEmpty()) {
+      LOG.info("This node is behind in {} streams, and catches up before it leads", behind.size());
+    }
+    behind = Set.of();
+  }
+
+  private boolean isBarred(MetadataImage image) {
+    Map<StreamId, Leadership> streams = LeaderElector.leaderships(image);
+    return !image.isEmpty()
+        && image.offset() + 1 >= mark.endOffset()
+        && !(image.cluster().broker(settings.self()) instanceof BrokerRegistration old
+            && !old.fenced())
+        && behind.stream()
+            .filter(streams::containsKey)
+            .noneMatch(stream -> streams.get(stream).candidates().contains(settings.self()));
+  }
+
+  private void hearAll() throws IOException, InterruptedException {
+    nodes = peers.hearAll();
+    if (replaceReplicasThatLostTheirStart()) {
+      survey();
+      nodes = peers.hearAll();
+    }
+    behind = check().behind(settings.self());
+  }
+
+  /** Whatever a node has said since this one stopped will do, so none is waited for. */
+  private void askAgain() throws IOException {
+    if (nodes.isEmpty()) {
+      return;
+    }
+    List<Optional<NodeStatus>> answers = peers.askAll(ASK_MILLIS);
+    List<NodeStatus> latest = new ArrayList<>();
+    for (int node = 0; node < nodes.size(); node++) {
+      latest.add(answers.get(node).orElse(nodes.get(node)));
+    }
+    nodes = latest;
+    behind = check().behind(settings.self());
+  }
+
+  private boolean replaceReplicasThatLostTheirStart() throws IOException {
+    ReplicaCheck check = check();
+    int self = settings.self();
+    List<StreamId> lost =
+        replicas.keySet().stream().filter(stream -> check.hasLostItsStart(self, stream)).toList();
+    for (StreamId stream : lost) {
+      Path replica = folder.replicasByStream().get(stream);
+      String what =
+          replica + " has lost records before offset " + replicas.get(stream).firstOffset();
+      if (!check.canBeReplaced(self, stream, folder.replicasWithCommittedOffsets().get(replica))) {
+        throw new UsageException(
+            what
+                + ", and no other log node has its last ones. Copy the missing .log files from"
+                + " another node, and start this one again.");
+      }
+      LOG.error("{}; this node will copy that stream from the others", what);
+      folder.salvage().setAside(replica);
+    }
+    return !lost.isEmpty();
+  }
+
+  private ReplicaCheck check() {
+    return new ReplicaCheck(nodes.stream().map(NodeStatus::holdings).toList());
+  }
+}

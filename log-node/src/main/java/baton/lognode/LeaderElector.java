@@ -1,0 +1,138 @@
+package baton.lognode;
+
+import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.StreamId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * While this node is the active controller, has Kafka adopt each {@link Leadership#corrected}. No
+ * record depends on how soon that happens, since a broker that is behind waits for it.
+ */
+final class LeaderElector {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderElector.class);
+
+  private final RunningKafka kafka;
+  private final ControllerRecords controller;
+  private final Supplier<List<Holdings>> nodes;
+
+  /**
+   * @param nodes asks every node afresh
+   */
+  LeaderElector(RunningKafka kafka, Supplier<List<Holdings>> nodes)
+      throws ReflectiveOperationException {
+    this.kafka = kafka;
+    this.nodes = nodes;
+    controller = kafka.controllerRecords();
+  }
+
+  static Map<StreamId, Leadership> leaderships(MetadataImage image) {
+    Map<StreamId, Leadership> all = new HashMap<>();
+    for (TopicImage topic : image.topics().topicsById().values()) {
+      topic
+          .partitions()
+          .forEach(
+              (number, partition) ->
+                  all.put(new StreamId(topic.id().toString(), number), leadership(partition)));
+    }
+    return all;
+  }
+
+  void poll() throws ReflectiveOperationException, InterruptedException {
+    if (!kafka.isActiveController()) {
+      return;
+    }
+    MetadataImage image = kafka.image();
+    Map<StreamId, Leadership> streams = leaderships(image);
+    Set<Integer> active =
+        image.cluster().brokers().values().stream()
+            .filter(broker -> !broker.fenced() && !broker.inControlledShutdown())
+            .map(BrokerRegistration::id)
+            .collect(Collectors.toSet());
+    if (streams.values().stream()
+        .noneMatch(stream -> stream.isOrphaned() || !active.containsAll(stream.candidates()))) {
+      return;
+    }
+    List<Holdings> heard = nodes.get();
+    Map<StreamId, Leadership> changes = new HashMap<>();
+    streams.forEach((id, stream) -> changes.put(id, stream.corrected(id, heard, active)));
+    changes.entrySet().removeAll(streams.entrySet());
+    if (!changes.isEmpty()) {
+      apply(changes, image);
+    }
+  }
+
+  private void apply(Map<StreamId, Leadership> changes, MetadataImage image)
+      throws ReflectiveOperationException, InterruptedException {
+    short version = image.features().metadataVersionOrThrow().partitionChangeRecordVersion();
+    List<PartitionChangeRecord> records = new CopyOnWriteArrayList<>();
+    try {
+      controller.append(
+          () -> {
+            for (Map.Entry<StreamId, Leadership> change : changes.entrySet()) {
+              addIfStillRight(change.getKey(), change.getValue(), image, records);
+            }
+            return records.stream().map(each -> new ApiMessageAndVersion(each, version)).toList();
+          });
+    } catch (ExecutionException refused) {
+      LOG.info("Another controller will choose the leaders: {}", refused.getMessage());
+      return;
+    }
+    for (PartitionChangeRecord record : records) {
+      if (record.isr() != null) {
+        LOG.info(
+            "Log node {} leads stream {}, of which it has the most",
+            record.leader(),
+            record.partitionId());
+      }
+    }
+  }
+
+  /** The nodes were heard after the image was read, so what they said holds if it still does. */
+  private void addIfStillRight(
+      StreamId stream, Leadership wanted, MetadataImage image, List<PartitionChangeRecord> records)
+      throws ReflectiveOperationException {
+    Uuid topicId = Uuid.fromString(stream.topicId());
+    PartitionRegistration seen = image.topics().getPartition(topicId, stream.partition());
+    if (!controller.isUnchanged(topicId, stream.partition(), seen.partitionEpoch)) {
+      return;
+    }
+    PartitionChangeRecord record =
+        new PartitionChangeRecord()
+            .setTopicId(topicId)
+            .setPartitionId(stream.partition())
+            .setEligibleLeaderReplicas(wanted.eligible())
+            .setLastKnownElr(wanted.lastKnown());
+    int leader = wanted.leader();
+    if (leader == seen.leader) {
+      records.add(record);
+    } else if (controller.isActive(leader, image.cluster().broker(leader).epoch())) {
+      records.add(record.setLeader(leader).setIsr(wanted.inSync()));
+    }
+  }
+
+  private static Leadership leadership(PartitionRegistration partition) {
+    return new Leadership(
+        Replicas.toList(partition.replicas),
+        partition.leader,
+        Replicas.toList(partition.isr),
+        Replicas.toList(partition.elr),
+        Replicas.toList(partition.lastKnownElr));
+  }
+}

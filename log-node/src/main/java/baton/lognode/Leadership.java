@@ -1,0 +1,64 @@
+package baton.lognode;
+
+import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.StreamId;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Who leads a stream, and whom Kafka may elect next: an in-sync replica, or else an eligible one,
+ * or else the last known leader. Kafka never looks at their records, and elects the last known
+ * leader even if unclean elections are off. {@link #corrected} makes up for that.
+ */
+record Leadership(
+    List<Integer> replicas,
+    int leader,
+    List<Integer> inSync,
+    List<Integer> eligible,
+    List<Integer> lastKnown) {
+  static final int NO_LEADER = -1;
+
+  /** Those that lead, or could come to lead without copying anything first. */
+  List<Integer> candidates() {
+    return replicas.stream()
+        .filter(
+            node ->
+                node == leader
+                    || Stream.of(inSync, eligible, lastKnown).anyMatch(list -> list.contains(node)))
+        .toList();
+  }
+
+  /** No replica is known to be complete, and nobody can be appending. */
+  boolean isOrphaned() {
+    return leader == NO_LEADER && inSync.isEmpty() && eligible.isEmpty();
+  }
+
+  /**
+   * Drops the nodes that say they are behind. If that leaves nobody, it elects a longest replica,
+   * once every replica has been heard and that one's broker runs.
+   *
+   * @param nodes what each node said after this was read; unknown if it did not answer
+   * @param active the brokers that are not fenced
+   */
+  Leadership corrected(StreamId stream, List<Holdings> nodes, Set<Integer> active) {
+    if (isOrphaned() && replicas.stream().allMatch(node -> nodes.get(node).known())) {
+      List<Integer> longest = new ReplicaCheck(nodes).longest(stream);
+      for (int node : replicas) {
+        if (longest.contains(node) && active.contains(node)) {
+          return new Leadership(replicas, node, List.of(node), List.of(), List.of());
+        }
+      }
+    }
+    // Kafka itself takes a broker out of the lead and the in-sync replicas, by fencing it.
+    Predicate<Integer> stays =
+        node -> !replicas.contains(node) || !nodes.get(node).behind().contains(stream);
+    return new Leadership(
+        replicas,
+        leader,
+        inSync,
+        eligible.stream().filter(stays).toList(),
+        lastKnown.stream().filter(stays).toList());
+  }
+}

@@ -1,0 +1,56 @@
+package baton.lognode;
+
+import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.StatusServer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the log nodes for their status. Lists are in the order of their IDs, with this node's. */
+record Peers(LogNodeSettings settings, StatusServer.Source own) {
+  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
+  private static final int POLL_MILLIS = 50;
+  private static final int POLLS_BETWEEN_REMINDERS = 200;
+  private static final int PATIENT_MILLIS = 2_000;
+
+  /** Empty if it does not answer in time. */
+  Optional<NodeStatus> ask(int node, int timeoutMillis) {
+    return StatusServer.ask(settings.statusServer(node), timeoutMillis);
+  }
+
+  List<Optional<NodeStatus>> askAll(int timeoutMillis) throws IOException {
+    List<Optional<NodeStatus>> nodes = new ArrayList<>();
+    for (int node = 0; node < settings.nodes().size(); node++) {
+      nodes.add(node == settings.self() ? Optional.of(own.status()) : ask(node, timeoutMillis));
+    }
+    return nodes;
+  }
+
+  /** Waits for each of them, for as long as it takes. */
+  List<NodeStatus> hearAll() throws IOException, InterruptedException {
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (int node = 0; node < settings.nodes().size(); node++) {
+      nodes.add(node == settings.self() ? own.status() : hear(node));
+    }
+    return nodes;
+  }
+
+  NodeStatus hear(int node) throws InterruptedException {
+    for (int polls = 1; ; polls++) {
+      Optional<NodeStatus> answer = ask(node, PATIENT_MILLIS);
+      if (answer.isPresent()) {
+        return answer.get();
+      }
+      if (polls % POLLS_BETWEEN_REMINDERS == 0) {
+        LOG.warn(
+            "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
+                + " it, on an empty folder if need be, or restart this one with --trust-disk.",
+            settings.nodes().get(node));
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+}

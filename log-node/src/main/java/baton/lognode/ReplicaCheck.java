@@ -1,0 +1,86 @@
+package baton.lognode;
+
+import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Replica;
+import baton.server.kafka.status.StreamId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Compares the nodes' copies of each stream, to tell which of them may lead it.
+ *
+ * <p>Every leader had all acknowledged records when it was elected, and a follower's copy is the
+ * beginning of some leader's. So the copy that ends in the latest leader epoch, and is the longest
+ * of those, has every acknowledged record that any of the disks has. Letting only such a copy lead
+ * keeps the first sentence true.
+ *
+ * @param nodes what each node holds, in the order of their IDs
+ */
+record ReplicaCheck(List<Holdings> nodes) {
+  /** The streams of which another node has more. */
+  Set<StreamId> behind(int node) {
+    return nodes.stream()
+        .flatMap(holdings -> holdings.replicas().keySet().stream())
+        .filter(stream -> !longest(stream).contains(node))
+        .collect(Collectors.toSet());
+  }
+
+  /** The nodes whose copy no other exceeds. */
+  List<Integer> longest(StreamId stream) {
+    Comparator<Replica> order = order(stream);
+    Replica best = copies(stream).stream().max(order).orElseThrow();
+    return IntStream.range(0, nodes.size())
+        .filter(node -> order.compare(nodes.get(node).of(stream), best) == 0)
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Whether this copy begins later than any trim explains, while another has the missing records.
+   * Kafka would take its first file for the start of the stream, and have the others follow.
+   */
+  boolean hasLostItsStart(int node, StreamId stream) {
+    return nodes.get(node).of(stream).firstOffset() > trimmedOffset(stream)
+        && !beginningEarlier(node, stream).isEmpty();
+  }
+
+  /**
+   * Whether the others can replace a copy that has lost its start. If it is the longest, its last
+   * records may be acknowledged ones, unless every other node has its own copy and one of those
+   * reaches what this node knew to be committed.
+   */
+  boolean canBeReplaced(int node, StreamId stream, long committedOffset) {
+    Replica own = nodes.get(node).of(stream);
+    Replica best = beginningEarlier(node, stream).stream().max(order(stream)).orElseThrow();
+    long copyCount = copies(stream).stream().filter(copy -> copy.endOffset() > 0).count();
+    return order(stream).compare(best, own) >= 0
+        || (copyCount >= 3 && best.endOffset() >= Math.min(committedOffset, own.endOffset()));
+  }
+
+  private List<Replica> beginningEarlier(int node, StreamId stream) {
+    long firstOffset = nodes.get(node).of(stream).firstOffset();
+    long trimmedOffset = trimmedOffset(stream);
+    return copies(stream).stream()
+        .filter(copy -> copy.firstOffset() < firstOffset && copy.endOffset() > trimmedOffset)
+        .toList();
+  }
+
+  /** A copy that was just begun at a trim has no epoch, but is ahead of one that ends before. */
+  private Comparator<Replica> order(StreamId stream) {
+    long trimmedOffset = trimmedOffset(stream);
+    return Comparator.comparing((Replica copy) -> copy.endOffset() >= trimmedOffset)
+        .thenComparingInt(Replica::epoch)
+        .thenComparingLong(Replica::endOffset);
+  }
+
+  private long trimmedOffset(StreamId stream) {
+    return copies(stream).stream().mapToLong(Replica::trimmedOffset).max().orElse(0);
+  }
+
+  private List<Replica> copies(StreamId stream) {
+    return nodes.stream().map(holdings -> holdings.of(stream)).toList();
+  }
+}

@@ -1,0 +1,209 @@
+package baton.lognode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.lognode.folder.KafkaFolder;
+import baton.lognode.folder.Segment;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A sample, on real nodes, of what {@link LeadershipTest} tries in full. {@code -Dbaton.seed=N} and
+ * {@code -Dbaton.rounds=N} choose another.
+ */
+@Timeout(900)
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
+class LostDiskTest {
+  private enum Harm {
+    EMPTY,
+    OLD,
+    DAMAGED,
+    NO_VOTE_AND_NO_TOPIC_ID
+  }
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  LogNodes nodes;
+  Writers writers;
+
+  @BeforeEach
+  void start() throws Exception {
+    nodes = new LogNodes(folder);
+    nodes.startAll();
+    writers = new Writers(nodes.settings());
+    writers.awaitProgress();
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+    writers.close();
+  }
+
+  @Test
+  void oneDiskIsHarmedWhileAnotherNodeLags() throws Exception {
+    Random random = new Random(Long.getLong("baton.seed", 1));
+    for (int round = 0; round < Integer.getInteger("baton.rounds", 4); round++) {
+      Harm harm = Harm.values()[round % Harm.values().length];
+      List<Integer> parts = shuffled(random, 0, 1, 2);
+      int laggard = parts.get(0);
+      int harmed = parts.get(1);
+      List<Integer> deaths = shuffled(random, harmed, parts.get(2));
+      List<Integer> starts = shuffled(random, 0, 1, 2);
+      System.out.printf(
+          "%d lags, %s die, %d is %s, %s start%n", laggard, deaths, harmed, harm, starts);
+
+      nodes.awaitInSync(0, 1, 2);
+      if (harm == Harm.OLD) {
+        nodes.copyDisk(harmed);
+      }
+      nodes.kill(laggard);
+      writers.awaitProgress();
+      nodes.kill(deaths.get(0));
+      nodes.kill(deaths.get(1));
+      inflict(harm, harmed);
+      for (int node : starts) {
+        nodes.start(node);
+        Thread.sleep(random.nextInt(300));
+      }
+      nodes.awaitServing(0, 1, 2);
+      writers.assertNothingLost();
+    }
+    assertThat(nodes.output()).doesNotContain("lacks the committed records");
+  }
+
+  @Test
+  void oneWholeDiskIsEnough() throws Exception {
+    nodes.awaitInSync(0, 1, 2);
+    nodes.copyDisk(0);
+    nodes.copyDisk(1);
+    writers.awaitProgress();
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(0, 1, 2);
+    nodes.restoreDisk(0);
+    nodes.restoreDisk(1);
+    nodes.startAll();
+    writers.resume();
+    writers.assertNothingLost();
+
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(0, 1, 2);
+    nodes.wipeDisk(1);
+    nodes.wipeDisk(2);
+    nodes.start(1, 2);
+    nodes.status(1);
+    nodes.status(2);
+    nodes.flags.add("--trust-disk");
+    nodes.start(0);
+    nodes.awaitServing(0, 1, 2);
+    writers.resume();
+    writers.assertNothingLost();
+    nodes.awaitInSync(0, 1, 2);
+    nodes.kill(0); // The new disks have votes, so they can do without it.
+    writers.assertNothingLost();
+  }
+
+  @Test
+  void damageThatNoChecksumShowsIsFoundAndMended() throws Exception {
+    nodes.rollSegments();
+    writers.awaitProgress();
+    nodes.awaitInSync(0, 1, 2);
+    nodes.kill(0);
+    Files.delete(segments(0).getFirst().file());
+    nodes.start(0);
+    nodes.awaitServing(0);
+    nodes.awaitInSync(0, 1, 2);
+    assertThat(segments(0).getFirst().file()).hasFileName("%020d.log".formatted(0));
+
+    Path index = Path.of(segments(1).getFirst().file().toString().replace(".log", ".index"));
+    try (RandomAccessFile file = new RandomAccessFile(index.toFile(), "rw")) {
+      file.writeInt(0); // The first entry now leads past the first records.
+    }
+    assertThat(nodes.awaitExit(1)).isEqualTo(1);
+    nodes.start(1);
+    nodes.awaitServing(1);
+    nodes.awaitInSync(0, 1, 2);
+
+    writers.pause();
+    try (RandomAccessFile file =
+        new RandomAccessFile(segments(2).getLast().file().toFile(), "rw")) {
+      file.setLength(file.length() - 100);
+    }
+    assertThat(nodes.awaitExit(2)).isEqualTo(1);
+    nodes.start(2);
+    nodes.awaitServing(2);
+    nodes.awaitInSync(0, 1, 2);
+    nodes.spreadLeaders();
+    writers.resume();
+    writers.assertNothingLost();
+  }
+
+  /** The operator gives a wrong word: two old disks go on without the third, which then returns. */
+  @Test
+  void aNodeKeepsTheCommittedRecordsThatALeaderHasItDrop() throws Exception {
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.copyDisk(0);
+    nodes.copyDisk(1);
+    writers.resume();
+    writers.awaitProgress();
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.signal(2, "STOP");
+    nodes.kill(0, 1);
+    byte[] records = Files.readAllBytes(segments(2).getFirst().file());
+    nodes.restoreStreams(0);
+    nodes.restoreStreams(1);
+    nodes.flags.add("--trust-disk");
+    nodes.start(0, 1);
+    nodes.awaitServing(0, 1);
+    nodes.awaitInSync(0, 1);
+    nodes.signal(2, "CONT");
+    nodes.awaitInSync(0, 1, 2);
+    try (Stream<Path> files = Files.list(folder.resolve("log-2"))) {
+      assertThat(files.filter(file -> file.toString().contains("damaged-baton-0-")))
+          .singleElement()
+          .satisfies(kept -> assertThat(kept).hasBinaryContent(records));
+    }
+  }
+
+  private void inflict(Harm harm, int node) throws Exception {
+    switch (harm) {
+      case EMPTY -> nodes.wipeDisk(node);
+      case OLD -> nodes.restoreDisk(node);
+      case DAMAGED -> nodes.damageDisk(node);
+      case NO_VOTE_AND_NO_TOPIC_ID -> {
+        Files.delete(folder.resolve("log-" + node + "/baton-0/partition.metadata"));
+        Files.writeString(
+            folder.resolve("log-" + node + "/__cluster_metadata-0/quorum-state"), "{");
+      }
+    }
+  }
+
+  private List<Segment> segments(int node) throws IOException {
+    return KafkaFolder.segmentsOf(folder.resolve("log-" + node + "/baton-0"));
+  }
+
+  private static List<Integer> shuffled(Random random, Integer... nodes) {
+    List<Integer> order = new ArrayList<>(List.of(nodes));
+    Collections.shuffle(order, random);
+    return order;
+  }
+}

@@ -1,0 +1,58 @@
+package baton.lognode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Replica;
+import baton.server.kafka.status.StreamId;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReplicaCheckTest {
+  private static final StreamId STREAM = new StreamId("topic", 0);
+
+  private static ReplicaCheck check(Replica... copies) {
+    return new ReplicaCheck(
+        Stream.of(copies).map(copy -> new Holdings(Map.of(STREAM, copy), Set.of())).toList());
+  }
+
+  private static Replica whole(int epoch, long endOffset) {
+    return new Replica(0, 0, epoch, endOffset);
+  }
+
+  @Test
+  void aLaterEpochCountsForMoreThanALongerCopy() {
+    ReplicaCheck check = check(whole(3, 90), whole(4, 80), whole(4, 79));
+    assertThat(check.longest(STREAM)).containsExactly(1);
+    assertThat(check.behind(0)).containsExactly(STREAM);
+    assertThat(check.behind(1)).isEmpty();
+  }
+
+  @Test
+  void aCopyThatEndsBeforeATrimIsBehindOneThatBeginsThere() {
+    assertThat(check(whole(3, 50), new Replica(100, 100, 0, 100), Replica.NONE).longest(STREAM))
+        .containsExactly(1);
+  }
+
+  @Test
+  void aLateStartIsALossOnlyIfNoTrimExplainsIt() {
+    Replica late = new Replica(10, 100, 3, 200);
+    assertThat(check(late, whole(3, 200), whole(3, 200)).hasLostItsStart(0, STREAM)).isTrue();
+    assertThat(check(late, late, whole(3, 200)).hasLostItsStart(0, STREAM)).isTrue();
+    assertThat(check(late, late, late).hasLostItsStart(0, STREAM)).isFalse();
+    assertThat(check(late, late, Replica.NONE).hasLostItsStart(0, STREAM)).isFalse();
+    Replica trimmed = new Replica(100, 0, 3, 200);
+    assertThat(check(late, trimmed, whole(3, 200)).hasLostItsStart(0, STREAM)).isFalse();
+  }
+
+  @Test
+  void aCopyWithoutItsStartIsKeptWhileItMayHaveTheOnlyEnd() {
+    Replica late = new Replica(10, 100, 3, 200);
+    assertThat(check(late, whole(3, 200), Replica.NONE).canBeReplaced(0, STREAM, 200)).isTrue();
+    assertThat(check(late, whole(3, 199), whole(3, 9)).canBeReplaced(0, STREAM, 190)).isTrue();
+    assertThat(check(late, whole(3, 150), whole(3, 9)).canBeReplaced(0, STREAM, 190)).isFalse();
+    assertThat(check(late, whole(3, 199), Replica.NONE).canBeReplaced(0, STREAM, 190)).isFalse();
+  }
+}

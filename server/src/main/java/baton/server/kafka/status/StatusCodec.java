@@ -1,0 +1,104 @@
+package baton.server.kafka.status;
+
+import baton.server.kafka.status.Holdings.Replica;
+import baton.server.kafka.status.NodeStatus.Election;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** A {@link NodeStatus} as bytes. New fields go at the end, where older nodes ignore them. */
+final class StatusCodec {
+  private static final int MAGIC = 0x42_57_49_31;
+  private static final int HOLDINGS_FOLLOW = 1;
+  private static final int MAX_STREAMS = 10_000;
+
+  private StatusCodec() {}
+
+  static byte[] encode(NodeStatus status) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream out = new DataOutputStream(bytes);
+    out.writeInt(MAGIC);
+    out.writeUTF(status.clusterId());
+    out.writeInt(status.position().epoch());
+    out.writeLong(status.position().endOffset());
+    out.writeInt(status.election().epoch());
+    out.writeInt(status.election().leader());
+    out.writeBoolean(status.running());
+    out.writeBoolean(status.voting());
+    out.writeBoolean(status.serving());
+    out.writeBoolean(status.health().fit());
+    out.writeInt(status.health().syncMillis());
+    if (status.holdings().known()) {
+      out.writeByte(HOLDINGS_FOLLOW);
+      write(status.holdings(), out);
+    }
+    return bytes.toByteArray();
+  }
+
+  static NodeStatus read(InputStream bytes) throws IOException {
+    DataInputStream in = new DataInputStream(bytes);
+    if (in.readInt() != MAGIC) {
+      throw new IOException("That is not a log node.");
+    }
+    return new NodeStatus(
+        in.readUTF(),
+        new RaftPosition(in.readInt(), in.readLong()),
+        new Election(in.readInt(), in.readInt()),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
+        new LogNodeHealth(in.readBoolean(), in.readInt()),
+        in.read() == HOLDINGS_FOLLOW ? readHoldings(in) : Holdings.UNKNOWN);
+  }
+
+  private static void write(Holdings holdings, DataOutputStream out) throws IOException {
+    out.writeInt(holdings.replicas().size());
+    for (Map.Entry<StreamId, Replica> replica : holdings.replicas().entrySet()) {
+      write(replica.getKey(), out);
+      out.writeLong(replica.getValue().trimmedOffset());
+      out.writeLong(replica.getValue().firstOffset());
+      out.writeInt(replica.getValue().epoch());
+      out.writeLong(replica.getValue().endOffset());
+    }
+    out.writeInt(holdings.behind().size());
+    for (StreamId stream : holdings.behind()) {
+      write(stream, out);
+    }
+  }
+
+  private static Holdings readHoldings(DataInputStream in) throws IOException {
+    Map<StreamId, Replica> replicas = new HashMap<>();
+    for (int left = readCount(in); left > 0; left--) {
+      replicas.put(
+          readStream(in), new Replica(in.readLong(), in.readLong(), in.readInt(), in.readLong()));
+    }
+    Set<StreamId> behind = new HashSet<>();
+    for (int left = readCount(in); left > 0; left--) {
+      behind.add(readStream(in));
+    }
+    return new Holdings(replicas, behind);
+  }
+
+  private static void write(StreamId stream, DataOutputStream out) throws IOException {
+    out.writeUTF(stream.topicId());
+    out.writeInt(stream.partition());
+  }
+
+  private static StreamId readStream(DataInputStream in) throws IOException {
+    return new StreamId(in.readUTF(), in.readInt());
+  }
+
+  private static int readCount(DataInputStream in) throws IOException {
+    int count = in.readInt();
+    if (count < 0 || count > MAX_STREAMS) {
+      throw new IOException("A status lists " + count + " streams.");
+    }
+    return count;
+  }
+}
