@@ -60,12 +60,6 @@ final class Admission {
   void awaitVote() throws Exception {
     hearAll();
     RejoinCheck rejoinCheck = RejoinCheck.after(settings.self(), nodes);
-    StorageFormatter formatting = new StorageFormatter(settings, folder);
-    String clusterId = formatting.agreedClusterId(nodes);
-    if (folder.clusterId().isEmpty()) {
-      formatting.format(clusterId, rejoinCheck.isFirstStart());
-      hearAll();
-    }
     // Next to a node of 0.2.0, only the controllers' logs can be compared.
     if (rejoinCheck.isCurrent(nodes) || nodes.stream().allMatch(node -> node.holdings().known())) {
       folder.vouchForBroker();
@@ -123,13 +117,52 @@ final class Admission {
             .noneMatch(stream -> streams.get(stream).candidates().contains(settings.self()));
   }
 
-  private void hearAll() throws IOException, InterruptedException {
-    nodes = peers.hearAll();
-    if (replaceReplicasThatLostTheirStart()) {
-      survey();
-      nodes = peers.hearAll();
+  /** Also mends whatever the answers show to be wrong with this folder. */
+  private void hearAll() throws Exception {
+    for (int polls = 0; !settle(peers.hearAll(), polls % POLLS_BETWEEN_REMINDERS == 0); polls++) {
+      Thread.sleep(POLL_MILLIS);
     }
     behind = check().behind(settings.self());
+  }
+
+  /** False if the nodes must be heard again. */
+  private boolean settle(List<NodeStatus> answers, boolean isTimeToRemind) throws Exception {
+    IdentityCheck identities = new IdentityCheck(answers);
+    IdentityCheck.Verdict verdict = identities.verdictOn(settings.self());
+    if (verdict == IdentityCheck.Verdict.OTHER_LOG || identities.isUndecided()) {
+      // It goes on answering, since the others could not start without hearing from it.
+      if (isTimeToRemind) {
+        LOG.error(
+            verdict == IdentityCheck.Verdict.OTHER_LOG
+                ? "This folder holds another log than most log nodes do, so this node stays out."
+                    + " Start it on its own disk, or on an empty folder. The IDs are {}"
+                : "The log nodes hold data of different clusters, so none starts. Start the wrong"
+                    + " ones on their own disks, or on empty folders. The IDs are {}",
+            answers.stream().map(NodeStatus::clusterId).toList());
+      }
+      return false;
+    }
+    if (verdict != IdentityCheck.Verdict.AGREES) {
+      boolean isId = verdict == IdentityCheck.Verdict.WRONG_CLUSTER_ID;
+      Path file = isId ? folder.identityFile() : folder.electionFile();
+      LOG.error("{} is damaged, by what the others say; this node starts afresh", file);
+      folder.salvage().giveUp(file);
+      return false;
+    }
+    nodes = identities.believed();
+    if (folder.clusterId().isEmpty()) {
+      StorageFormatter formatter = new StorageFormatter(settings, folder);
+      Optional<String> clusterId = formatter.agreedClusterId(nodes);
+      if (clusterId.isPresent()) {
+        formatter.format(clusterId.get(), RejoinCheck.after(settings.self(), nodes).isFirstStart());
+      }
+      return false;
+    }
+    if (replaceReplicasThatLostTheirStart()) {
+      survey();
+      return false;
+    }
+    return true;
   }
 
   /** Whatever a node has said since this one stopped will do, so none is waited for. */

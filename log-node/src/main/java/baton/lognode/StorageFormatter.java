@@ -1,11 +1,11 @@
 package baton.lognode;
 
-import baton.command.UsageException;
 import baton.lognode.folder.KafkaFolder;
 import baton.server.kafka.status.NodeStatus;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -20,16 +20,21 @@ import org.slf4j.LoggerFactory;
  */
 record StorageFormatter(LogNodeSettings settings, KafkaFolder folder) {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
-  private static final int WHOLE_CLUSTER = -1;
 
-  String agreedClusterId(List<NodeStatus> nodes) {
-    List<String> known =
-        nodes.stream().map(NodeStatus::clusterId).filter(id -> !id.isEmpty()).distinct().toList();
-    if (known.size() > 1) {
-      throw new UsageException(
-          "The log nodes " + settings.nodes() + " hold data of different clusters.");
-    }
-    return known.isEmpty() ? derivedId(WHOLE_CLUSTER).toString() : known.getFirst();
+  /**
+   * The ID of the log that the nodes hold. That of a new log is drawn at random by the first node,
+   * so that no disk of an earlier log can pass for one of its own. Empty until then.
+   */
+  Optional<String> agreedClusterId(List<NodeStatus> nodes) {
+    return nodes.stream()
+        .map(NodeStatus::clusterId)
+        .filter(id -> !id.isEmpty())
+        .findFirst()
+        .or(
+            () ->
+                settings.self() == 0
+                    ? Optional.of(Uuid.randomUuid().toString())
+                    : Optional.empty());
   }
 
   void format(String clusterId, boolean isFounder) throws Exception {

@@ -32,7 +32,7 @@ class LostDiskTest {
     EMPTY,
     OLD,
     DAMAGED,
-    NO_VOTE_AND_NO_TOPIC_ID
+    WRONG_CLUSTER_ID_AND_NO_TOPIC_ID
   }
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -189,10 +189,12 @@ class LostDiskTest {
       case EMPTY -> nodes.wipeDisk(node);
       case OLD -> nodes.restoreDisk(node);
       case DAMAGED -> nodes.damageDisk(node);
-      case NO_VOTE_AND_NO_TOPIC_ID -> {
+      case WRONG_CLUSTER_ID_AND_NO_TOPIC_ID -> {
         Files.delete(folder.resolve("log-" + node + "/baton-0/partition.metadata"));
+        Path identity = folder.resolve("log-" + node + "/meta.properties");
         Files.writeString(
-            folder.resolve("log-" + node + "/__cluster_metadata-0/quorum-state"), "{");
+            identity,
+            Files.readString(identity).replaceFirst("cluster.id=....", "cluster.id=oops"));
       }
     }
   }

@@ -56,7 +56,7 @@ public final class KafkaFolder {
     return folder.resolve(name);
   }
 
-  Path identityFile() {
+  public Path identityFile() {
     return folder.resolve("meta.properties");
   }
 
@@ -64,7 +64,7 @@ public final class KafkaFolder {
     return folder.resolve(METADATA);
   }
 
-  Path electionFile() {
+  public Path electionFile() {
     return controllerLog().resolve("quorum-state");
   }
 

@@ -1,0 +1,97 @@
+package baton.lognode;
+
+import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.NodeStatus.Election;
+import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.StreamId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Lets a majority of the nodes outvote one whose disk is another log's, or whose files say the
+ * wrong thing about who it is or whom it elected. Those files have no checksum.
+ *
+ * @param nodes every node's status, in the order of their IDs
+ */
+record IdentityCheck(List<NodeStatus> nodes) {
+  enum Verdict {
+    AGREES,
+    /** Its topics' random IDs show that it belongs here, so its cluster ID is damaged. */
+    WRONG_CLUSTER_ID,
+    /** It names another leader than most nodes do for the same epoch, which has only one. */
+    WRONG_LEADER,
+    OTHER_LOG
+  }
+
+  Verdict verdictOn(int node) {
+    NodeStatus own = nodes.get(node);
+    for (NodeStatus other : nodes) {
+      if (differ(own, other) && isMajority(each -> isSameLog(each, other))) {
+        return shareATopic(own, other) ? Verdict.WRONG_CLUSTER_ID : Verdict.OTHER_LOG;
+      }
+      Election named = other.election();
+      if (named.epoch() == own.election().epoch()
+          && Math.min(named.leader(), own.election().leader()) >= 0
+          && !named.equals(own.election())
+          && isMajority(each -> each.election().equals(named) && isSameLog(each, own))) {
+        return Verdict.WRONG_LEADER;
+      }
+    }
+    return Verdict.AGREES;
+  }
+
+  /** The nodes, where one whose identity is outvoted has neither a vote nor a controller's log. */
+  List<NodeStatus> believed() {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(
+            node ->
+                switch (verdictOn(node)) {
+                  case AGREES, WRONG_LEADER -> nodes.get(node);
+                  case WRONG_CLUSTER_ID, OTHER_LOG -> unformatted(nodes.get(node));
+                })
+        .toList();
+  }
+
+  /** Whether they hold different logs, of which none has a majority. */
+  boolean isUndecided() {
+    List<NodeStatus> believed = believed();
+    return believed.stream().anyMatch(one -> believed.stream().anyMatch(two -> differ(one, two)));
+  }
+
+  private boolean isMajority(Predicate<NodeStatus> member) {
+    return 2 * nodes.stream().filter(member).count() > nodes.size();
+  }
+
+  private static boolean isSameLog(NodeStatus one, NodeStatus other) {
+    return one.clusterId().equals(other.clusterId())
+        && (shareATopic(one, other) || topics(one).equals(topics(other)));
+  }
+
+  /** Logs that 0.2.0 began on the same addresses have one cluster ID, so topics count too. */
+  private static boolean differ(NodeStatus one, NodeStatus other) {
+    if (one.clusterId().isEmpty() || other.clusterId().isEmpty()) {
+      return false;
+    }
+    return !one.clusterId().equals(other.clusterId())
+        || (!topics(one).isEmpty() && !topics(other).isEmpty() && !shareATopic(one, other));
+  }
+
+  private static boolean shareATopic(NodeStatus one, NodeStatus other) {
+    return !Collections.disjoint(topics(one), topics(other));
+  }
+
+  private static Set<String> topics(NodeStatus node) {
+    return node.holdings().replicas().keySet().stream()
+        .map(StreamId::topicId)
+        .collect(Collectors.toSet());
+  }
+
+  private static NodeStatus unformatted(NodeStatus node) {
+    return new NodeStatus(
+        "", RaftPosition.NONE, Election.NONE, false, false, false, node.health(), node.holdings());
+  }
+}
