@@ -180,6 +180,23 @@ class FeedAndBackupTest {
     assertThat(exportedState(data)).isEqualTo(serialState(Long.MAX_VALUE));
   }
 
+  @Test
+  void aPurgeRemovesADroppedField() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    addSome();
+    String email = "someone@example.org";
+    call(List.of(request("note", "k0", email)));
+    Await.until(() -> filesWith(email, data.resolve("store")) > 0);
+    Path source = Tallies.writeSource(folder.resolve("next"), "two").resolve("Tally.java");
+    Files.writeString(source, Files.readString(source).replace("email", "address"));
+    run("deploy", source.getParent(), "--drop", "Tally.email", "--url", url);
+
+    run("purge", "--url", url);
+    assertThat(filesWith(email, data)).isZero();
+    assertThat(exportedState(data)).isEqualTo(serialState(Long.MAX_VALUE));
+  }
+
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();

@@ -205,6 +205,22 @@ class StoredValuesTest {
   }
 
   @Test
+  void aRewriteLeavesOutDroppedValuesAndNothingElse() {
+    String source =
+        holding(
+            "static class Buyer { String name = \"ann\"; String email = \"a@x\"; }",
+            "List<Buyer>",
+            "List.of(new Buyer())",
+            "held.get(0).name");
+    Deploys deploys = opened(source);
+    assertThat(deploys.purged("Item", "a")).contains("a@x");
+    assertAccepted(deploys, edited(source, "String email = \"a@x\"; => "), "Main.Buyer.email");
+
+    assertThat(deploys.purged("Item", "a")).doesNotContain("a@x");
+    assertThat(deploys.read("show", "[]")).isEqualTo("ann");
+  }
+
+  @Test
   void aPendingEffectKeepsItsCodeWhenItIsNoLongerSent() {
     String source =
         """

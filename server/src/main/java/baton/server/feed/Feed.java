@@ -154,7 +154,9 @@ public final class Feed {
         record.internalCall() == null ? null : InternalCall.decode(record.internalCall());
     Kind kind =
         call == null ? Kind.REPLY : call instanceof InternalCall.Wake ? Kind.WAKE : Kind.ANSWER;
-    if (!kinds.contains(kind) || record.reply().position() <= after) {
+    if (call instanceof InternalCall.Rewrite
+        || !kinds.contains(kind)
+        || record.reply().position() <= after) {
       return;
     } else if (call == null) {
       FeedLines.reply(name.key(), record.reply(), out);

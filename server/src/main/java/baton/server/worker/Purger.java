@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * Removes the old copies of entities, calls and replies from the log's files and from this
- * worker's. It only hastens bases, trims and compaction, so it may stop at any point and be run
- * again.
+ * worker's. It only hastens bases, trims and compaction, and the loss of dropped fields, so it may
+ * stop at any point and be run again.
  */
 final class Purger {
   private static final long POLL_MILLIS = 100;
@@ -27,6 +27,7 @@ final class Purger {
   private final LogReader reader;
   private final HashDisk disk;
   private final String name;
+  private final DroppedValueRemover droppedValues;
   private String latestId;
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
@@ -36,6 +37,7 @@ final class Purger {
     this.reader = reader;
     this.disk = disk;
     this.name = name;
+    droppedValues = new DroppedValueRemover(engine, reader);
   }
 
   synchronized CompletableFuture<String> purge(String id, boolean includesLog) {
@@ -74,6 +76,7 @@ final class Purger {
     moveHorizon();
     long[] newFiles = log.beginNewFiles();
     engine.post(worker -> worker.renewLog(newFiles, needsBase));
+    droppedValues.removeAll(); // Last, so that a failure here holds up no other erasure.
   }
 
   /** The horizon of request IDs moves only with a batch, and an idle cluster has none. */
@@ -85,6 +88,7 @@ final class Purger {
   }
 
   private String purgeLog() throws InterruptedException {
+    droppedValues.removeAll();
     moveHorizon();
     long[] newFiles = log.beginNewFiles();
 

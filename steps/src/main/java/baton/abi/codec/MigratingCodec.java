@@ -59,7 +59,11 @@ final class MigratingCodec extends ClassCodec {
   void readBody(ValueReader in, Object object) {
     readInherited(in, object);
     for (Member member : stored.members()) {
-      set(object, fields.get(member.name()), read(in, member.type()));
+      Field field = fields.get(member.name());
+      set(object, field, read(in, member.type()));
+      if (field == null) {
+        in.noteDropped();
+      }
     }
     for (InitialValue initial : initialValues) {
       if (fields.get(initial.field()) instanceof Field field) {

@@ -24,6 +24,7 @@ public final class ValueReader {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean stored;
   private boolean migrated;
+  private boolean hasDropped;
   private long newMark;
   private boolean hasEarlierName;
   private String lastString;
@@ -58,6 +59,7 @@ public final class ValueReader {
     begin(new ByteReader(state), MarkWord.IN_STATE);
     stored = true;
     migrated = false;
+    hasDropped = false;
     hasEarlierName = false;
     valueCount = 0;
     if (!(codecs.codecNumbered(readTag()) instanceof ClassCodec layout)
@@ -92,6 +94,15 @@ public final class ValueReader {
   /** Says that the value which is being read would now be written in another form. */
   void noteEarlierForm() {
     hasEarlierName = true;
+  }
+
+  /** Whether the state which was last read held the value of a field that is gone. */
+  public boolean hasDropped() {
+    return hasDropped;
+  }
+
+  void noteDropped() {
+    hasDropped = true;
   }
 
   void noteMigration() {

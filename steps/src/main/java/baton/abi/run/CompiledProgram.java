@@ -6,12 +6,14 @@ import baton.Timed;
 import baton.abi.ConstantEntity;
 import baton.abi.EntityType;
 import baton.abi.codec.CodecTable;
+import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.FunctionCaptures;
 import baton.abi.codec.RetiredFields;
 import baton.abi.codec.TypeDictionary;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.Loading;
 import baton.abi.jar.ProgramIndex;
+import baton.abi.journal.Restorable;
 import baton.abi.meter.Meter;
 import baton.abi.values.Context;
 import baton.steps.Host;
@@ -19,6 +21,7 @@ import baton.steps.Limits;
 import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import baton.steps.calls.Endpoint;
+import baton.steps.calls.HiddenMembers;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.StaleCall;
 import baton.steps.calls.StateJson;
@@ -28,13 +31,18 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A loaded jar. Nothing in it changes after loading, but for the note of what it has stored. */
 public final class CompiledProgram implements Program {
+  /** Stands for the number of a workflow that has no compiled code. */
+  private static final int REWRITE = -1;
+
   private final JarLoader loader;
   private final boolean isTracing;
   private final ProgramIndex index;
@@ -139,6 +147,9 @@ public final class CompiledProgram implements Program {
 
   private int workflowOf(Endpoint endpoint) {
     Method method = endpoint.method();
+    if (method.getName().equals(HiddenMembers.REWRITE)) {
+      return REWRITE;
+    }
     String descriptor =
         MethodType.methodType(method.getReturnType(), method.getParameterTypes())
             .toMethodDescriptorString();
@@ -170,9 +181,11 @@ public final class CompiledProgram implements Program {
     try {
       if (InternalCall.isInternal(call)) {
         InternalCall internal = InternalCall.decode(call);
-        return internal instanceof InternalCall.Answer answer
-            ? answer.effectName() + ".onAnswer"
-            : internal.typeName() + ".wake";
+        return switch (internal) {
+          case InternalCall.Answer answer -> answer.effectName() + ".onAnswer";
+          case InternalCall.Wake _ -> internal.typeName() + ".wake";
+          case InternalCall.Rewrite _ -> internal.typeName() + ".rewrite";
+        };
       }
       return nameOf(catalogue.open(call).endpoint().number());
     } catch (StaleCall removed) {
@@ -195,6 +208,18 @@ public final class CompiledProgram implements Program {
   public StateWriter newStateWriter() {
     StepRunner reader = new StepRunner(this, null);
     return (type, key, state) -> reader.json(type, key, state, StateJson.Length.WHOLE);
+  }
+
+  @Override
+  public Optional<StateTest> newDroppedValueTest() {
+    if (codecs.retired().counts().isEmpty()) {
+      return Optional.empty();
+    }
+    StepRunner reader = new StepRunner(this, null);
+    Map<String, EntityType> types = new HashMap<>();
+    entityTypes.forEach(type -> types.put(type.name(), type));
+    return Optional.of(
+        (typeName, key, state) -> reader.holdsDroppedValues(types.get(typeName), key, state));
   }
 
   @Override
@@ -251,7 +276,18 @@ public final class CompiledProgram implements Program {
   }
 
   Object invoke(int endpoint, Object[] arguments) {
-    return steps.invoke(workflowOfEndpoint[endpoint], arguments);
+    int workflow = workflowOfEndpoint[endpoint];
+    return workflow == REWRITE ? rewrite(Execution.current()) : steps.invoke(workflow, arguments);
+  }
+
+  /** The journal's entry makes the entity count as written, so that it is encoded again. */
+  private static Boolean rewrite(Execution execution) {
+    CompiledEntity entity = (CompiledEntity) execution.cell.entity;
+    byte[] earlier = entity.batonEarlierForm;
+    execution.journal.record(
+        (Restorable) (_, _, _) -> entity.batonEarlierForm = earlier, 0, 0, null);
+    entity.batonEarlierForm = null;
+    return true;
   }
 
   String nameOf(int endpoint) {

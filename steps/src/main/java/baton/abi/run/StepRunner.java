@@ -324,6 +324,12 @@ final class StepRunner implements Runner {
     return asCurrent(() -> StateJson.of(entity, length));
   }
 
+  boolean holdsDroppedValues(EntityType type, String key, byte[] state) {
+    execution.meter.begin(Limits.DEFAULT);
+    var _ = decode(type, key, state);
+    return execution.values.hasDecodedDroppedValues();
+  }
+
   private <T> T asCurrent(Supplier<T> work) {
     Context outer = Context.install(execution);
     try {

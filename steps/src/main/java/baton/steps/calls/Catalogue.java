@@ -65,6 +65,11 @@ public final class Catalogue {
         .sorted(Comparator.comparing(Class::getName))
         .filter(type -> !type.isAnonymousClass() && !type.isSynthetic())
         .forEach(type -> catalogue.addWorkflows(type, type, shapes));
+    for (EntityType type : types) {
+      if (shapes.entityClass(type.name()) instanceof Shapes.EntityClass entity) {
+        catalogue.add(entity.javaClass(), HiddenMembers.rewriteMethod(), shapes);
+      }
+    }
     return catalogue;
   }
 
@@ -153,9 +158,11 @@ public final class Catalogue {
 
   private Endpoint endpointOf(InternalCall call) {
     String method =
-        call instanceof InternalCall.Answer answer
-            ? HiddenMembers.ANSWER + answer.effectName()
-            : HiddenMembers.WAKE;
+        switch (call) {
+          case InternalCall.Answer answer -> HiddenMembers.ANSWER + answer.effectName();
+          case InternalCall.Wake _ -> HiddenMembers.WAKE;
+          case InternalCall.Rewrite _ -> HiddenMembers.REWRITE;
+        };
     Endpoint endpoint = internal.get(new Name(call.typeName(), method, false));
     if (endpoint == null) {
       throw BadCall.unknown(BadCall.quote(call.typeName()) + " has no such timer or effect");

@@ -1,5 +1,7 @@
 package baton.steps.calls;
 
+import java.lang.reflect.Method;
+
 /** The names of what the compiler adds to entities that are {@code Timed} or {@code Sender}s. */
 public final class HiddenMembers {
   /** A long: one more than the due time in milliseconds, so that zero means no timer. */
@@ -17,7 +19,20 @@ public final class HiddenMembers {
    */
   public static final String ANSWER = "$answer$";
 
+  /** A workflow of every entity class, which the runtime carries out by itself. */
+  public static final String REWRITE = "$rewrite";
+
+  /** Gives {@link #REWRITE} a method to be described by. */
+  private interface Rewritable {
+    @SuppressWarnings("unused")
+    boolean $rewrite();
+  }
+
   private HiddenMembers() {}
+
+  static Method rewriteMethod() {
+    return Rewritable.class.getDeclaredMethods()[0];
+  }
 
   public static boolean isField(String name) {
     return name.equals(TIMER) || name.equals(OUTBOX);
@@ -29,6 +44,6 @@ public final class HiddenMembers {
   }
 
   public static boolean isWorkflow(String name) {
-    return name.equals(WAKE) || name.startsWith(ANSWER);
+    return name.equals(WAKE) || name.equals(REWRITE) || name.startsWith(ANSWER);
   }
 }

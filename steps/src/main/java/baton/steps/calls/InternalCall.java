@@ -27,6 +27,11 @@ public sealed interface InternalCall {
   record Answer(String typeName, String key, String effectName, String effectId, String json)
       implements InternalCall {}
 
+  /**
+   * Stores the entity as the present version would, and so without the values of dropped fields.
+   */
+  record Rewrite(String typeName, String key) implements InternalCall {}
+
   /** How many characters at the end of its request ID are the same for every try. */
   int STABLE_ID_CHARS = 12;
 
@@ -45,6 +50,8 @@ public sealed interface InternalCall {
     out.writeString(typeName()).writeString(key());
     if (this instanceof Answer answer) {
       out.writeString(answer.effectName).writeString(answer.effectId).writeString(answer.json);
+    } else if (this instanceof Rewrite) {
+      out.writeString(""); // No effect has this name.
     }
     return out.toByteArray();
   }
@@ -61,9 +68,13 @@ public sealed interface InternalCall {
     in.skip(CallBytes.INTERNAL.length);
     String typeName = in.readString();
     String key = in.readString();
-    return in.hasMore()
-        ? new Answer(typeName, key, in.readString(), in.readString(), in.readString())
-        : new Wake(typeName, key);
+    if (!in.hasMore()) {
+      return new Wake(typeName, key);
+    }
+    String effectName = in.readString();
+    return effectName.isEmpty()
+        ? new Rewrite(typeName, key)
+        : new Answer(typeName, key, effectName, in.readString(), in.readString());
   }
 
   /**

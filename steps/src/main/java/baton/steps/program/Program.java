@@ -6,6 +6,7 @@ import baton.steps.Runner;
 import baton.steps.calls.Catalogue;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A compiled application, loaded and ready to run. Safe to share between threads. */
@@ -13,6 +14,11 @@ public interface Program {
   /** Turns stored forms into JSON, for one thread. Making one costs as much as several entities. */
   interface StateWriter {
     String json(EntityType type, String key, byte[] state);
+  }
+
+  /** Looks into stored forms, for one thread. */
+  interface StateTest {
+    boolean test(String typeName, String key, byte[] state);
   }
 
   /** The concrete entity classes, each at the index of its number. */
@@ -50,6 +56,11 @@ public interface Program {
   /** Like {@link #stateJson}, but for programs to read, so long collections are not cut short. */
   default StateWriter newStateWriter() {
     return this::stateJson;
+  }
+
+  /** Finds the stored forms that hold the value of a dropped field. Empty if none was dropped. */
+  default Optional<StateTest> newDroppedValueTest() {
+    return Optional.empty();
   }
 
   /**

@@ -1,0 +1,13 @@
+# data-16: a purge kept the values of dropped fields
+
+**How it showed.** After `deploy --drop Buyer.email` and a purge that succeeded, the address was still in the log and in the store.
+
+**Cause.** An entity keeps its bytes until it is next changed, and bases and compaction only copy them.
+
+**Fix.** A purge first reads the latest snapshot, if any field was ever dropped. For each entity that still has such a value it submits an internal call, `Rewrite`, which stores the entity anew.
+That is a logged transaction, so replay and standbys agree with it. If one fails, so does the purge, and it names the entity. The periodic purge does the same.
+
+**Test.** `StoredValuesTest.aRewriteLeavesOutDroppedValuesAndNothingElse`, and on a real process `FeedAndBackupTest.aPurgeRemovesADroppedField`.
+
+**Cost.** Each worker that purges the log decodes the whole state once for each version, if a field was ever dropped. Each rewrite takes a position and leaves a reply, like a wake.
+The body of a pending effect is text that was made when it was sent, and stays as it is.

@@ -1,0 +1,108 @@
+package baton.server.worker;
+
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.state.Change;
+import baton.engine.state.DatedIds;
+import baton.engine.state.StateKey;
+import baton.server.archive.LogHead;
+import baton.server.archive.LogReader;
+import baton.server.archive.RetainedSnapshots;
+import baton.steps.calls.InternalCall;
+import baton.steps.program.Program;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Has each entity stored anew whose bytes still hold the value of a dropped field. Bases and
+ * compaction only copy bytes, so a purge would keep those values otherwise. A deploy ends with a
+ * snapshot, and what is written after it has none, so the latest snapshot shows them all.
+ */
+final class DroppedValueRemover {
+  private static final int MAX_AT_ONCE = 256;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  private final EngineThread engine;
+  private final LogReader reader;
+
+  /** Only another deploy can make more work. */
+  private BlobRef doneFor;
+
+  DroppedValueRemover(EngineThread engine, LogReader reader) {
+    this.engine = engine;
+    this.reader = reader;
+  }
+
+  /** Throws, and names the entity, if one cannot be stored anew. */
+  synchronized void removeAll() {
+    LogHead head = reader.head();
+    if (head.code().blobRef().equals(doneFor)) {
+      return;
+    }
+    Program program = reader.program(head.code());
+    program.newDroppedValueTest().ifPresent(test -> rewriteAll(head, test));
+    doneFor = head.code().blobRef();
+  }
+
+  private void rewriteAll(LogHead head, Program.StateTest holdsDroppedValues) {
+    RetainedSnapshots snapshots = new RetainedSnapshots(reader, head.snapshot());
+    List<InternalCall> waiting = new ArrayList<>();
+    snapshots.forEachIndex(
+        index -> {
+          for (SnapshotPart part : index.parts()) {
+            for (Change change : snapshots.changes(index, part)) {
+              StateKey name = StateKey.decode(change.key());
+              if (name.isEntity()
+                  && !change.isDeletion()
+                  && holdsDroppedValues.test(name.typeName(), name.key(), change.value())) {
+                waiting.add(new InternalCall.Rewrite(name.typeName(), name.key()));
+              }
+              if (waiting.size() == MAX_AT_ONCE) {
+                runAll(waiting);
+              }
+            }
+          }
+        });
+    runAll(waiting);
+  }
+
+  /** Empties the list. A rewrite may run twice, so each try has a new ID. */
+  private void runAll(List<InternalCall> calls) {
+    while (!calls.isEmpty()) {
+      List<Submission> submissions = calls.stream().map(DroppedValueRemover::withId).toList();
+      CompletableFuture<SubmissionReply[]> answer = new CompletableFuture<>();
+      engine.post(worker -> worker.submit(0, submissions, answer::complete));
+      SubmissionReply[] replies = answer.join();
+      for (int i = replies.length - 1; i >= 0; i--) {
+        if (replies[i] != null) {
+          requireDone(calls.remove(i), replies[i]);
+        }
+      }
+      if (!calls.isEmpty()) {
+        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      }
+    }
+  }
+
+  private static Submission withId(InternalCall call) {
+    String id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
+    return new Submission.Call(id, call.toBytes());
+  }
+
+  /** A gap means that the entity has been deleted. */
+  private static void requireDone(InternalCall call, SubmissionReply reply) {
+    if (reply.status() != SubmissionReply.Status.COMMITTED && !reply.isGap()) {
+      throw new IllegalStateException(
+          "%s still holds the value of a dropped field, and could not be stored anew: %s %s"
+              .formatted(
+                  call.entity(), reply.status(), new String(reply.body(), StandardCharsets.UTF_8)));
+    }
+  }
+}
