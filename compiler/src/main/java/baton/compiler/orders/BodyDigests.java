@@ -59,7 +59,10 @@ public final class BodyDigests {
     return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).getMostSignificantBits();
   }
 
-  /** What the passes have made of a class depends on the rest of the application. */
+  /**
+   * Null for the JDK's classes. What the passes have made of a class, and whether they have kept
+   * it, depends on the rest of the application.
+   */
   private ClassNode original(String name) {
     return originals.computeIfAbsent(
         name,
@@ -181,7 +184,7 @@ public final class BodyDigests {
   }
 
   private void addClass(String name) {
-    ClassNode type = application.find(name);
+    ClassNode type = original(name);
     if (type == null) {
       text.append(name);
     } else if (!name.matches(".*\\$[0-9]+")) {
@@ -206,7 +209,7 @@ public final class BodyDigests {
   private void addCall(MethodInsnNode call) {
     addType(Type.getObjectType(call.owner));
     addType(Type.getMethodType(call.desc));
-    MethodNode callee = application.contains(call.owner) ? declared(call) : null;
+    MethodNode callee = original(call.owner) == null ? null : declared(call);
     if (callee == null) {
       addUse(call.name, List.of());
     } else if ((callee.access & (ACC_SYNTHETIC | ACC_BRIDGE)) != ACC_SYNTHETIC) {
@@ -218,8 +221,8 @@ public final class BodyDigests {
 
   /** Null if the class that the call names only inherits the method. */
   private MethodNode declared(MethodInsnNode call) {
-    for (ClassNode owner : List.of(original(call.owner), application.find(call.owner))) {
-      for (MethodNode method : owner.methods) {
+    for (ClassNode owner : Arrays.asList(original(call.owner), application.find(call.owner))) {
+      for (MethodNode method : owner == null ? List.<MethodNode>of() : owner.methods) {
         if (method.name.equals(call.name) && method.desc.equals(call.desc)) {
           return method;
         }

@@ -118,6 +118,19 @@ class DeployTest {
   }
 
   @Test
+  void anEditToAStoredEnumConstantIsListed() {
+    String source =
+        shop("Tier tier = Tier.GOLD;", "tier")
+            .replace("BASIC, GOLD", "BASIC(1), GOLD(2); final int fee; Tier(int n) { fee = n; }");
+    start(source);
+
+    assertThat(accept(source.replace("BASIC(1)", "BASIC(5)")).changes()).isEmpty();
+    assertThat(accept(source.replace("GOLD(2)", "GOLD(3)")).changes())
+        .containsExactly(
+            "Changes the fields of shop.Tier.GOLD, for the stored objects that hold it too.");
+  }
+
+  @Test
   void parametersCannotChangePlaces() {
     String source =
         shop("", "0")

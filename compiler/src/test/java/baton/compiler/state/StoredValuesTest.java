@@ -2,6 +2,9 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.run.Compatibility;
+import baton.steps.program.Program;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +73,7 @@ class StoredValuesTest {
           enum S { DRAFT, LIVE } interface E {} record C<T>(T to) implements E {} | E | new C<>(S.DRAFT) | held | DRAFT => NEW | S.DRAFT is gone
           enum S { DRAFT, LIVE } | Set<String> | new HashMap<>(Map.of("a", S.DRAFT)).keySet() | held | DRAFT => NEW | S.DRAFT is gone
           static final Set<String> ROLES = Set.of("a"); | Map<String, Object> | new HashMap<>(Map.of("r", ROLES)) | held | ROLES => USUAL | ROLES is gone
+          interface S {} record Dot() implements S {} | Object | new S[] {new Dot()} | held != null | Dot() implements S => Dot() && {new Dot()} => {} | stored in an array
           interface Shape {} | Object | new Shape[1] | held != null | Shape => Figure | Shape is gone
           `` | Integer | 7 | held | Holder<Integer> => Holder<Long> && = 7 => = 7L | was Integer and is now Long
           static class L extends ArrayList<Integer> {} | L | new L() | held | <Integer> => <Long> | was a ArrayList<Integer>
@@ -127,6 +131,17 @@ class StoredValuesTest {
       String declarations, String type, String value, String shown, String edits) {
     String source = holding(declarations, type, value, shown);
     assertAccepted(opened(source), edited(source, edits));
+  }
+
+  @Test
+  void aSignatureThatNamesAMethodWhichWasLeftOutBlocksNoDeploy() {
+    String unused =
+        "private static <E> Object make() { class Local implements Supplier<E> { E e; public E get() { return e; } } return new Local(); }";
+    Program program = OneWorker.compile(holding(unused, "Object", "null", "held"));
+    BitSet everything = new BitSet();
+    everything.set(0, 1_000);
+
+    assertThat(Compatibility.check(program, program, everything)).isEmpty();
   }
 
   @Test
@@ -202,6 +217,14 @@ class StoredValuesTest {
 
     assertAccepted(deploys, withFields(before, "", "1"), "Main.Item.old");
     assertRefused(deploys.deploy(withFields(after, "", "1")), reason);
+  }
+
+  @Test
+  void aDroppedComparatorGivesItsPlaceToNoOtherLambda() {
+    Deploys deploys = opened(withFields("", "Set<Long> old = new TreeSet<>((a, b) -> 0);", "1"));
+    assertAccepted(deploys, withFields("", "", "1"), "Main.Item.old");
+
+    assertRefused(deploys.deploy(withFields("", "Runnable job = () -> {};", "1")), "no Comparator");
   }
 
   @Test

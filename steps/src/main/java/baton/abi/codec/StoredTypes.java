@@ -19,6 +19,7 @@ public final class StoredTypes {
   private final Set<Class<?>> classes = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Set<Class<?>> classesOfValues = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Map<String, Class<?>> classNames = new TreeMap<>();
+  private final Set<Class<?>> components = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Set<String> referenced = new HashSet<>();
   private final Map<String, Object> constants = new TreeMap<>();
 
@@ -51,6 +52,7 @@ public final class StoredTypes {
         && StoredClasses.isOwn(type)) {
       classNames.put(description.name(), type);
       classes.add(type);
+      components.add(type);
     } else if (sort == Sort.CONSTANT && codec.description != null) {
       Object value = codec.readHead(null);
       constants.put(description.name(), value);
@@ -85,6 +87,11 @@ public final class StoredTypes {
   /** Those of all the application's values that a stored field may hold, constants included. */
   public Set<Class<?>> classesOfValues() {
     return Collections.unmodifiableSet(classesOfValues);
+  }
+
+  /** Those of which an array may be stored. */
+  public Set<Class<?>> arrayComponents() {
+    return Collections.unmodifiableSet(components);
   }
 
   /** The classes by the names that they have in stored state, which may be older names. */

@@ -21,8 +21,7 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     Body now = nextCode.bodies().get(candidate.getName());
     return was != null && now != null
         ? was.isSameAs(now)
-        : ClassMapping.isNumbered(candidate) == ClassMapping.isNumbered(type)
-            && shapeOf(type).equals(shapeOf(candidate));
+        : mapping.successor(type) == candidate && shapeOf(type).equals(shapeOf(candidate));
   }
 
   /** The same for the class that has its name, as which its stored objects will be read. */

@@ -35,7 +35,7 @@ final class ConstantChanges {
   private final StoredTypes stored;
   private final Deque<Pair> open = new ArrayDeque<>();
 
-  /** The pairs that have been compared, so that a cycle ends. */
+  /** The pairs that are alike or are being compared, so that a cycle ends. */
   private final Map<Object, Object> paired = new IdentityHashMap<>();
 
   ConstantChanges(ClassMapping mapping, CodeChanges code, StoredTypes stored) {
@@ -66,6 +66,21 @@ final class ConstantChanges {
     return obstacles;
   }
 
+  /** An enum constant is only a name, so its fields may be edited. Whoever deploys should know. */
+  List<String> editedEnumConstants() {
+    List<String> sentences = new ArrayList<>();
+    for (Object constant : stored.constants().values()) {
+      if (constant instanceof Enum<?> was
+          && successorOf(was) instanceof Object now
+          && !drain(pairFields(was, now))) {
+        sentences.add(
+            "Changes the fields of %s, for the stored objects that hold it too."
+                .formatted(nameOf(was)));
+      }
+    }
+    return sentences;
+  }
+
   private String describeChange(String name, Object was, Object now) {
     if (name.contains("#")) {
       return "Stored objects refer to parts of the constant %s by their places in it, and one of those has moved, changed or gone. Leave them as they were, and add to its end or add another constant."
@@ -90,16 +105,21 @@ final class ConstantChanges {
   }
 
   private boolean areAlike(Object was, Object now) {
-    paired.clear();
-    open.clear();
-    open.add(new Pair(was, now));
-    while (!open.isEmpty()) {
+    return drain(matches(was, now));
+  }
+
+  /** Compares the pairs that are queued, unless a difference has been found already. */
+  private boolean drain(boolean isAlikeSoFar) {
+    boolean isAlike = isAlikeSoFar;
+    while (isAlike && !open.isEmpty()) {
       Pair pair = open.remove();
-      if (!matches(pair.was, pair.now)) {
-        return false;
-      }
+      isAlike = matches(pair.was, pair.now);
     }
-    return true;
+    if (!isAlike) {
+      paired.clear();
+      open.clear();
+    }
+    return isAlike;
   }
 
   /** Compares the two objects themselves, and queues what they hold. */

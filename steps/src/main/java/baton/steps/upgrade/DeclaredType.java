@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,7 +29,17 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
   }
 
   static DeclaredType of(Field field, Class<?> holder) {
-    return of(field.getGenericType(), inside(holder).bindings());
+    return orErased(
+        () -> of(field.getGenericType(), inside(holder).bindings()), () -> of(field.getType()));
+  }
+
+  /** A signature may name a variable of an enclosing method that the compiler has left out. */
+  private static <T> T orErased(Supplier<T> generic, Supplier<T> erased) {
+    try {
+      return generic.get();
+    } catch (TypeNotPresentException | InternalError missing) {
+      return erased.get();
+    }
   }
 
   /** The type of {@code this}, whose arguments are the class's own variables. */
@@ -87,12 +98,15 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
     for (int i = 0; i < Math.min(variables.length, arguments.size()); i++) {
       bindings.put(variables[i], arguments.get(i));
     }
-    Stream.concat(
-            Stream.ofNullable(raw.getGenericSuperclass()),
-            Arrays.stream(raw.getGenericInterfaces()))
-        .map(parent -> of(parent, bindings).bindings())
-        .toList()
-        .forEach(bindings::putAll);
+    orErased(
+            () ->
+                Stream.concat(
+                        Stream.ofNullable(raw.getGenericSuperclass()),
+                        Arrays.stream(raw.getGenericInterfaces()))
+                    .map(parent -> of(parent, bindings))
+                    .toList(),
+            List::<DeclaredType>of)
+        .forEach(parent -> bindings.putAll(parent.bindings()));
     return bindings;
   }
 
