@@ -2,6 +2,7 @@
 public class Main {
   @Workflow
   public static void open() {
+    new Roll("roll");
     new Keeper("k0", new Cell());
     new Keeper("k1", new Cell());
   }
@@ -9,6 +10,22 @@ public class Main {
   @Workflow
   public static int first(int fuel, int arg) {
     [[stateless v0 + #N.one(fuel - 1, arg, #P).number + #I]]
+  }
+
+  /** An entity may always change what no other holds, so this must never abort. */
+  @Workflow
+  public static int changeWhatIsUnshared() {
+    int changed = 0;
+    for (int number = 0; number < 2; number++) {
+      String tag = keeper(number).tag();
+      boolean isShared = false;
+      for (Keeper each : Entity.get(Roll.class, "roll").keepers()) {
+        isShared |= each.holds(tag);
+      }
+      changed += isShared ? 0 : keeper(number).changeMine();
+      keeper(number).renewMine();
+    }
+    return changed;
   }
 
   static Keeper keeper(int number) {
@@ -24,6 +41,22 @@ public class Main {
   }
 }
 
+class Roll extends Entity {
+  private final List<Keeper> keepers = new ArrayList<>();
+
+  Roll(String key) {
+    super(key);
+  }
+
+  void add(Keeper keeper) {
+    keepers.add(keeper);
+  }
+
+  List<Keeper> keepers() {
+    return List.copyOf(keepers);
+  }
+}
+
 record Wrapper(Cell cell) {}
 
 class Carrier extends RuntimeException {
@@ -35,6 +68,7 @@ class Carrier extends RuntimeException {
 }
 
 class Cell implements Cloneable {
+  String tag = "";
   int number;
   int[] numbers = {1};
   Cell next = this;
@@ -69,9 +103,39 @@ class Keeper extends Entity {
   List<Cell> list = new ArrayList<>(List.of(new Cell()));
   final Cell[] shelf = {new Cell()};
 
+  /** The random code may pass it on, but never assigns it. */
+  Cell mine;
+
   Keeper(String key, Cell first) {
     super(key);
     own = first;
+    renewMine();
+    Entity.get(Roll.class, "roll").add(this);
+  }
+
+  void renewMine() {
+    mine = new Cell(new Cell());
+    mine.tag = key() + Request.id();
+  }
+
+  int changeMine() {
+    return ++mine.number;
+  }
+
+  String tag() {
+    return mine.tag;
+  }
+
+  /** Whether it has such a cell anywhere but in {@code mine}, where it may be a copy. */
+  boolean holds(String tag) {
+    List<Cell> cells = new ArrayList<>(list);
+    cells.addAll(List.of(own, (Cell) any, shelf[0], mine.next));
+    for (int i = 0; i < cells.size(); i++) {
+      if (!cells.contains(cells.get(i).next)) {
+        cells.add(cells.get(i).next);
+      }
+    }
+    return cells.stream().anyMatch(cell -> cell.tag.equals(tag));
   }
 
   Cell one(int fuel, int arg, Cell given) {

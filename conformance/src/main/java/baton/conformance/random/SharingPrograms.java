@@ -14,7 +14,8 @@ import java.util.stream.LongStream;
 
 /**
  * Small programs that share mutable objects between entities at random. Baton may refuse one, or
- * abort any request with {@code baton.Unsupported}, but whatever it does answer must be right.
+ * abort any request with {@code baton.Unsupported}, but whatever it does answer must be right. And
+ * after each request, an entity must still be able to change what no other entity holds.
  */
 public final class SharingPrograms {
   private static final int REQUESTS = 30;
@@ -39,6 +40,7 @@ public final class SharingPrograms {
       requests.add(
           new TestRequest(
               Call.of("Main", "first", random.nextInt(1, 3), writes), Expectation.SHARES));
+      requests.add(new TestRequest(Call.of("Main", "changeWhatIsUnshared"), Expectation.COMMITS));
     }
     return new SourceApplication(
         "sharing" + seed, Map.of("Main", text), List.copyOf(requests), true);

@@ -20,11 +20,17 @@ public final class AddedValues {
    */
   private static final int SLOT_BYTES = 32;
 
-  public record InArray(Object value) {}
+  /** A value that was added to something that may or may not be part of the state. */
+  public record Uncertain(Object value) {}
 
+  private final Journal journal;
   private final List<Object> values = new ArrayList<>();
   private long bytes;
   private Runnable whenFull = values::clear;
+
+  AddedValues(Journal journal) {
+    this.journal = journal;
+  }
 
   /**
    * Sets what to do when {@link #MOST_VALUES} have been collected. The action must empty {@link
@@ -34,7 +40,16 @@ public final class AddedValues {
     whenFull = action;
   }
 
-  public void add(Object value) {
+  /** For a value that was added to a holder that is marked {@link MarkWord#IN_STATE}. */
+  public void add(Object holder, Object value) {
+    if (journal.uncertainMarks.contains(holder)) {
+      addUncertain(value);
+    } else {
+      add(value);
+    }
+  }
+
+  private void add(Object value) {
     bytes += SLOT_BYTES;
     if (value instanceof String text) {
       bytes += 2L * text.length();
@@ -55,9 +70,9 @@ public final class AddedValues {
     }
   }
 
-  /** For a value that was put in an array, which may or may not be part of the state. */
-  public void addInArray(Object value) {
-    add(Leaves.isLeaf(value) ? value : new InArray(value));
+  /** For a value that was put in something, such as an array, that may be a temporary object. */
+  public void addUncertain(Object value) {
+    add(Leaves.isLeaf(value) ? value : new Uncertain(value));
   }
 
   public void addBytes(long more) {

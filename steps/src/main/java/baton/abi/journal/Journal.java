@@ -43,8 +43,9 @@ public final class Journal implements Undo {
   private static final AtomicLong JOURNALS = new AtomicLong();
 
   final ArrayWrites arrays = new ArrayWrites(this);
-  final AddedValues additions = new AddedValues();
-  final RemovedValues removals = new RemovedValues();
+  final AddedValues additions = new AddedValues(this);
+  final RemovedValues removals = new RemovedValues(this);
+  UncertainMarks uncertainMarks = new UncertainMarks();
   long epoch;
 
   private final Meter meter;
@@ -95,6 +96,15 @@ public final class Journal implements Undo {
 
   public RemovedValues removals() {
     return removals;
+  }
+
+  public UncertainMarks uncertainMarks() {
+    return uncertainMarks;
+  }
+
+  /** Makes those the running transaction's. */
+  public void use(UncertainMarks marks) {
+    uncertainMarks = marks;
   }
 
   public ArrayWrites arrays() {

@@ -20,7 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * been {@link #SAVED}.
  */
 public final class MarkWord {
-  /** The object is, or was, part of an entity's state. */
+  /**
+   * The object may be part of an entity's state. It surely is, or was in this transaction, unless
+   * it is among the {@link UncertainMarks}.
+   */
   public static final long IN_STATE = 1;
 
   /** All the object's fields have been journalled in the mark's epoch. */

@@ -15,8 +15,13 @@ import java.util.Set;
  * unreachable.
  */
 public final class RemovedValues {
+  private final Journal journal;
   private Map<Long, Set<Object>> byPosition = new HashMap<>();
   private long position;
+
+  RemovedValues(Journal journal) {
+    this.journal = journal;
+  }
 
   public void beginVisit(long position) {
     this.position = position;
@@ -24,6 +29,7 @@ public final class RemovedValues {
 
   public void add(Object value) {
     if (!Leaves.isLeaf(value)) {
+      journal.uncertainMarks.noteRemoval();
       byPosition
           .computeIfAbsent(position, _ -> Collections.newSetFromMap(new IdentityHashMap<>(2)))
           .add(value);

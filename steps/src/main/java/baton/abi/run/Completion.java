@@ -2,6 +2,7 @@ package baton.abi.run;
 
 import baton.NotFound;
 import baton.abi.values.Borrows;
+import baton.abi.values.Pins;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.UnreadableState;
@@ -10,7 +11,7 @@ import baton.steps.UnreadableState;
  * The last part of a transaction, after its workflow has ended. It runs none of the application's
  * code, but may need more hops. It checks that the entities among the arguments exist, if the
  * workflow never called them ({@link UnverifiedArguments}), and pins the borrowed objects whose
- * copies were stored ({@link Borrows}).
+ * copies were stored ({@link Pins}).
  */
 record Completion(Execution execution, Messages messages) {
   /** Returns the transaction's outcome, or the message that takes this one to the next worker. */
@@ -47,11 +48,18 @@ record Completion(Execution execution, Messages messages) {
   }
 
   private Outcome pin(Outcome committed) {
-    Borrows borrows = execution.values.borrows;
-    if (borrows.nextToPin() == execution.host.worker() && !borrows.pin(execution::reenter)) {
+    Pins pins = execution.values.borrows.pins;
+    if (!pins.settleHere(execution::reenter)) {
       return new Outcome.Stranded();
+    } else if (pins.foundOutdatedCopy()) {
+      return OutcomeFrame.aborted(
+          execution,
+          execution.meter.unsupported(
+              "a change to a shared collection or object: it has passed between entities while the"
+                  + " sender still held it, and the receiver has stored it."
+                  + " Pass a copy, or change a copy"));
     }
-    int worker = borrows.nextToPin();
+    int worker = pins.nextWorker();
     return worker == Borrows.NOBODY
         ? committed
         : new Outcome.Return(worker, messages.ending(committed));

@@ -1,6 +1,7 @@
 package baton.abi.run;
 
 import baton.abi.Cell;
+import baton.abi.journal.UncertainMarks;
 import baton.abi.values.BorrowedOriginals;
 import baton.steps.Runner;
 
@@ -12,8 +13,10 @@ final class ParkedFrames implements Runner.Parking {
    */
   record Segment(ReturnAddress address, Cell cell, Frame top, ReturnAddress next, Segment older) {}
 
-  /** Null unless something has been borrowed from an entity on this worker. */
+  /** Null unless something has been borrowed on this worker, or a copy may be stored there. */
   BorrowedOriginals originals;
+
+  final UncertainMarks uncertainMarks = new UncertainMarks();
 
   private Segment newest;
 
@@ -29,6 +32,13 @@ final class ParkedFrames implements Runner.Parking {
     }
     newest = taken.older;
     return taken;
+  }
+
+  void endVisit(BorrowedOriginals left) {
+    originals = left;
+    if (newest == null) {
+      uncertainMarks.clear();
+    }
   }
 
   @Override
@@ -51,6 +61,7 @@ final class ParkedFrames implements Runner.Parking {
   @Override
   public void clear() {
     originals = null;
+    uncertainMarks.clear();
     for (; newest != null; newest = newest.older) {
       FiberFrame.discardAll(newest.top);
     }

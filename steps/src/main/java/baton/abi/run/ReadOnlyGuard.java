@@ -3,7 +3,6 @@ package baton.abi.run;
 import baton.Entity;
 import baton.World;
 import baton.abi.journal.MarkWord;
-import baton.abi.journal.Tracked;
 import baton.steps.calls.Endpoint;
 import java.util.Set;
 
@@ -58,13 +57,14 @@ final class ReadOnlyGuard {
     if (targets.contains(execution.cell) || !current.equals(execution.cell.entity)) {
       return true; // It was created or deleted.
     }
-    boolean hasUnmarked = false;
-    for (Object target : targets) {
-      if (target instanceof Tracked tracked && MarkWord.isInState(tracked.batonMark())) {
-        return true;
-      }
-      hasUnmarked |= target.getClass().isArray() || MarkWord.isFrozen(MarkWord.of(target));
-    }
-    return hasUnmarked && execution.values.holdsAny(current, targets);
+    // A temporary object may have the mark too, so only a search can tell.
+    return targets.contains(current)
+        || (targets.stream().anyMatch(ReadOnlyGuard::mayBeInState)
+            && execution.values.partsOf(current).stream().anyMatch(targets::contains));
+  }
+
+  private static boolean mayBeInState(Object target) {
+    long mark = MarkWord.of(target);
+    return target.getClass().isArray() || MarkWord.isInState(mark) || MarkWord.isFrozen(mark);
   }
 }

@@ -51,7 +51,7 @@ final class StepRunner implements Runner {
 
   @Override
   public Outcome start(Parking parking, Facts facts, String requestId, byte[] call) {
-    Context outer = beginVisit(facts, null);
+    Context outer = beginVisit(facts, (ParkedFrames) parking, null);
     try {
       execution.transaction.begin(facts, requestId);
       execution.unverified.clear();
@@ -67,7 +67,7 @@ final class StepRunner implements Runner {
 
   @Override
   public Outcome resume(Parking parking, Facts facts, byte[] message) {
-    Context outer = beginVisit(facts, ((ParkedFrames) parking).originals);
+    Context outer = beginVisit(facts, (ParkedFrames) parking, ((ParkedFrames) parking).originals);
     try {
       messages.receive(facts, message, rest);
       execution.readOnly.watch(execution.program.endpoint(execution.transaction.endpoint));
@@ -86,8 +86,9 @@ final class StepRunner implements Runner {
     }
   }
 
-  private Context beginVisit(Facts facts, BorrowedOriginals originals) {
+  private Context beginVisit(Facts facts, ParkedFrames parking, BorrowedOriginals originals) {
     execution.beginVisit(facts);
+    execution.journal.use(parking.uncertainMarks);
     borrows.beginVisit(execution.host, originals);
     return Context.install(execution);
   }
@@ -100,7 +101,7 @@ final class StepRunner implements Runner {
   }
 
   private void endVisit(Context outer, ParkedFrames parking) {
-    parking.originals = borrows.endVisit();
+    parking.endVisit(borrows.endVisit());
     if (execution.cell != null) {
       execution.reenter(null);
     }

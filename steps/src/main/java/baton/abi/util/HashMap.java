@@ -104,8 +104,8 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
       table.add(newLink(key, value, hash), first);
       noteKey(key);
       if (MarkWord.isInState(mark)) {
-        Barriers.journal().additions().add(key);
-        Barriers.journal().additions().add(value);
+        Barriers.journal().additions().add(this, key);
+        Barriers.journal().additions().add(this, value);
       }
     }
     return existing;

@@ -69,7 +69,7 @@ public class Node<K, V> extends MapEntry
     value = next;
     if (owner != null && MarkWord.isInState(owner.batonMark())) {
       journal.removals().add(old);
-      journal.additions().add(next);
+      journal.additions().add(owner, next);
     }
     return old;
   }

@@ -196,7 +196,7 @@ public class Sequence<E> extends TrackedList<E> {
   }
 
   void noteAdded(AddedValues additions, Object element) {
-    additions.add(element);
+    additions.add(this, element);
   }
 
   private void removing(Journal journal, int from, int to) {

@@ -18,7 +18,7 @@ final class SortedNodes<K, V> extends Sequence<Node<K, V>> implements Cloneable 
 
   @Override
   void noteAdded(AddedValues additions, Object element) {
-    additions.add(((Node<?, ?>) element).key);
-    additions.add(((Node<?, ?>) element).value);
+    additions.add(this, ((Node<?, ?>) element).key);
+    additions.add(this, ((Node<?, ?>) element).value);
   }
 }

@@ -6,6 +6,8 @@ import baton.abi.codec.ObjectVisitor;
 import baton.abi.codec.Unencodable;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.Journal;
+import baton.abi.journal.MarkWord;
+import baton.abi.journal.UncertainMarks;
 import baton.steps.bytes.ByteWriter;
 import java.util.Set;
 
@@ -13,7 +15,8 @@ import java.util.Set;
  * Finds out whether an array that is being passed to another entity is, or was, part of the
  * sender's state. If so, the sender may still use it, and it must be frozen instead of moved. Other
  * objects have a flag for that in their {@link MarkWord}. An array has no room for one, so the
- * sender's state is searched, and only if the transfer meets an array.
+ * sender's state is searched, and only if the transfer meets an array, or an object whose flag is
+ * among the {@link UncertainMarks}.
  */
 final class ArrayOwnership implements ObjectVisitor {
   private static final int BYTES_PER_TICK = 2;
@@ -51,21 +54,10 @@ final class ArrayOwnership implements ObjectVisitor {
    * finds the array: a new array needs no search on the worker that made it, but does on another,
    * and a charge must be the same wherever the entities live.
    */
-  boolean isHeld(Object array, Entity sender, long limitBytes) {
-    if (inRemoved == null) {
-      inRemoved = Borrows.newIdentitySet();
-      reached = inRemoved;
-      Set<Object> removed = journal.removals().ofThisTransaction();
-      context.values.borrows.allowingOutdatedReads(
-          () -> removed.forEach(value -> search(value, limitBytes)));
-    }
-    if (inState == null && sender != null && mayBeInState(array, sender)) {
-      inState = Borrows.newIdentitySet();
-      reached = inState;
-      writer.begin(scratch.clear(), this, limitBytes).writeState(sender);
-      unpaidBytes = writer.sizeBytes();
-      context.traversals.add(unpaidBytes);
-      last = new Search(sender, accounting.arrayVersion(), inState);
+  boolean isHeld(Object array, Entity sender) {
+    searchRemoved();
+    if (sender != null && mayBeInState(array, sender)) {
+      searchState(sender);
     }
     if (inState != null && inState.contains(array)) {
       context.meter.spendTicks(unpaidBytes / BYTES_PER_TICK);
@@ -73,6 +65,21 @@ final class ArrayOwnership implements ObjectVisitor {
       return true;
     }
     return inRemoved.contains(array);
+  }
+
+  /**
+   * The same for an object that has a mark. The search is free, since the mark may be uncertain
+   * under one placement and certain under another.
+   */
+  boolean isHeld(Object value, long mark, Entity sender) {
+    if (!MarkWord.isInState(mark) || !journal.uncertainMarks().contains(value)) {
+      return MarkWord.isInState(mark);
+    }
+    searchRemoved();
+    if (sender != null) {
+      searchState(sender);
+    }
+    return inRemoved.contains(value) || (sender != null && inState.contains(value));
   }
 
   private boolean mayBeInState(Object array, Entity sender) {
@@ -88,12 +95,33 @@ final class ArrayOwnership implements ObjectVisitor {
     reached = null;
   }
 
-  private void search(Object value, long limitBytes) {
+  private void searchRemoved() {
+    if (inRemoved == null) {
+      inRemoved = Borrows.newIdentitySet();
+      reached = inRemoved;
+      for (Object removed : journal.removals().ofThisTransaction()) {
+        search(() -> writer.writeValue(removed));
+      }
+    }
+  }
+
+  private void searchState(Entity sender) {
+    if (inState == null) {
+      inState = Borrows.newIdentitySet();
+      reached = inState;
+      search(() -> writer.writeState(sender));
+      unpaidBytes = writer.sizeBytes();
+      last = new Search(sender, accounting.arrayVersion(), inState);
+    }
+  }
+
+  /** Whether a search is needed depends on the placement, so it must never abort. */
+  private void search(Runnable walk) {
+    writer.begin(scratch.clear(), this, Long.MAX_VALUE);
     try {
-      writer.begin(scratch.clear(), this, limitBytes).writeValue(value);
-    } catch (Unencodable tooLarge) {
-      // A value that is over the limit was never a legal part of the state, so the arrays beyond
-      // that point do not matter.
+      context.values.borrows.allowingOutdatedReads(walk);
+    } catch (Unencodable tooDeep) {
+      // That is never a legal part of a state, so what lies beyond that point does not matter.
     }
     context.traversals.add(writer.sizeBytes());
   }

@@ -128,17 +128,17 @@ public final class Barriers {
     }
     if (MarkWord.isInState(mark)) {
       journal.removals().add(old);
-      journal.additions().add(next);
+      journal.additions().add(object, next);
     } else if (object instanceof CompiledEntity unborn) {
       // A constructor may set fields before the entity exists. It is measured once it does.
       unborn.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
-      journal.additions().add(next);
+      journal.additions().addUncertain(next);
     }
   }
 
   /**
    * Stores into an array of references. An array does not know whether it is part of an entity's
-   * state, so the value always counts as added to the state.
+   * state, so the value always counts as one that may have been added to it.
    */
   public static void store(Object[] array, int index, Object value) {
     Object old = array[index];
@@ -146,7 +146,7 @@ public final class Barriers {
     journal.arrays().beforeElement(array, array.length, index, old != value, 0, old);
     array[index] = value;
     journal.removals().add(old);
-    journal.additions().addInArray(value);
+    journal.additions().addUncertain(value);
   }
 
   public static void store(int[] array, int index, int value) {
@@ -229,7 +229,7 @@ public final class Barriers {
     if (array instanceof Object[] references) {
       AddedValues additions = journal().additions();
       for (int i = Math.max(from, 0); i < Math.min(to, references.length); i++) {
-        additions.addInArray(references[i]);
+        additions.addUncertain(references[i]);
       }
     }
   }

@@ -28,12 +28,6 @@ final class RangeSet {
     }
   }
 
-  /** Makes the set smaller to write, by adding the numbers between its two lowest ranges. */
-  void joinLowestRuns() {
-    long start = ends.pollFirstEntry().getKey();
-    ends.put(start, ends.pollFirstEntry().getValue());
-  }
-
   void clear() {
     ends.clear();
   }

@@ -12,6 +12,7 @@ import baton.abi.codec.ValueWriter;
 import baton.abi.journal.AddedValues;
 import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
+import baton.abi.journal.UncertainMarks;
 import baton.steps.bytes.ByteWriter;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -53,7 +54,9 @@ final class SizeAccounting implements ObjectVisitor {
    */
   private boolean inDoubt;
 
-  private boolean isInArray;
+  /** Whether what is being walked was added to what is surely a state. */
+  private boolean isCertain;
+
   private long arrayVersion;
 
   SizeAccounting(Context context, CodecTable codecs) {
@@ -67,7 +70,6 @@ final class SizeAccounting implements ObjectVisitor {
   void beginVisit(long position) {
     this.position = position;
     arrayVersion++;
-    isInArray = false;
     additions.clear();
     inDoubt = false;
   }
@@ -83,14 +85,17 @@ final class SizeAccounting implements ObjectVisitor {
   void leave(CompiledEntity entity) {
     storeAdditions();
     long addedBytes = additions.bytes();
-    boolean wasInDoubt = inDoubt || context.values.borrows.hasCopiesInArrays();
+    boolean wasInDoubt = inDoubt;
     additions.clear();
     inDoubt = false;
     if (entity != null) {
       entity.batonSizeBound += addedBytes;
       if (wasInDoubt || entity.batonSizeBound > limitBytes()) {
-        measure(entity);
+        context.values.borrows.allowingOutdatedReads(() -> measure(entity));
       }
+    } else if (context.cell() != null) {
+      // The entity is yet to be made, so its bound will not cover what has been marked so far.
+      noteMeasurement();
     }
   }
 
@@ -100,18 +105,21 @@ final class SizeAccounting implements ObjectVisitor {
    * the state.
    */
   void storeAdditions() {
-    if (additions.values().isEmpty()) {
-      return;
+    if (!additions.values().isEmpty()) {
+      // Which objects a walk skips depends on the placement, so it is for Pins to refuse those.
+      context.values.borrows.allowingOutdatedReads(this::walkAdditions);
     }
+  }
+
+  private void walkAdditions() {
     // A loop may store one large array a million times, so each distinct value is walked only once.
     Map<Object, Long> known =
         additions.values().size() > FEW_VALUES ? new IdentityHashMap<>() : null;
     for (Object added : additions.values()) {
-      isInArray = added instanceof AddedValues.InArray;
-      Object value = added instanceof AddedValues.InArray(Object element) ? element : added;
+      isCertain = !(added instanceof AddedValues.Uncertain);
+      Object value = added instanceof AddedValues.Uncertain(Object element) ? element : added;
       additions.addBytes(known == null ? store(value) : known.computeIfAbsent(value, this::store));
     }
-    isInArray = false;
     additions.values().clear();
   }
 
@@ -136,12 +144,14 @@ final class SizeAccounting implements ObjectVisitor {
 
   @Override
   public boolean meet(Object value, Object holder) {
-    if (MarkWord.isInState(MarkWord.of(value))) {
+    UncertainMarks uncertain = journal.uncertainMarks();
+    boolean needsWalk = isCertain ? uncertain.contains(value) : uncertain.isUncounted(value);
+    if (MarkWord.isInState(MarkWord.of(value)) && !needsWalk) {
       arrayVersion++;
       inDoubt |= wasMeasuredInThisTransaction();
       return false;
     }
-    return markInState(value, holder);
+    return markInState(value);
   }
 
   @Override
@@ -155,17 +165,28 @@ final class SizeAccounting implements ObjectVisitor {
     return true;
   }
 
-  private boolean markInState(Object value, Object holder) {
+  private boolean markInState(Object value) {
     long mark = MarkWord.of(value);
     if (MarkWord.isFrozen(mark)) {
-      context.values.borrows.stored(value, mark, isInArray);
+      context.values.borrows.pins.added(value, mark, isCertain);
+      inDoubt |= isOwnLiveEntry(value);
     } else if (value.getClass().isArray()) {
       arrayVersion++;
       journal.arrays().forgetNewborn(value);
     } else if (canStore(value)) {
       MarkWord.setInState(value);
+      if (isCertain) {
+        journal.uncertainMarks().confirm(value);
+      } else {
+        journal.uncertainMarks().add(value, true);
+      }
     }
     return true;
+  }
+
+  /** Such an entry looks storable while it is borrowed, but will thaw. */
+  private boolean isOwnLiveEntry(Object value) {
+    return !canStore(value) && context.values.borrows.isOriginal(value);
   }
 
   /**
@@ -177,17 +198,26 @@ final class SizeAccounting implements ObjectVisitor {
     return !(value instanceof MapEntry node && node.owner() != null);
   }
 
-  private void measure(CompiledEntity entity) {
+  private void noteMeasurement() {
     if (measuredClearCount != journal.clearCount()) {
       measuredClearCount = journal.clearCount();
       measuredPositions.clear();
     }
     measuredPositions.add(position);
+  }
+
+  private void measure(CompiledEntity entity) {
+    noteMeasurement();
+    isCertain = true;
     ObjectVisitor whole =
         new ObjectVisitor() {
           @Override
           public boolean meet(Object value, Object holder) {
-            return markInState(value, holder);
+            if (isOwnLiveEntry(value)) {
+              throw new Unencodable("live entry of a map", false);
+            }
+            // When an entity is measured must not show, even in which marks are uncertain.
+            return MarkWord.isInState(MarkWord.of(value)) || markInState(value);
           }
 
           @Override

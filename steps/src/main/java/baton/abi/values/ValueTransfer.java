@@ -23,7 +23,7 @@ import java.util.Set;
  * both the original and the copy are frozen, for as long as {@link Borrows} says.
  *
  * <p>The sender can reach an object through its entity's state or through its local variables. The
- * first is known at run time, from {@link MarkWord#IN_STATE}. The second never applies to a result,
+ * first is known at run time, from {@link ArrayOwnership}. The second never applies to a result,
  * whose method has returned, and for an argument the compiler answers it in {@link
  * MovableArguments}.
  */
@@ -132,7 +132,7 @@ final class ValueTransfer implements ObjectVisitor {
     if (MarkWord.isFrozen(mark)) {
       return true;
     }
-    boolean moved = holder == null ? canMove(value, mark) : canMoveWith(holder, mark);
+    boolean moved = holder == null ? canMove(value, mark) : canMoveWith(holder, value, mark);
     if (value instanceof MapEntry node && node.owner() != null) {
       // The copy of a map's entry has no map, so neither of them may change.
       requireUnmoved(node);
@@ -149,18 +149,18 @@ final class ValueTransfer implements ObjectVisitor {
     if (!framesLetGo && !movable.isMovable(value)) {
       return false;
     } else if (value instanceof Tracked || value instanceof Throwable) {
-      return !MarkWord.isInState(mark);
+      return !arrayOwnership.isHeld(value, mark, sender);
     }
-    return value.getClass().isArray()
-        && !arrayOwnership.isHeld(value, sender, context.meter.limits().valueBytes());
+    return value.getClass().isArray() && !arrayOwnership.isHeld(value, sender);
   }
 
   /**
    * Whether a hidden part of an object, such as the map inside a set, moves along with its holder.
    * It does not if the sender has stored another view of the same map.
    */
-  private static boolean canMoveWith(Object holder, long partMark) {
-    return !MarkWord.isFrozen(MarkWord.of(holder)) && !MarkWord.isInState(partMark);
+  private boolean canMoveWith(Object holder, Object part, long partMark) {
+    return !MarkWord.isFrozen(MarkWord.of(holder))
+        && !arrayOwnership.isHeld(part, partMark, sender);
   }
 
   private void requireUnmoved(MapEntry node) {
