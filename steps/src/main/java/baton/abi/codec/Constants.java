@@ -104,6 +104,7 @@ final class Constants {
     }
     for (int i = 0; i < made.size(); i++) {
       codecs.addConstant(made.get(i), List.of(name + "#value" + i));
+      freezeEntries(made.get(i));
     }
     return true;
   }
@@ -167,8 +168,24 @@ final class Constants {
     for (int i = 0; i < found.size(); i++) {
       List<String> own = found.get(i) == root ? names : suffixed(names, "#" + i);
       MarkWord.set(found.get(i), nameOf(own.getFirst()));
+      freezeEntries(found.get(i));
       if (!isRootNamed || found.get(i) != root) {
         codecs.addConstant(found.get(i), own);
+      }
+    }
+  }
+
+  /**
+   * Every request shares a constant map's entries, so none may borrow one. They are copied, and not
+   * written by name. A stored copy must not be taken for the entry that a later version has in its
+   * place, so the mark depends on the build.
+   */
+  private void freezeEntries(Object constant) {
+    if (constant instanceof HasEntries map) {
+      long name = MarkWord.name(MarkWord.of(map), codecs.build());
+      Iterator<? extends MapEntry> entries = map.batonEntries();
+      for (int i = 0; entries.hasNext(); i++) {
+        MarkWord.set(entries.next(), MarkWord.name(name, i));
       }
     }
   }

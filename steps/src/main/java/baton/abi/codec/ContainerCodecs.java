@@ -40,7 +40,15 @@ final class ContainerCodecs {
   private static void addLists(BuiltInCodecs codecs) {
     codecs.<Object>add(44, Sizes.SHORT_LIST, ContainerCodecs::writeList, ContainerCodecs::readList);
     codecs.alias(44, Sizes.LONG_LIST);
-    codecs.alias(44, Sizes.SUBLIST);
+    // A part throws other exceptions than a whole list, so it must read back as a part.
+    codecs.<Object>add(
+        48,
+        Sizes.SUBLIST,
+        ContainerCodecs::writeList,
+        in -> {
+          List<?> whole = readList(in);
+          return whole.subList(0, whole.size());
+        });
     codecs.<Object>add(
         46,
         Collections.singletonList(0).getClass(),
@@ -116,7 +124,7 @@ final class ContainerCodecs {
     out.requireWithinLimit();
   }
 
-  private static Object readList(ValueReader in) {
+  private static List<?> readList(ValueReader in) {
     int header = in.bytes.readBelow(2 * in.bytes.remaining());
     if (header == 2) {
       return List.of(in.readValue());

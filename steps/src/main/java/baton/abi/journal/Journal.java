@@ -60,6 +60,7 @@ public final class Journal implements Undo {
    */
   private final BitSet invisible = new BitSet();
 
+  private boolean isFillingCache;
   private int size;
   private int epochStart;
   private long clearCount;
@@ -82,6 +83,7 @@ public final class Journal implements Undo {
   public void beginEpoch() {
     epoch += EPOCH_STEP;
     epochStart = size;
+    isFillingCache = false;
     arrays.beginEpoch();
   }
 
@@ -188,12 +190,20 @@ public final class Journal implements Undo {
    * visit with many entries it saves all the object's fields instead.
    */
   public void recordField(Tracked object, long mark, int slot, long number, Object reference) {
-    if (size - epochStart < MANY_ENTRIES) {
+    if (isFillingCache) {
+      record(object, slot, number, reference);
+      markInvisible(size - 1);
+    } else if (size - epochStart < MANY_ENTRIES) {
       record(object, slot, number, reference);
     } else {
       object.saveFields(this);
       object.batonMark(epoch | MarkWord.SAVED | (mark & MarkWord.IN_STATE));
     }
+  }
+
+  /** While this is set, a write to a field is {@linkplain #markInvisible invisible}. */
+  public void setFillingCache(boolean isFilling) {
+    isFillingCache = isFilling;
   }
 
   /** Says that the entries since that mark change nothing that an application can see. */
@@ -218,9 +228,13 @@ public final class Journal implements Undo {
 
   /** Aborts the transaction for a write to a frozen object, and returns what to throw. */
   public Abort frozen(Object target) {
+    return frozenInstanceOf(target.getClass());
+  }
+
+  public Abort frozenInstanceOf(Class<?> type) {
     return meter.unsupported(
         "a change to a shared "
-            + target.getClass().getSimpleName()
+            + type.getSimpleName()
             + ": it is a constant, or has passed between entities while the sender still held it,"
             + " in this request or in one where the receiver stored it."
             + " Pass a copy, or change a copy");

@@ -61,9 +61,9 @@ public class Node<K, V> extends MapEntry
   public V setValue(V next) {
     V old = value;
     Journal journal = Barriers.journal();
-    if (MarkWord.isFrozen(mark)
-        || owner == null
-        || Barriers.isOldOnceRevoked(journal, owner, owner.batonMark())) {
+    if (MarkWord.isFrozen(mark) && owner != null) {
+      throw journal.frozenInstanceOf(Node.class); // As its copies do, whichever map it is from.
+    } else if (owner == null || Barriers.isOldOnceRevoked(journal, owner, owner.batonMark())) {
       Barriers.beforeReference(this, mark, 0, old, next);
     }
     value = next;

@@ -1,9 +1,12 @@
 package baton.abi.util;
 
 import baton.abi.codec.Encodable;
+import baton.abi.codec.HasEntries;
+import baton.abi.codec.MapEntry;
 import baton.abi.journal.Tracked;
 import baton.abi.values.EntryMap;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.Map;
@@ -14,13 +17,19 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** All of {@link Map}, in terms of a few operations that an application's subclass cannot see. */
-public abstract class TrackedMap<K, V> extends EntryMap<K, V> implements Tracked, Encodable {
+public abstract class TrackedMap<K, V> extends EntryMap<K, V>
+    implements Tracked, Encodable, HasEntries {
   TrackedMap() {}
 
   @Override
   protected final Object batonOwnerOfEntries() {
     Node<?, ?> first = holdsEntries() ? end(false) : null;
     return first == null ? null : first.owner;
+  }
+
+  @Override
+  public final Iterator<? extends MapEntry> batonEntries() {
+    return holdsEntries() ? nodes(false) : Collections.emptyIterator();
   }
 
   /** False for a view of another map. */

@@ -183,7 +183,8 @@ public final class Views {
     if (sharesItsClass(value)) {
       throw unsupported("getClass of a view of a sorted or linked collection. Use instanceof");
     }
-    return value.getClass();
+    // A stored entry reads back as a plain one.
+    return value instanceof HashTable.Link ? Node.class : value.getClass();
   }
 
   /**

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Locale;
 
 /** A line of effects.txt. {@code changedOperand} is -1 if the method changes none. */
-record JdkEffect(int changedOperand, Returns returns) {
-  enum Returns {
+public record JdkEffect(int changedOperand, Returns returns) {
+  public enum Returns {
     VIEW,
     ELEMENT,
     IMMUTABLE,
@@ -19,7 +19,7 @@ record JdkEffect(int changedOperand, Returns returns) {
   private static final MemberTable<JdkEffect> EFFECTS =
       new MemberTable<>(JdkEffect.class, "effects.txt", JdkEffect::parse);
 
-  static JdkEffect of(CallTarget call, Hierarchy hierarchy) {
+  public static JdkEffect of(CallTarget call, Hierarchy hierarchy) {
     return EFFECTS
         .find(hierarchy.supertypes(call.owner()), call.name(), call.descriptor())
         .orElse(new JdkEffect(-1, Returns.UNKNOWN));
