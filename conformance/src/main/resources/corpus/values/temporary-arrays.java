@@ -48,6 +48,17 @@ public class Main extends Boxes {
       return row;
     }
 
+    int reportInSortedMaps() {
+      Object[] groups = new Object[1];
+      Map<String, Object> group = new TreeMap<>();
+      groups[0] = group;
+      a().tick();
+      group.put("first", cart("x1").items());
+      group.put("second", "");
+      group.put("second", cart("x2").items());
+      return group.size();
+    }
+
     int bump() {
       return ++kept[0].count;
     }
@@ -133,6 +144,11 @@ public class Main extends Boxes {
   @Workflow
   public static int reportInAnEntity() {
     return office().reportThenAdd();
+  }
+
+  @Workflow
+  public static int reportInSortedMaps() {
+    return office().reportInSortedMaps();
   }
 
   // > Main.addAfterTheReport

@@ -15,7 +15,7 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
     implements Cloneable, Serializable {
   Class<K> keyType;
 
-  private SortedNodes<K, V> nodes = new SortedNodes<>();
+  private SortedNodes<K, V> nodes = new SortedNodes<>(this);
 
   /** Makes a blank, for decoding. */
   protected EnumMap() {}
@@ -137,7 +137,7 @@ public class EnumMap<K extends Enum<K>, V> extends TrackedMap<K, V>
   public EnumMap<K, V> clone() {
     try {
       EnumMap<K, V> copy = (EnumMap<K, V>) super.clone();
-      copy.nodes = new SortedNodes<>();
+      copy.nodes = new SortedNodes<>(copy);
       copy.storeAll(this);
       return copy;
     } catch (CloneNotSupportedException e) {

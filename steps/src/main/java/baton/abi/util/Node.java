@@ -41,7 +41,7 @@ public class Node<K, V> extends MapEntry
 
   @Override
   public final Object batonWhole() {
-    return owner == null ? this : owner;
+    return owner instanceof ObjectPart part ? part.batonWhole() : owner == null ? this : owner;
   }
 
   @Override
@@ -69,7 +69,7 @@ public class Node<K, V> extends MapEntry
     value = next;
     if (owner != null && MarkWord.isInState(owner.batonMark())) {
       journal.removals().add(old);
-      journal.additions().add(owner, next);
+      journal.additions().add(batonWhole(), next);
     }
     return old;
   }

@@ -1,10 +1,22 @@
 package baton.abi.util;
 
 import baton.abi.journal.AddedValues;
+import baton.abi.journal.ObjectPart;
 import baton.abi.values.Barriers;
 
 /** The entries of a sorted map, in order. It holds the mark of the map that owns it. */
-final class SortedNodes<K, V> extends Sequence<Node<K, V>> implements Cloneable {
+final class SortedNodes<K, V> extends Sequence<Node<K, V>> implements Cloneable, ObjectPart {
+  TrackedMap<K, V> map;
+
+  SortedNodes(TrackedMap<K, V> map) {
+    this.map = map;
+  }
+
+  @Override
+  public Object batonWhole() {
+    return map;
+  }
+
   void add(int index, K key, V value) {
     insert(index, new Node<>(this, key, value, Barriers.newMark()));
   }
@@ -18,7 +30,7 @@ final class SortedNodes<K, V> extends Sequence<Node<K, V>> implements Cloneable 
 
   @Override
   void noteAdded(AddedValues additions, Object element) {
-    additions.add(this, ((Node<?, ?>) element).key);
-    additions.add(this, ((Node<?, ?>) element).value);
+    additions.add(map, ((Node<?, ?>) element).key);
+    additions.add(map, ((Node<?, ?>) element).value);
   }
 }

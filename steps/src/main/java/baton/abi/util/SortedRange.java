@@ -16,7 +16,7 @@ import java.util.Objects;
 public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
   record Bound<K>(K key, boolean inclusive) {}
 
-  SortedNodes<K, V> own = new SortedNodes<>();
+  SortedNodes<K, V> own = new SortedNodes<>(this);
 
   /** The map that has the entries. Only a view has bounds or flags. */
   SortedRange<K, V> root = this;

@@ -230,6 +230,7 @@ public class TreeMap<K, V> extends SortedRange<K, V>
     try {
       TreeMap<K, V> copy = (TreeMap<K, V>) super.clone();
       copy.own = new TreeMap<>((SortedMap<K, V>) this).own;
+      copy.own.map = copy;
       copy.root = copy;
       return copy;
     } catch (CloneNotSupportedException e) {
