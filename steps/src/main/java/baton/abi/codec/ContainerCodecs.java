@@ -1,5 +1,6 @@
 package baton.abi.codec;
 
+import baton.steps.bytes.MalformedBytes;
 import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.Arrays;
 import java.util.Collection;
@@ -13,6 +14,12 @@ import java.util.OptionalLong;
 
 /** The JDK's immutable holders of other values, which compiled code uses as they are. */
 final class ContainerCodecs {
+  /**
+   * Precedes the header of a {@code subList}, which must read back as one, since it throws other
+   * exceptions than a whole list. No list is long enough to have this header itself.
+   */
+  private static final int SUBLIST_HEADER = Integer.MAX_VALUE - 1;
+
   private ContainerCodecs() {}
 
   static void addTo(BuiltInCodecs codecs) {
@@ -40,15 +47,7 @@ final class ContainerCodecs {
   private static void addLists(BuiltInCodecs codecs) {
     codecs.<Object>add(44, Sizes.SHORT_LIST, ContainerCodecs::writeList, ContainerCodecs::readList);
     codecs.alias(44, Sizes.LONG_LIST);
-    // A part throws other exceptions than a whole list, so it must read back as a part.
-    codecs.<Object>add(
-        48,
-        Sizes.SUBLIST,
-        ContainerCodecs::writeList,
-        in -> {
-          List<?> whole = readList(in);
-          return whole.subList(0, whole.size());
-        });
+    codecs.alias(44, Sizes.SUBLIST);
     codecs.<Object>add(
         46,
         Collections.singletonList(0).getClass(),
@@ -117,6 +116,9 @@ final class ContainerCodecs {
 
   private static void writeList(ValueWriter out, Object value) {
     List<?> list = (List<?>) value;
+    if (list.getClass() == Sizes.SUBLIST) {
+      out.bytes.writeUnsigned(SUBLIST_HEADER);
+    }
     out.bytes.writeUnsigned(2L * list.size() + (allowsNull(list) ? 1 : 0));
     for (int i = 0; i < list.size(); i++) {
       out.writeValue(list.get(i));
@@ -125,7 +127,18 @@ final class ContainerCodecs {
   }
 
   private static List<?> readList(ValueReader in) {
-    int header = in.bytes.readBelow(2 * in.bytes.remaining());
+    long remaining = in.bytes.remaining();
+    int header = in.bytes.readBelow(Integer.MAX_VALUE);
+    if (header == SUBLIST_HEADER) {
+      List<?> whole = readElements(in, in.bytes.readBelow(2 * in.bytes.remaining()));
+      return whole.subList(0, whole.size());
+    } else if (header >= 2 * remaining) {
+      throw new MalformedBytes("a list is longer than its bytes");
+    }
+    return readElements(in, header);
+  }
+
+  private static List<?> readElements(ValueReader in, int header) {
     if (header == 2) {
       return List.of(in.readValue());
     } else if (header == 4) {

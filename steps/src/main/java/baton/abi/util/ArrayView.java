@@ -5,6 +5,7 @@ import baton.abi.codec.ValueWriter;
 import baton.abi.values.Barriers;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Predicate;
 
 /** What {@code Arrays.asList} gives: a list that writes through to its array. */
 public final class ArrayView<E> extends TrackedList<E> implements RandomAccess {
@@ -48,6 +49,17 @@ public final class ArrayView<E> extends TrackedList<E> implements RandomAccess {
   @Override
   void delete(int index) {
     throw new UnsupportedOperationException();
+  }
+
+  /** The JDK's stops at the first element that it cannot remove. */
+  @Override
+  boolean deleteIf(Predicate<? super E> unwanted) {
+    for (E element : array) {
+      if (unwanted.test(element)) {
+        throw new UnsupportedOperationException("remove");
+      }
+    }
+    return false;
   }
 
   @Override

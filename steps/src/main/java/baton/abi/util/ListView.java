@@ -10,6 +10,8 @@ import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Part of a list, a list backwards, or a list that cannot be changed through this view. */
 public final class ListView<E> extends TrackedList<E> implements RandomAccess {
@@ -151,6 +153,21 @@ public final class ListView<E> extends TrackedList<E> implements RandomAccess {
     } else {
       super.splice(from, to, elements);
     }
+  }
+
+  /** As in the JDK, a reversed list leaves these two to its backing list, and so to its order. */
+  @Override
+  public void replaceAll(UnaryOperator<E> operator) {
+    if (backwards) {
+      backing.replaceAll(operator);
+    } else {
+      super.replaceAll(operator);
+    }
+  }
+
+  @Override
+  public boolean removeIf(Predicate<? super E> filter) {
+    return backwards ? backing.removeIf(filter) : super.removeIf(filter);
   }
 
   private void resized(int growth) {

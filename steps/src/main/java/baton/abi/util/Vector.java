@@ -33,6 +33,11 @@ public class Vector<E> extends Sequence<E> implements RandomAccess, Cloneable, S
     return index;
   }
 
+  @Override
+  final void reordered() {
+    splice(0, 0, new Object[0]);
+  }
+
   public int capacity() {
     return count();
   }
