@@ -31,10 +31,6 @@ final class ReadOnlyGuard {
     isOn = endpoint.isReadOnly() || "".equals(execution.transaction.requestId);
   }
 
-  boolean isOn() {
-    return isOn;
-  }
-
   void refuseIfReading() {
     if (isOn) {
       throw execution.meter.unsupported(World.PROBLEM_WITH_READ);
