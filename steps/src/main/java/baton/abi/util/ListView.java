@@ -155,19 +155,21 @@ public final class ListView<E> extends TrackedList<E> implements RandomAccess {
     }
   }
 
-  /** As in the JDK, a reversed list leaves these two to its backing list, and so to its order. */
+  /** As in the JDK, a reversed list does these two in the order of its backing list. */
   @Override
-  public void replaceAll(UnaryOperator<E> operator) {
-    if (backwards) {
-      backing.replaceAll(operator);
+  void replaceEach(UnaryOperator<E> operator) {
+    if (backwards && backing instanceof TrackedList<E> list) {
+      list.replaceEach(operator);
     } else {
-      super.replaceAll(operator);
+      super.replaceEach(operator);
     }
   }
 
   @Override
   public boolean removeIf(Predicate<? super E> filter) {
-    return backwards ? backing.removeIf(filter) : super.removeIf(filter);
+    return backwards && backing instanceof TrackedList<E> list
+        ? list.deleteIf(Objects.requireNonNull(filter))
+        : super.removeIf(filter);
   }
 
   private void resized(int growth) {

@@ -247,7 +247,10 @@ public abstract class TrackedList<E> extends AbstractList<E> implements Tracked,
 
   @Override
   public void replaceAll(UnaryOperator<E> operator) {
-    Objects.requireNonNull(operator);
+    replaceEach(Objects.requireNonNull(operator));
+  }
+
+  void replaceEach(UnaryOperator<E> operator) {
     requireWritable();
     int expectedChanges = changes();
     for (int i = 0; i < count(); i++) {
