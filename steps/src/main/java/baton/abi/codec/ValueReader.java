@@ -6,6 +6,7 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.MalformedBytes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** Reads what a {@link ValueWriter} wrote. One reader serves many encodings in turn. */
 public final class ValueReader {
@@ -26,6 +27,7 @@ public final class ValueReader {
   private boolean migrated;
   private boolean hasDropped;
   private long newMark;
+  private LongPredicate thaws = _ -> false;
   private boolean hasEarlierName;
   private String lastString;
   private int depth;
@@ -35,6 +37,18 @@ public final class ValueReader {
   public ValueReader(CodecTable codecs, EntityStubs stubs) {
     this.codecs = codecs;
     this.stubs = stubs;
+  }
+
+  /** Makes this reader give an ordinary mark to the frozen objects that have such names. */
+  public ValueReader thawing(LongPredicate names) {
+    thaws = names;
+    return this;
+  }
+
+  /** Reads the mark of a map's entry, which is zero unless it is frozen. */
+  public long readMarkOfEntry() {
+    long mark = readLong();
+    return thaws.test(mark) ? 0 : mark;
   }
 
   /** Begins a message, whose objects get that mark unless they are frozen. */
@@ -217,7 +231,7 @@ public final class ValueReader {
 
   private Object readFrozen() {
     long name = bytes.readLong();
-    return readWhole(readCodec(readTag()), name);
+    return readWhole(readCodec(readTag()), thaws.test(name) ? newMark : name);
   }
 
   private Object readWhole(TypeCodec codec, long mark) {

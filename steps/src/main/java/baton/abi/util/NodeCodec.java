@@ -37,7 +37,7 @@ final class NodeCodec {
     }
     if (in.readBoolean()) {
       for (N node : nodes) {
-        node.mark = in.readLong();
+        node.mark = in.readMarkOfEntry();
       }
     }
     return nodes;

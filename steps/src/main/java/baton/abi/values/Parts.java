@@ -7,6 +7,8 @@ import baton.abi.codec.ValueWriter;
 import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -18,6 +20,7 @@ final class Parts implements ObjectVisitor {
   private final ValueWriter writer;
   private final ByteWriter scratch;
   private final Set<Object> found = Borrows.newIdentitySet();
+  private final List<Object> inOrder = new ArrayList<>();
 
   /**
    * A writer enters only the first of the objects that share a name. But copies that were made at
@@ -35,6 +38,16 @@ final class Parts implements ObjectVisitor {
 
   Set<Object> ofState(Entity entity) {
     return search(() -> writer.writeState(entity));
+  }
+
+  /** Adds to what this search has found so far. */
+  Set<Object> ofValue(Object value) {
+    return search(() -> writer.writeValue(value));
+  }
+
+  /** What the search has found, in that order. It grows as the search goes on. */
+  List<Object> inOrder() {
+    return inOrder;
   }
 
   private Set<Object> search(Runnable start) {
@@ -64,7 +77,9 @@ final class Parts implements ObjectVisitor {
       return true;
     } else if (!found.add(value)) {
       return false;
-    } else if (context.values.borrows.isBorrowed(MarkWord.of(value))) {
+    }
+    inOrder.add(value);
+    if (context.values.borrows.isBorrowed(MarkWord.of(value))) {
       borrowed.add(value);
       return false;
     }
