@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,6 +48,7 @@ public final class World {
 
   private final Map<Entity, Map<String, Long>> effectsBySender = new HashMap<>();
   private long sendCount;
+  private Consumer<Sent> onSend = sent -> {};
 
   // The request in progress.
   private final Set<Name> deleted = new HashSet<>();
@@ -92,6 +94,11 @@ public final class World {
     beginRequest(requestId);
     this.time = time;
     this.random = random;
+  }
+
+  /** Sets what sees each effect as it is sent, since what it holds may change afterwards. */
+  public void onSend(Consumer<Sent> observer) {
+    onSend = observer;
   }
 
   /** Gives the request in progress its place in the serial order, which effects' IDs include. */
@@ -261,6 +268,7 @@ public final class World {
     Sent sent =
         new Sent(
             sender, EffectIds.of(time.toEpochMilli(), position, count, sender.toString()), effect);
+    onSend.accept(sent);
     putEffect(sendCount++, sent);
     undo.add(() -> removeEffect(sent));
   }

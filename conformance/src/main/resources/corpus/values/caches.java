@@ -70,6 +70,24 @@ public class Main extends Boxes {
     }
   }
 
+  static class Name {
+    public String text;
+    private transient String shouted;
+
+    String shouted() {
+      if (shouted == null) {
+        shouted = text + "!";
+      }
+      return shouted;
+    }
+  }
+
+  // > Main.shout [{"text": "tea"}]
+  @Workflow
+  public static String shout(Name name) {
+    return name.shouted();
+  }
+
   static Store store(String key) {
     return Entity.find(Store.class, key).orElseGet(() -> new Store(key));
   }

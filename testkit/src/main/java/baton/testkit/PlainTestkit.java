@@ -14,7 +14,9 @@ import baton.testkit.state.StateText;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Instant;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,9 +31,13 @@ final class PlainTestkit extends Testkit {
   private final Results results = new Results();
   private final World world = new World();
 
+  /** Each effect as it was when it was sent. */
+  private final Map<World.Sent, String> bodies = new IdentityHashMap<>();
+
   PlainTestkit(PlainApplication application) {
     this.application = application;
     this.arguments = new Arguments(application::entityClass);
+    world.onSend(sent -> bodies.put(sent, results.write(sent.effect(), sent.effect().getClass())));
   }
 
   @Override
@@ -66,9 +72,7 @@ final class PlainTestkit extends Testkit {
           .map(
               sent ->
                   new PendingEffect(
-                      sent.id(),
-                      sent.effect().getClass().getSimpleName(),
-                      results.write(sent.effect(), sent.effect().getClass())))
+                      sent.id(), sent.effect().getClass().getSimpleName(), bodies.get(sent)))
           .toList();
     } finally {
       outer.enter();

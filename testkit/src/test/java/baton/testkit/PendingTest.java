@@ -25,6 +25,9 @@ class PendingTest {
       record Ask(Job of, int number) implements Asks<Word> {
         public void onAnswer(List<Word> words) { of.hear(words.get(0).text()); }
       }
+      record Note(List<String> lines) implements Effect<String> {
+        public void onAnswer(String answer) {}
+      }
       class Diary extends Entity {
         final List<Object> lines = new ArrayList<>();
         Diary(String key) { super(key); }
@@ -44,6 +47,11 @@ class PendingTest {
         @Workflow public static void reopen() { new Job("j"); }
         @Workflow public void fail(boolean on) { fails = on; }
         @Workflow public void ask() { send(new Ask(this, 1)); send(new Ask(this, 2)); }
+        @Workflow public void note() {
+          List<String> lines = new ArrayList<>(List.of("sent"));
+          send(new Note(lines));
+          lines.add("later");
+        }
         @Workflow public static void undone(Job job) {
           ((Timed) job).cancelWake();
           job.send(new Ask(job, 3));
@@ -116,6 +124,14 @@ class PendingTest {
     assertThat(testkit.answer("Job/j", id, "[{\"text\":\"again\"}]")).isEqualTo(Reply.GAP);
     assertThat(diary(testkit)).containsExactly("yes in §5");
     assertThat(testkit.pendingEffects("Job/j")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("all")
+  void anEffectShowsWhatItHeldWhenItWasSent(Testkit testkit) {
+    testkit.run(Call.on("Job", "j", "note")).result();
+    assertThat(testkit.pendingEffects("Job/j").getFirst().json())
+        .isEqualTo("{\"lines\":[\"sent\"]}");
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package baton.compiler.check;
 
 import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 
@@ -106,8 +107,10 @@ final class JsonForms {
     }
     for (Map.Entry<Field, TypeUse> typed : ArgumentTypes.fieldsOf(application, use).entrySet()) {
       Field field = typed.getKey();
-      if (field.is(ACC_SYNTHETIC)) {
+      if (field.is(ACC_SYNTHETIC) && field.is(ACC_FINAL)) {
         return Optional.of(Names.simple(type.name) + " is an inner class");
+      } else if (field.is(ACC_SYNTHETIC)) {
+        continue; // A cache, which is left out of JSON.
       }
       Optional<String> why = field.is(ACC_TRANSIENT) ? Optional.empty() : within(typed.getValue());
       if (why.isPresent()) {

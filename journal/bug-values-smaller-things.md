@@ -1,0 +1,9 @@
+# Smaller bugs in values, with no ID
+
+| How it showed | Cause and fix | Test |
+| --- | --- | --- |
+| An entity that passed an entry of its own map, and then stored it, could never update that key again. | The entry was pinned. Storing it now aborts, as it does if it has not been passed. | `values/only-what-is-stored-is-pinned` |
+| The text of a `LimitExceeded` depended on placement. | The search for an array's owner, which only some placements need, could abort. It no longer can. | none |
+| A parameter with a cache, such as Lombok's lazy hash, was refused as an inner class. | `JsonForms` took every synthetic field for an outer instance. Only a final one is. | `values/caches` |
+| `reversed().replaceAll` and `removeIf` called back in the other order than the JDK. A part of a `Stack` outlived a `sort`. `Arrays.asList(...).removeIf` tested every element before it refused. | The stand-ins now follow the JDK, except for a part of a reversed list. | `callbacks/order-of-bulk-changes` |
+| `Testkit.plain` showed later changes in a pending effect. | It wrote the JSON when asked. It now does so when the effect is sent, through `World.onSend`. | `PendingTest` |
