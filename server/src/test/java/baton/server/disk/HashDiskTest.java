@@ -385,6 +385,21 @@ class HashDiskTest {
     }
   }
 
+  @Test
+  void aFileFromBeforeTheBoundsWereLostIsNeverReadAgain() throws Exception {
+    byte[] key = key(1, 1);
+    for (byte value = 1; value <= 2; value++) {
+      try (HashDisk disk = HashDisk.open(folder, 1_000_000, FILE_BITS)) {
+        assertThat(contents(disk)).isEmpty();
+        assertThat(files()).containsExactly(folder.resolve("0.entries"));
+        disk.write(List.of(new Change(key, new byte[] {value})));
+        disk.compactAll();
+        disk.compactAll();
+      }
+      Files.delete(folder.resolve("bounds"));
+    }
+  }
+
   /** A scan owes only the keys that are not written meanwhile. Compaction moves those all along. */
   @Test
   void readersAndScansMissNothingWhileFilesAreReclaimed() throws IOException {
