@@ -33,6 +33,9 @@ final class SimulatedLog {
   /** The chance that an append which failed still appears, later. */
   double lateLandingChance = 0.4;
 
+  /** A larger append times out, as on a slow link. */
+  long maxAppendBytes = Long.MAX_VALUE;
+
   /** Lets a fault strike while a snapshot is being written. */
   Runnable stateObserver = () -> {};
 
@@ -112,6 +115,9 @@ final class SimulatedLog {
     public long[] append(int stream, List<byte[]> records) {
       if (records.stream().anyMatch(record -> record.length > MAX_RECORD_BYTES)) {
         throw new AssertionError("a record is too large for the log");
+      }
+      if (records.stream().mapToLong(record -> record.length).sum() > maxAppendBytes) {
+        throw timeout();
       }
       if (fails(stream)) {
         for (byte[] record : records) {

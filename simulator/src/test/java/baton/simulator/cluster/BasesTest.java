@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class BasesTest {
@@ -47,6 +50,33 @@ class BasesTest {
     send(cluster, workload.calls().subList(10, 13));
     assertThat(ControlLogState.read(log).snapshot().orElseThrow().base().number())
         .isGreaterThan(large.number());
+  }
+
+  @Test
+  void aBaseIsWrittenInAppendsThatASlowLogCanTake() {
+    Settings settings = Settings.DEFAULT.with("expectedWorkers", 1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(eventLoop, settings, new SimulatedReleases(workload.releases()));
+    SimulatedMachine machine = cluster.addMachine();
+    machine.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+    send(cluster, workload.calls().subList(0, 1));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 100; i++) {
+      byte[] value = new byte[100_000];
+      random.nextBytes(value);
+      machine.disk.write(List.of(new Change(new StateKey("Large", "k" + i).encode(), value)));
+    }
+    List<LifecycleEvent> notices = new ArrayList<>();
+    cluster.noticeObserver = notices::add;
+    cluster.log.maxAppendBytes = 1 << 20;
+
+    machine.process().orElseThrow().post(worker -> worker.purgeBefore(1));
+    eventLoop.runFor(60 * SECOND);
+
+    assertThat(notices)
+        .contains(LifecycleEvent.BASE_COMMITTED)
+        .doesNotContain(LifecycleEvent.LEFT_GENERATION);
   }
 
   /** Each gets a snapshot of its own. */
