@@ -118,6 +118,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.ports().log(),
             services.frameSender(),
             services.programCache(),
+            services.localStore(),
             wonClaim,
             this::founded);
   }
@@ -212,7 +213,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    */
   private void joined(WireFrame.Join join) {
     if (leaderElect != null && leaderElect.generation() == join.generation()) {
-      leaderElect.joined(join.candidate().member());
+      leaderElect.joined(join.candidate());
     } else if (isIn(join.generation())) {
       if (join.eager()) {
         generation.applied(join.candidate());

@@ -104,15 +104,70 @@ class RestoreTest {
     assertThat(written).hasSize(writtenBefore + VALUES);
   }
 
+  /** On a slow link, the read that follows a failure takes long and may well succeed. */
+  @Test
+  void afterAFailureOneReadIsMadeAtATimeAndItsTimeIsNoTrouble() {
+    readFails = read -> read < 4;
+    while (readCount < 4) {
+      runFor(1);
+    }
+    long troubleMillis = localStore.ownedTroubleMillis();
+    for (int i = 0; i < 1_000; i++) {
+      tick();
+    }
+
+    assertThat(jobs).hasSize(1);
+    assertThat(localStore.ownedTroubleMillis()).isEqualTo(troubleMillis);
+  }
+
+  @Test
+  void aStandbyThatBecomesTheOwnerStopsPacingItsRestore() {
+    startAsStandbyOf(owned);
+
+    localStore.want(owned, new BitSet());
+    tick();
+    while (localStore.lowestWatermark(owned) == 0) {
+      assertThat(jobs).isNotEmpty();
+      runFor(1);
+    }
+
+    assertThat(written).hasSize(VALUES);
+  }
+
+  @Test
+  void itDoesNotWaitForTheManyPartitionsThatItStillDoesNotOwn() {
+    BitSet others = BitSet.valueOf(new long[] {0b1110});
+    startAsStandbyOf(BitSet.valueOf(new long[] {0b1111}));
+
+    localStore.suspendOthers();
+    localStore.want(owned, others);
+    runFor(200);
+
+    assertThat(localStore.lowestWatermark(owned)).isEqualTo(1);
+    assertThat(localStore.lowestWatermark(others)).isZero();
+  }
+
+  private void startAsStandbyOf(BitSet partitions) {
+    readFails = _ -> false;
+    localStore.want(BitSet.valueOf(new long[] {1 << 8}), partitions);
+    while (written.isEmpty()) {
+      runFor(1);
+    }
+  }
+
+  private void tick() {
+    nanos += Settings.TICK_MILLIS * 1_000_000L;
+    clock.tick();
+    localStore.tick();
+  }
+
   /** One job ends in each tick. */
   private void runFor(int ticks) {
     for (int i = 0; i < ticks; i++) {
       if (!jobs.isEmpty()) {
         jobs.remove().run().run();
       }
-      nanos += Settings.TICK_MILLIS * 1_000_000L;
-      clock.tick();
-      localStore.tick();
+      tick();
     }
   }
 

@@ -2,6 +2,7 @@ package baton.server.kafka;
 
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.server.kafka.KafkaReader.FetchTimeout;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
@@ -17,6 +18,9 @@ import org.apache.kafka.common.KafkaException;
  */
 final class KafkaClients implements AutoCloseable {
   private static final int MAX_IDLE_READERS = 4;
+
+  /** A smaller read is quick on any link. */
+  private static final int TELLING_BYTES = 64 << 10;
 
   /**
    * A broker serves one request of a connection at a time, fsync and replication included. So a
@@ -37,6 +41,7 @@ final class KafkaClients implements AutoCloseable {
   private final Patience patience = new Patience();
   private final Lanes usual;
   private final Lanes patient;
+  private volatile boolean isLinkSlow;
   private volatile boolean closed;
 
   /** Runs {@code late} when a call is slow or has failed. */
@@ -78,11 +83,40 @@ final class KafkaClients implements AutoCloseable {
     return usual.all();
   }
 
+  /**
+   * Reads records that may be large. Once that has failed, the link is taken to be slow until such
+   * a read is quick again. A broker that is gone still ends the wait, since these clients are then
+   * replaced.
+   */
+  List<byte[]> read(int stream, long[] offsets) {
+    FetchTimeout timeout = isLinkSlow ? FetchTimeout.SLOW_LINK : FetchTimeout.USUAL;
+    long startNanos = System.nanoTime();
+    try {
+      List<byte[]> records = reading(timeout, reader -> reader.read(stream, offsets));
+      long millis = (System.nanoTime() - startNanos) / 1_000_000;
+      if (millis < FetchTimeout.USUAL.requestMillis / 2 && bytesOf(records) >= TELLING_BYTES) {
+        isLinkSlow = false;
+      }
+      return records;
+    } catch (LogUnavailable failure) {
+      isLinkSlow |= System.nanoTime() - startNanos > FetchTimeout.USUAL.requestMillis * 1_000_000L;
+      throw failure;
+    }
+  }
+
+  private static long bytesOf(List<byte[]> records) {
+    return records.stream().mapToLong(record -> record.length).sum();
+  }
+
   <T> T reading(Function<KafkaReader, T> read) {
-    KafkaReader reader = idleReaders.pollFirst();
+    return reading(FetchTimeout.USUAL, read);
+  }
+
+  private <T> T reading(FetchTimeout timeout, Function<KafkaReader, T> read) {
+    KafkaReader reader = timeout == FetchTimeout.USUAL ? idleReaders.pollFirst() : null;
     boolean answered = false;
     try {
-      reader = reader == null ? new KafkaReader(settings, replicas, late) : reader;
+      reader = reader == null ? new KafkaReader(settings, replicas, timeout, late) : reader;
       busyReaders.add(reader);
       if (closed) {
         throw new LogUnavailable("The connections to the log were closed");
@@ -97,7 +131,7 @@ final class KafkaClients implements AutoCloseable {
         late.run();
       }
       if (reader != null) {
-        release(reader, answered);
+        release(reader, answered && timeout == FetchTimeout.USUAL);
       }
     }
   }

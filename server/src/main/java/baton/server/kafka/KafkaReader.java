@@ -28,17 +28,35 @@ final class KafkaReader implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LATE = Duration.ofMillis(100);
 
+  /** How long to wait for records. The bytes of a fetch that times out are thrown away. */
+  enum FetchTimeout {
+    /** A broker that has stopped answering costs little time. */
+    USUAL(700, TIMEOUT),
+    /** A record of a megabyte crosses even a slow and shared link. */
+    SLOW_LINK(30_000, Duration.ofSeconds(30));
+
+    final int requestMillis;
+    private final Duration pollTimeout;
+
+    FetchTimeout(int requestMillis, Duration pollTimeout) {
+      this.requestMillis = requestMillis;
+      this.pollTimeout = pollTimeout;
+    }
+  }
+
+  private final FetchTimeout timeout;
   private final Consumer<byte[], byte[]> consumer;
   private final List<TopicPartition> partitions;
   private final ReplicaClient replicas;
   private final Runnable late;
 
   /** Runs {@code late} when an answer is slow to come. */
-  KafkaReader(KafkaSettings settings, ReplicaClient replicas, Runnable late) {
+  KafkaReader(KafkaSettings settings, ReplicaClient replicas, FetchTimeout timeout, Runnable late) {
+    this.timeout = timeout;
     this.replicas = replicas;
     this.late = late;
     var bytes = new ByteArrayDeserializer();
-    consumer = new KafkaConsumer<>(settings.forConsumer(), bytes, bytes);
+    consumer = new KafkaConsumer<>(settings.forConsumer(timeout.requestMillis), bytes, bytes);
     partitions =
         IntStream.range(0, Streams.COUNT)
             .mapToObj(stream -> new TopicPartition(settings.topic(), stream))
@@ -135,7 +153,7 @@ final class KafkaReader implements AutoCloseable {
     ConsumerRecords<byte[], byte[]> records = consumer.poll(LATE);
     if (records.isEmpty()) {
       late.run();
-      records = consumer.poll(TIMEOUT.minus(LATE));
+      records = consumer.poll(timeout.pollTimeout.minus(LATE));
     }
     return records;
   }

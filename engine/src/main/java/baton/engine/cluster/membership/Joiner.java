@@ -149,7 +149,7 @@ public final class Joiner {
   }
 
   private void apply() {
-    if (membership.hasAcceptedLog()) {
+    if (membership.hasAcceptedLog() && !localStore.isOpening()) {
       frameSender.send(leader, application());
     }
   }
@@ -233,8 +233,10 @@ public final class Joiner {
 
   private void learn(ControlLogState logState) {
     boolean isFirstLook = leader == null;
+    logState
+        .snapshot()
+        .ifPresent(localStore::follow); // First, since a join says what the disk has.
     logState.leader().ifPresent(member -> follow(logState.generation(), member));
-    logState.snapshot().ifPresent(localStore::follow);
     logState.code().ifPresent(programCache::get); // It loads while the others gather.
     logState.roster().ifPresent(this::joinProbe);
     if (logState.lastCommitted() != lastCommitted) {

@@ -9,6 +9,7 @@ import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
@@ -16,6 +17,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.MembershipSettings;
+import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
@@ -24,7 +26,9 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.WireFrame;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -57,6 +61,7 @@ public final class LeaderElect {
   private final FrameSender frameSender;
   private final Jobs jobs;
   private final ProgramCache programCache;
+  private final LocalSnapshotStore localStore;
   private final ControlLogState logState;
   private final ControlLogWriter controlLog;
   private final Consumer<InitialState> founded;
@@ -64,6 +69,7 @@ public final class LeaderElect {
   private final Timeouts timeouts;
   private final Periodic announcements;
   private final Map<String, ClusterMember> gathered = new TreeMap<>();
+  private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private boolean gathering;
   private long gatheringTimeoutMillis;
   private long lastArrivalAt;
@@ -80,6 +86,7 @@ public final class LeaderElect {
       Log log,
       FrameSender frameSender,
       ProgramCache programCache,
+      LocalSnapshotStore localStore,
       WonClaim wonClaim,
       Consumer<InitialState> founded) {
     this.self = self;
@@ -90,6 +97,7 @@ public final class LeaderElect {
     this.log = log;
     this.frameSender = frameSender;
     this.programCache = programCache;
+    this.localStore = localStore;
     this.founded = founded;
     jobs = newJobs.get();
     logState = wonClaim.logState();
@@ -125,12 +133,15 @@ public final class LeaderElect {
         || Math.max(controlLog.troubleMillis(), jobs.troubleMillis()) > settings.logTimeoutMillis();
   }
 
-  public void joined(ClusterMember member) {
+  public void joined(JoinCandidate candidate) {
+    ClusterMember member = candidate.member();
     if (gathering
         && !member.name().equals(self.name())
         && !member.equals(gathered.get(member.name()))) {
       gathered.values().removeIf(other -> other.address().equals(member.address()));
       gathered.put(member.name(), member);
+      onDisks.put(member, candidate.onDisk());
+      onDisks.keySet().retainAll(gathered.values());
       lastArrivalAt = clock.now();
       finishGathering();
     }
@@ -185,14 +196,16 @@ public final class LeaderElect {
       return;
     }
     boolean allHere = gathered.size() + 1 >= settings.expectedWorkers() && missing().isEmpty();
-    if (allHere || clock.now() - lastArrivalAt >= gatheringTimeoutMillis) {
+    if ((allHere && !localStore.isOpening())
+        || clock.now() - lastArrivalAt >= gatheringTimeoutMillis) {
       gathering = false;
       List<ClusterMember> members = new ArrayList<>(List.of(self));
       // Workers on one host then share a row of the grid, whose packets need not leave it.
       gathered.values().stream()
           .sorted(Comparator.comparing(ClusterMember::address))
           .forEach(members::add);
-      record(PlacementPlanner.afterFailure(logState.roster(), members));
+      onDisks.put(self, localStore.recoverable());
+      record(PlacementPlanner.afterFailure(logState.roster(), members, onDisks));
     }
   }
 

@@ -8,6 +8,7 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,6 +21,9 @@ import java.util.function.Predicate;
 final class RestoreRunner {
   /** A step that took longer was waiting for the log, so the pause after it is not made longer. */
   private static final long LONGEST_STEP_MILLIS = 250;
+
+  /** A fetch that took less leaves room on the link for another beside it. */
+  private static final long QUICK_FETCH_MILLIS = 500;
 
   /** How much of the machine a restore may use. */
   enum Effort {
@@ -72,7 +76,10 @@ final class RestoreRunner {
   private int readCount;
   private boolean isWriting;
   private boolean hasReadFailed;
+  private boolean isUnwanted;
+  private int maxReadCount = Effort.ALL_CORES.stepsAhead;
   private long failingSince = NEVER;
+  private long lastFailedAt;
   private long restUntil;
 
   RestoreRunner(
@@ -115,7 +122,24 @@ final class RestoreRunner {
     }
   }
 
+  /**
+   * The cluster now waits for these partitions. If they are most of the present restore, that goes
+   * on at full speed. If they are less, it is dropped, so that they can be restored alone.
+   */
+  void makeWayFor(BitSet awaited) {
+    if (restore != null && restore.partitions.intersects(awaited)) {
+      BitSet shared = (BitSet) restore.partitions.clone();
+      shared.and(awaited);
+      isUnwanted = 2 * shared.cardinality() < restore.partitions.cardinality();
+      effort = Effort.ALL_CORES;
+      restUntil = 0;
+    }
+  }
+
   void tick(Predicate<Restore> isWorthResuming) {
+    if (isUnwanted && readCount == 0 && !isWriting) {
+      end(dropped);
+    }
     if (hasReadFailed && readCount == 0 && !isWriting) {
       hasReadFailed = false;
       if (isWorthResuming.test(restore)) {
@@ -129,8 +153,9 @@ final class RestoreRunner {
     }
   }
 
+  /** A read that is still under way does not count, since on a slow link it takes long. */
   long troubleMillis() {
-    return Math.max(0, clock.now() - failingSince);
+    return failingSince == NEVER ? 0 : lastFailedAt - failingSince;
   }
 
   void forgetTrouble() {
@@ -138,7 +163,9 @@ final class RestoreRunner {
   }
 
   private void advance() {
-    if (unbegun == null) {
+    if (isUnwanted) {
+      return;
+    } else if (unbegun == null) {
       if (readCount == 0 && !hasReadFailed) {
         plan();
       }
@@ -174,7 +201,7 @@ final class RestoreRunner {
       begun.add(new Begun(unbegun.remove(), clock.now()));
     }
     for (Begun each : begun) {
-      if (each.fetched == null && !each.isFetching) {
+      if (each.fetched == null && !each.isFetching && readCount < maxReadCount) {
         fetch(each);
       }
     }
@@ -182,12 +209,16 @@ final class RestoreRunner {
 
   private void fetch(Begun next) {
     next.isFetching = true;
+    long startedAt = clock.now();
     readCount++;
     jobs.attempt(
         () -> next.step.fetch(log),
         fetched -> {
           next.isFetching = false;
           next.fetched = fetched;
+          if (clock.now() - startedAt < QUICK_FETCH_MILLIS) {
+            maxReadCount = Math.min(Effort.ALL_CORES.stepsAhead, maxReadCount + 1);
+          }
           readSucceeded();
         },
         () -> {
@@ -222,6 +253,8 @@ final class RestoreRunner {
   private void readFailed() {
     readCount--;
     failingSince = Math.min(failingSince, clock.now());
+    lastFailedAt = clock.now();
+    maxReadCount = 1;
     hasReadFailed = true;
   }
 
@@ -230,6 +263,8 @@ final class RestoreRunner {
     restore = null;
     unbegun = null;
     begun.clear();
+    hasReadFailed = false;
+    isUnwanted = false;
     listener.accept(ended);
   }
 }
