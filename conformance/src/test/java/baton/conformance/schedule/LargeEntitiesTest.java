@@ -38,6 +38,8 @@ class LargeEntitiesTest {
                   return first;
                 }
 
+                @Workflow public static int sizeOf(String key) { return get(Shelf.class, key).size(); }
+
                 @Workflow public static long total(int shelves) {
                   long total = 0;
                   for (int i = 0; i < shelves; i++) total += get(Shelf.class, "s" + i).size();
@@ -52,7 +54,16 @@ class LargeEntitiesTest {
               }
               """));
 
-  private final Map<StateKey, byte[]> stored = new HashMap<>();
+  private int shelvesRead;
+  private final Map<StateKey, byte[]> stored =
+      new HashMap<>() {
+        @Override
+        public byte[] get(Object key) {
+          byte[] value = super.get(key);
+          shelvesRead += value != null && value.length >= SHELF_BYTES ? 1 : 0;
+          return value;
+        }
+      };
   private final SerialRun serial = new SerialRun(SHELVES);
   private Tuning tuning = Tuning.DEFAULT;
   private BatchSimulator cluster;
@@ -88,6 +99,26 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s1", 1));
 
     assertThat(rehearsalsOf(Call.of("Shelf", "total", 2))).isZero();
+  }
+
+  @Test
+  void aBatchReadsNoMoreOfThemFromTheStoreThanItHasRoomFor() {
+    start(2);
+    for (int shelf = 0; shelf < SHELF_COUNT; shelf++) {
+      run(Call.of("Shelf", "open", "s" + shelf, 10 * SHELF_BYTES));
+    }
+    cluster.snapshot();
+    tuning = tuning.with("budgetBytes", 10 * SHELF_BYTES);
+    start(2);
+    for (int shelf = 0; shelf < SHELF_COUNT; shelf++) {
+      Call call = Call.of("Shelf", "sizeOf", "s" + shelf);
+      cluster.submit(0, serial.submissionOf(new Scenario.Request("size" + shelf, call)));
+    }
+    shelvesRead = 0;
+
+    cluster.runBatch(0);
+
+    assertThat(shelvesRead).isBetween(1, SHELF_COUNT / 4);
   }
 
   private void start(int workerCount) {

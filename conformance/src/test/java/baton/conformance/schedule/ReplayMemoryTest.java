@@ -127,6 +127,27 @@ class ReplayMemoryTest {
     assertThat(census.decodedCount).isOne();
   }
 
+  /** Each owner has room for its own few, and a replay would have to hold them all at once. */
+  @Test
+  void aRequestWhoseEntitiesFitNoWorkerIsNotCommitted() {
+    int links = 4 * SHOWS_IN_A_BUDGET;
+    start(SHOWS.program(), 20, SMALL.with("budgetAllocatedBytes", BUDGET_BYTES / 2));
+    for (int link = 0; link < links; link++) {
+      int number = link;
+      run(1, _ -> Call.of("Show", "open", number, SEATS, number > 0));
+    }
+    run(1, _ -> Call.of("Show", "sellBack", SHOWS_IN_A_BUDGET / 2));
+
+    Scenario.Request all = new Scenario.Request("all", Call.of("Show", "sellBack", links - 1));
+    cluster.submit(0, serial.submissionOf(all));
+    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    while (cluster.unansweredCount() > 0) {
+      answers.addAll(cluster.runBatch(0).answers());
+    }
+
+    assertThat(answers).singleElement().extracting(BatchSimulator.Answer::reply).isNull();
+  }
+
   /** Starting the call again at each link would take the square of its length. */
   @Test
   void aChainThatNoLoggedKeyFitsIsFollowedOnce() {

@@ -82,6 +82,10 @@ final class Budget {
     return Math.max(peakPercent, FULL_PERCENT * heldBytes / maxBytes);
   }
 
+  long maxBytes() {
+    return maxBytes;
+  }
+
   long totalBytes() {
     return totalBytes;
   }

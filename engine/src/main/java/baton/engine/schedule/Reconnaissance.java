@@ -66,6 +66,7 @@ final class Reconnaissance implements StepExecutor.Scope {
       int deduplicator,
       boolean cannotStand,
       boolean isChain,
+      int usedShares,
       ObjectSlot target) {}
 
   private record Ending(int tag, int deduplicator, Outcome outcome) {
@@ -92,6 +93,10 @@ final class Reconnaissance implements StepExecutor.Scope {
   // The flags of a hop.
   private static final int CANNOT_STAND = 1;
   private static final int IS_CHAIN = 2;
+  private static final int FLAG_BITS = 2;
+
+  /** The rest of a hop's byte of flags says how much of a budget its objects have taken so far. */
+  private static final int SHARES_IN_A_BUDGET = 1 << Byte.SIZE - FLAG_BITS;
 
   private final RoundOutbox outbox;
   private final StepExecutor executor;
@@ -123,6 +128,7 @@ final class Reconnaissance implements StepExecutor.Scope {
   private Hop hop;
   private Mode mode = Mode.HOP;
   private boolean cannotStand;
+  private int usedShares;
   private boolean hasMetClosed;
   private final List<ObjectSlot> entered = new ArrayList<>();
 
@@ -164,6 +170,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     }
     cannotStand = false;
     hasMetClosed = false;
+    usedShares = 0;
     Outcome outcome = executor.start(this, spareParking, factsOf(tag), call);
     follow(tag, deduplicator, spareParking, outcome, isChain);
   }
@@ -220,6 +227,7 @@ final class Reconnaissance implements StepExecutor.Scope {
                 deduplicator,
                 (flags & CANNOT_STAND) != 0,
                 (flags & IS_CHAIN) != 0,
+                flags >> FLAG_BITS,
                 targets.get(arrivals.arrivalOf(number)));
         visit(next, in.readBytes(), order);
       }
@@ -409,6 +417,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     hop = next;
     cannotStand = next.cannotStand;
     hasMetClosed = false;
+    usedShares = next.usedShares;
     if (!mayResume(parked)) {
       hop = null;
       return;
@@ -416,6 +425,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     Outcome outcome = executor.resume(this, parking, factsOf(next.tag), message);
     hop = null;
     cannotStand |= executor.needsOneStack(outcome);
+    countEntered(next);
     budget.hold(owned.takeLoadedBytes());
     boolean hasGuessed = runAhead.isUsed();
     if (hasGuessed) {
@@ -429,6 +439,25 @@ final class Reconnaissance implements StepExecutor.Scope {
       Lender.sendClaim(outbox, next.tag, type.number(), executor.lastRequestId(), true);
     }
     follow(next.tag, next.deduplicator, parking, outcome, next.isChain);
+  }
+
+  /**
+   * A replay runs a transaction on one worker, so none may stand whose objects would not fit there.
+   * One visit counts as half a budget at most, since the largest object is free.
+   */
+  private void countEntered(Hop visited) {
+    long bytes = 0;
+    for (ObjectSlot slot : entered) {
+      bytes += slot.memoryBytes();
+    }
+    if (visited.deduplicator == RequestDeduplicator.NONE) {
+      return; // A read is never replayed.
+    } else if (SHARES_IN_A_BUDGET * bytes >= budget.maxBytes()) {
+      bytes = entered.stream().distinct().mapToLong(ObjectSlot::memoryBytes).sum();
+    }
+    long shares = Math.min(SHARES_IN_A_BUDGET * bytes / budget.maxBytes(), SHARES_IN_A_BUDGET / 2);
+    cannotStand |= usedShares + shares >= SHARES_IN_A_BUDGET;
+    usedShares = (int) Math.min(usedShares + shares, SHARES_IN_A_BUDGET - 1);
   }
 
   /** Sends the transaction on its way, or notes how it ended. */
@@ -492,7 +521,8 @@ final class Reconnaissance implements StepExecutor.Scope {
     counters.increment(SchedulerCounter.CONTINUATIONS_SENT);
     counters.add(SchedulerCounter.CONTINUATION_BYTES_SENT, message.length);
     out.writeUnsigned(deduplicator)
-        .writeByte((cannotStand ? CANNOT_STAND : 0) | (isChain ? IS_CHAIN : 0))
+        .writeByte(
+            (cannotStand ? CANNOT_STAND : 0) | (isChain ? IS_CHAIN : 0) | usedShares << FLAG_BITS)
         .writeBytes(message);
   }
 

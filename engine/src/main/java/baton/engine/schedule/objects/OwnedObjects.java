@@ -7,6 +7,8 @@ import baton.engine.state.HashedKey;
 import baton.engine.state.Overlay;
 import baton.engine.state.StateKey;
 import baton.steps.PendingSummary;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +25,9 @@ public final class OwnedObjects {
    */
   public static final int KEYS_IN_A_READ = 64;
 
+  /** One read takes no more keys than could come to this, going by the largest of their classes. */
+  private static final int BYTES_IN_A_READ = 2 << 20;
+
   private static final int HOTTEST_KEY_COUNT = 5;
 
   private final Overlay overlay;
@@ -33,6 +38,10 @@ public final class OwnedObjects {
   private final long maxCachedBytes;
   private final SlotTable inBatch = new SlotTable();
   private SlotTable cache = new SlotTable();
+
+  /** By class, the largest stored form that has been read. A class with none yet has no entry. */
+  private final Int2IntMap largestBytes = new Int2IntOpenHashMap();
+
   private long cachedBytes;
   private long dirtyBytes;
   private long loadedBytes;
@@ -121,16 +130,25 @@ public final class OwnedObjects {
     return slot;
   }
 
-  /** Gives a value to each that has none. There should be about {@link #KEYS_IN_A_READ}. */
+  /**
+   * Gives a value to each that has none, unless they are large. Those are left to {@link #loaded},
+   * so that a budget can stop in time. There should be about {@link #KEYS_IN_A_READ}.
+   */
   public void loadAll(List<ObjectSlot> slots) {
     prefetch(slots);
     List<ObjectSlot> unread = new ArrayList<>(slots.size());
     List<HashedKey> names = new ArrayList<>(slots.size());
+    long roomBytes = BYTES_IN_A_READ;
     for (ObjectSlot slot : slots) {
-      if (!slot.hasValue() && (unread.isEmpty() || unread.getLast() != slot)) {
+      if (slot.hasValue() || roomBytes <= 0 || (!unread.isEmpty() && unread.getLast() == slot)) {
+        continue;
+      } else if (largestBytes.containsKey(slot.type.number())) {
         unread.add(slot);
         names.add(slot.storedKey(overlay));
+      } else {
+        loaded(slot);
       }
+      roomBytes -= largestBytes.get(slot.type.number());
     }
     if (!names.isEmpty()) {
       byte[][] values = overlay.readAll(names);
@@ -248,6 +266,9 @@ public final class OwnedObjects {
   private void load(ObjectSlot slot, byte[] storedOrNull) {
     slot.load(orAbsent(storedOrNull));
     loadedBytes += slot.memoryBytes();
+    if (storedOrNull != null && storedOrNull.length > largestBytes.get(slot.type.number())) {
+      largestBytes.put(slot.type.number(), storedOrNull.length);
+    }
     runAhead.offerSample(slot.type, slot.storedOrNull());
   }
 
