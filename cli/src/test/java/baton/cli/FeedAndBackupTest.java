@@ -2,9 +2,15 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.batch.BatchPart;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.format.Payload;
+import baton.server.filelog.FileLog;
 import baton.server.filelog.FileLogView;
+import baton.steps.bytes.ByteWriter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -165,6 +171,55 @@ class FeedAndBackupTest {
   }
 
   @Test
+  void aBackupRestoresEitherSideOfASnapshotThatAReplayCutWithinABatch() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600, "snapshotMillis=1000000");
+    addSome();
+    addSome();
+    kill();
+    start(data, "one", 600, "budgetBytes=1024", "maxUncutBytes=256");
+    Await.until(() -> logStateOf(data).manifests().isEmpty());
+    assertThat(logStateOf(data).snapshot().orElseThrow().number()).isGreaterThan(4);
+    run("backup", "--log", data, "-o", folder.resolve("backup"));
+    kill();
+
+    for (int index : new int[] {20, 45}) {
+      long position = adds.stream().map(Add::position).sorted().toList().get(index);
+      Path restored = folder.resolve("restored-" + index);
+      run("restore", folder.resolve("backup"), "--log", restored, "--to-position", position);
+      start(restored, "one", 600);
+      assertThat(exportedState(restored)).isEqualTo(serialState(position));
+      kill();
+    }
+  }
+
+  @Test
+  void aReplayThatDiffersNamesItsRequestAndAWayOutThatWorks() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 0, "snapshotMillis=1000000");
+    addSome();
+    add(List.of("last"), 1);
+    kill();
+    long forged = commitARequestWithAWrongDigest(data);
+
+    Path output = folder.resolve("stopped");
+    dev =
+        Commands.start(
+            output, List.of("dev", folder.resolve("app"), "--dir", data, "--port", port));
+    assertThat(dev.waitFor()).isNotZero();
+    assertThat(Files.readString(output))
+        .contains("in the request forged.", "`baton restore --to-position " + (forged - 1) + "`")
+        .contains("requests at positions %d to %d.".formatted(forged, forged));
+
+    Path restored = folder.resolve("restored");
+    run("backup", "--log", data, "-o", folder.resolve("backup"));
+    run("restore", folder.resolve("backup"), "--log", restored, "--to-position", forged - 1);
+    start(restored, "one", 0);
+    assertThat(exportedState(restored)).isEqualTo(serialState(Long.MAX_VALUE));
+    assertThat(get("/v1/requests/forged").statusCode()).isEqualTo(404);
+  }
+
+  @Test
   void anOldValueLeavesAnIdleLogAndStoreByItself() throws Exception {
     Path data = folder.resolve("data");
     start(data, "one", 0, "minBytesBetweenBases=1000000000", "purgeSeconds=2");
@@ -200,6 +255,38 @@ class FeedAndBackupTest {
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();
+  }
+
+  private static ControlLogState logStateOf(Path data) throws IOException {
+    try (FileLogView log = new FileLogView(data.resolve("log"))) {
+      return ControlLogState.read(log);
+    }
+  }
+
+  /** It repeats the last call under another ID. Returns its position. */
+  private static long commitARequestWithAWrongDigest(Path data) throws IOException {
+    try (FileLog log = new FileLog(data.resolve("log"))) {
+      ControlLogState logState = ControlLogState.read(log);
+      Manifest last = logState.manifests().getLast();
+      List<Payload> logged =
+          logState.manifests().stream().flatMap(each -> each.parts().stream()).toList();
+      List<BatchPart> parts =
+          Blobs.readPayloads(log, logged).stream().map(BatchPart::decode).toList();
+      long position = last.endPosition();
+      BatchPart.Writer part = new BatchPart.Writer(new ByteWriter(), position);
+      part.addCall(0, 0, "forged", BatchPart.effectiveCalls(parts).getLast().call().call());
+      Manifest forged =
+          new Manifest(
+              last.batch().movedTo(position, last.batch().timeMillis(), last.batch().idRules()),
+              position + 1,
+              List.of(new Payload.InlinePayload(part.takePart())),
+              last.digest() + 1,
+              0);
+      new ControlRecord.LeaderAppend(
+              logState.generation(), logState.lastCommitted(), List.of(forged))
+          .appendTo(log);
+      return position;
+    }
   }
 
   private void purgesAnOldValueAndNothingElse(Path data) throws Exception {

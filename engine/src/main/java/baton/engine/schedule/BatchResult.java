@@ -16,6 +16,7 @@ import java.util.List;
  * @param logPart the second of this worker's {@link BatchPart}s, which may be empty
  * @param requestLogs what the transactions that ended on this worker have logged; none in a replay
  * @param totals the same on every worker
+ * @param replayed on worker zero, what each host has done for each batch of a replay
  */
 public record BatchResult(
     Batch batch,
@@ -24,7 +25,8 @@ public record BatchResult(
     List<ClientRequest> returned,
     byte[] logPart,
     List<RequestLog> requestLogs,
-    Totals totals) {
+    Totals totals,
+    List<Replayed> replayed) {
   /** The reply is null if the request cannot run on this cluster. */
   public record Answer(ClientRequest request, SubmissionReply reply) {}
 
@@ -39,8 +41,31 @@ public record BatchResult(
    */
   public record Totals(long digest, int rounds, long memoryBytes, boolean needsSnapshot) {}
 
+  /**
+   * Some calls of the batch that begins at that position, as one host has run them again.
+   *
+   * @param firstRequestId and {@code firstPosition} are those of the earliest of the calls
+   */
+  public record Replayed(
+      long batchPosition, long digest, int callCount, long firstPosition, String firstRequestId) {
+    public Replayed plus(Replayed other) {
+      Replayed earlier = firstPosition < other.firstPosition ? this : other;
+      return new Replayed(
+          batchPosition,
+          digest + other.digest,
+          callCount + other.callCount,
+          earlier.firstPosition,
+          earlier.firstRequestId);
+    }
+  }
+
   static BatchResult ofReplay(
-      Batch last, long endPosition, long digest, int rounds, boolean needsSnapshot) {
+      Batch last,
+      long endPosition,
+      long digest,
+      int rounds,
+      boolean needsSnapshot,
+      List<Replayed> replayed) {
     return new BatchResult(
         last,
         endPosition,
@@ -48,6 +73,7 @@ public record BatchResult(
         List.of(),
         new byte[0],
         List.of(),
-        new Totals(digest, rounds, 0, needsSnapshot));
+        new Totals(digest, rounds, 0, needsSnapshot),
+        replayed);
   }
 }

@@ -256,7 +256,14 @@ final class BatchRun {
     long endPosition = batch.firstPosition() + Math.max(1, order.size());
     BatchResult batchResult =
         new BatchResult(
-            batch, endPosition, answers, returned, log.takePart(), outcomes.logs(), totals);
+            batch,
+            endPosition,
+            answers,
+            returned,
+            log.takePart(),
+            outcomes.logs(),
+            totals,
+            List.of());
     lap(SchedulerCounter.COMMIT_NANOS);
     return batchResult;
   }

@@ -49,7 +49,9 @@ final class Replay {
     HINT,
     LOAN,
     WRITE_BACK,
-    RECORD
+    RECORD,
+    /** For worker zero, which compares each batch with the log. */
+    REPLAYED
   }
 
   private record Need(int host, int typeNumber, String key) {}
@@ -109,6 +111,7 @@ final class Replay {
   private final Queue<Change> changes = new ArrayDeque<>();
   private final Queue<ReplayHost.Recorded> records = new ArrayDeque<>();
   private long sliceDigest;
+  private final List<BatchResult.Replayed> replayed = new ArrayList<>();
 
   // As a host.
   private List<BatchPart.LoggedCall> calls = new ArrayList<>();
@@ -257,6 +260,14 @@ final class Replay {
           changes.add(
               new Change(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
       case RECORD -> records.add(new ReplayHost.Recorded(in.readString(), in.readBytes()));
+      case REPLAYED ->
+          replayed.add(
+              new BatchResult.Replayed(
+                  in.readUnsigned(),
+                  in.readLong(),
+                  (int) in.readUnsigned(),
+                  in.readUnsigned(),
+                  in.readString()));
     }
   }
 
@@ -299,6 +310,7 @@ final class Replay {
     hints.clear();
     changes.clear();
     records.clear();
+    replayed.clear();
     sliceDigest = 0;
     hasAllLoggedKeys = false;
     soleHost = roomiestWorker;
@@ -370,7 +382,7 @@ final class Replay {
             .filter(batch -> batch.firstPosition() < position)
             .findFirst()
             .orElseThrow();
-    return BatchResult.ofReplay(last, position, digest, roundCount, needsSnapshot);
+    return BatchResult.ofReplay(last, position, digest, roundCount, needsSnapshot, replayed);
   }
 
   private BatchResult actAsHost(RoundCounts fromOwners) {
@@ -435,7 +447,8 @@ final class Replay {
         } else {
           space.counters().increment(SchedulerCounter.REPLAY_SLICES);
         }
-        finishHostsRound(0, soleHost == outbox.self() ? slice.endPosition() : 0, 0, slice.digest());
+        long ownDigest = slice.replayed().stream().mapToLong(BatchResult.Replayed::digest).sum();
+        finishHostsRound(0, soleHost == outbox.self() ? slice.endPosition() : 0, 0, ownDigest);
       }
     }
   }
@@ -448,6 +461,11 @@ final class Replay {
     }
     while (slice.records().poll() instanceof ReplayHost.Recorded(String id, byte[] record)) {
       to(outbox.ownerOf(id), Kind.RECORD, record.length).writeString(id).writeBytes(record);
+    }
+    for (BatchResult.Replayed each : slice.replayed()) {
+      ByteWriter out = to(0, Kind.REPLAYED, 0).writeUnsigned(each.batchPosition());
+      out.writeLong(each.digest()).writeUnsigned(each.callCount());
+      out.writeUnsigned(each.firstPosition()).writeString(each.firstRequestId());
     }
   }
 

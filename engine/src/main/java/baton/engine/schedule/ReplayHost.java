@@ -40,7 +40,11 @@ final class ReplayHost implements StepExecutor.Scope {
   record TooLarge() implements Step {}
 
   /** The effects of its calls up to that position, since the last slice. It has kept nothing. */
-  record Slice(long endPosition, Queue<ObjectSlot> changed, Queue<Recorded> records, long digest)
+  record Slice(
+      long endPosition,
+      Queue<ObjectSlot> changed,
+      Queue<Recorded> records,
+      List<BatchResult.Replayed> replayed)
       implements Step {}
 
   /** An encoded {@link RequestRecord}. */
@@ -72,7 +76,7 @@ final class ReplayHost implements StepExecutor.Scope {
 
   private Queue<Recorded> records = new ArrayDeque<>();
   private int firstCall;
-  private long digest;
+  private List<BatchResult.Replayed> replayed = new ArrayList<>();
   private long heldBytes;
   private long largestBytes;
 
@@ -195,6 +199,10 @@ final class ReplayHost implements StepExecutor.Scope {
   }
 
   private Facts factsOf(BatchPart.LoggedCall logged) {
+    return batchOf(logged).factsAt(logged.position());
+  }
+
+  private Batch batchOf(BatchPart.LoggedCall logged) {
     int low = 0;
     for (int high = batches.size() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
@@ -204,7 +212,7 @@ final class ReplayHost implements StepExecutor.Scope {
         high = middle - 1;
       }
     }
-    return batches.get(low).factsAt(logged.position());
+    return batches.get(low);
   }
 
   /** Starts the next call, or carries on with it. Returns whether it has ended. */
@@ -244,7 +252,7 @@ final class ReplayHost implements StepExecutor.Scope {
     forgetRun();
     scout.noteEnd();
     nextCall++;
-    digest += Outcomes.digestOf(logged.position(), outcome);
+    addToDigest(logged, outcome);
     SubmissionReply.Status status =
         hasCommitted ? SubmissionReply.Status.COMMITTED : SubmissionReply.Status.ABORTED;
     SubmissionReply reply =
@@ -261,6 +269,19 @@ final class ReplayHost implements StepExecutor.Scope {
       records.add(new Recorded(logged.call().requestId(), record));
       heldBytes += record.length;
     }
+  }
+
+  private void addToDigest(BatchPart.LoggedCall logged, Outcome outcome) {
+    BatchResult.Replayed own =
+        new BatchResult.Replayed(
+            batchOf(logged).firstPosition(),
+            Outcomes.digestOf(logged.position(), outcome),
+            1,
+            logged.position(),
+            logged.call().requestId());
+    boolean isSameBatch =
+        !replayed.isEmpty() && replayed.getLast().batchPosition() == own.batchPosition();
+    replayed.add(isSameBatch ? replayed.removeLast().plus(own) : own);
   }
 
   private void forgetRun() {
@@ -309,10 +330,10 @@ final class ReplayHost implements StepExecutor.Scope {
       each.remove();
     }
     long reached = nextCall < calls.size() ? calls.get(nextCall).position() : endPosition;
-    Slice slice = new Slice(reached, changed, records, digest);
+    Slice slice = new Slice(reached, changed, records, replayed);
     records = new ArrayDeque<>();
     firstCall = nextCall;
-    digest = 0;
+    replayed = new ArrayList<>();
     heldBytes = 0;
     largestBytes = 0;
     return slice;

@@ -2,10 +2,12 @@ package baton.engine.cluster.batching;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.wire.Message;
+import baton.engine.schedule.BatchResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,8 +16,8 @@ import java.util.Map;
 
 /**
  * Turns the manifests after the last snapshot into the replays that the leader orders. Consecutive
- * small batches are joined into one, to save rounds. It also checks each replay's digest against
- * the logged one, and stops the process if they differ.
+ * small batches are joined into one, to save rounds. It also checks each batch's digest against the
+ * logged one, and stops the process if they differ.
  */
 final class ReplayPlan {
   /**
@@ -33,22 +35,64 @@ final class ReplayPlan {
 
   private final List<Manifest> manifests;
   private final long snapshotPosition;
-  private final Map<Long, Long> loggedDigests = new HashMap<>();
 
-  ReplayPlan(ControlLogState logState, long snapshotPosition) {
-    this.snapshotPosition = snapshotPosition;
+  /** What has been replayed of the batches that are not checked yet, by their first positions. */
+  private final Map<Long, BatchResult.Replayed> unchecked = new HashMap<>();
+
+  private int checkedCount;
+  private long digest;
+
+  ReplayPlan(ControlLogState logState, Snapshot snapshot) {
     manifests = logState.manifests();
-    manifests.forEach(manifest -> loggedDigests.put(manifest.endPosition(), manifest.digest()));
+    snapshotPosition = snapshot.position();
+    digest = snapshot.digest();
   }
 
-  /** Only the end of a batch has a digest to compare with. */
-  void check(long position, long digest) {
-    long logged = loggedDigests.getOrDefault(position, Manifest.UNKNOWN_DIGEST);
-    if (logged != digest && logged != Manifest.UNKNOWN_DIGEST) {
-      throw new FatalException(
-          "Replaying the log up to position %d gave other results than the first run did. Baton stops rather than contradict its replies; check that the JDK and Baton versions are unchanged."
-              .formatted(position));
+  /** Compares each batch that is now complete with the log. */
+  void check(BatchResult result) {
+    result
+        .replayed()
+        .forEach(each -> unchecked.merge(each.batchPosition(), each, BatchResult.Replayed::plus));
+    while (checkedCount < manifests.size()
+        && manifests.get(checkedCount).endPosition() <= result.endPosition()) {
+      Manifest manifest = manifests.get(checkedCount++);
+      BatchResult.Replayed calls = unchecked.remove(manifest.batch().firstPosition());
+      digest += calls == null ? 0 : calls.digest();
+      if (manifest.digest() != digest && manifest.digest() != Manifest.UNKNOWN_DIGEST) {
+        throw difference(manifest, calls);
+      }
     }
+  }
+
+  /** The log has one digest for a whole batch, so only a request that was alone can be named. */
+  private FatalException difference(Manifest manifest, BatchResult.Replayed calls) {
+    long first = manifest.batch().firstPosition();
+    String where =
+        "The first difference is in the batch of positions %d to %d"
+            .formatted(first, manifest.endPosition() - 1);
+    if (calls != null && first >= snapshotPosition) {
+      where +=
+          calls.callCount() == 1
+              ? ", in the request " + calls.firstRequestId()
+              : ", among %d requests from %s on"
+                  .formatted(calls.callCount(), calls.firstRequestId());
+    }
+    String lastResort =
+        first == 0
+            ? "start on an empty log"
+            : "run `baton backup`, and `baton restore --to-position %d` into a new log"
+                .formatted(first - 1);
+    return new FatalException(
+        ("Replaying the log up to position %d gave other results than the first run did. %s."
+                + " Baton stops rather than contradict its replies. If the JDK or Baton has changed,"
+                + " start with the old one, which loses nothing. Otherwise %s, which gives up the"
+                + " acknowledged requests at positions %d to %d.")
+            .formatted(
+                manifest.endPosition(),
+                where,
+                lastResort,
+                first,
+                manifests.getLast().endPosition() - 1));
   }
 
   List<Message.Replay> replays() {
@@ -58,9 +102,7 @@ final class ReplayPlan {
       long bytes = manifests.get(first).memoryBytes();
       for (end = first + 1; end < manifests.size(); end++) {
         bytes += manifests.get(end).memoryBytes();
-        // Only the last digest of joined batches is checked, so it had better be known.
         if (bytes > MAX_JOINED_BYTES
-            || manifests.get(end).digest() == Manifest.UNKNOWN_DIGEST
             || manifests.get(end).endPosition() - firstPosition > MAX_JOINED_POSITIONS) {
           break;
         }
