@@ -84,6 +84,20 @@ public final class FaultSimulation {
     }
   }
 
+  /**
+   * Before {@link #run}: makes nearly every replay go in slices, and stop for snapshots. Only a
+   * workload of tiny entities fits such workers.
+   */
+  FaultSimulation cramped() {
+    cluster.settings =
+        cluster
+            .settings
+            .with("budgetBytes", 1_024)
+            .with("cacheBytes", 0)
+            .with("maxUncutBytes", 256);
+    return this;
+  }
+
   /** Throws at any violation. Returns how often each rare thing happened. */
   public Map<String, Long> run() {
     if (eventLoop.chance(0.05)) {

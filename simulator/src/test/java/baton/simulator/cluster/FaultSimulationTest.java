@@ -37,6 +37,19 @@ class FaultSimulationTest {
         .forEach(seed -> new FaultSimulation(seed, new Relays(seed, 1_000_000), 3, null).run());
   }
 
+  @Test
+  void replaysThatStopForSnapshotsSurviveFaultsAndDeploys() {
+    long slices = 0;
+    for (long seed = 0; seed < 50; seed++) {
+      slices +=
+          new FaultSimulation(seed, new Relays(seed, 0), 0, null)
+              .cramped()
+              .run()
+              .getOrDefault("replay_slices", 0L);
+    }
+    assertThat(slices).isPositive();
+  }
+
   private static List<String> traceOf(long seed) {
     List<String> trace = new ArrayList<>();
     new FaultSimulation(seed, new Relays(seed, 0), 0, trace::add).run();
