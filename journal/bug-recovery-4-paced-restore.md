@@ -13,4 +13,4 @@ A failover among running members still promotes standbys by name. So one that ha
 
 **Test.** Two tests of a standby that becomes an owner in `RestoreTest`, and `EmptyDiskTest`.
 
-**Cost.** A worker applies to join only once it has opened its disk.
+**Cost.** After a blackout, the first roster waits until each worker has said what its disk holds, which may take another heartbeat or two.

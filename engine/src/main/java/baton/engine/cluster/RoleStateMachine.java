@@ -213,7 +213,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
    */
   private void joined(WireFrame.Join join) {
     if (leaderElect != null && leaderElect.generation() == join.generation()) {
-      leaderElect.joined(join.candidate());
+      leaderElect.joined(join);
     } else if (isIn(join.generation())) {
       if (join.eager()) {
         generation.applied(join.candidate());

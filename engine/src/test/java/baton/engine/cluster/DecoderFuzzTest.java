@@ -57,7 +57,8 @@ class DecoderFuzzTest {
         Stream.of(
             ping,
             new WireFrame.Pong(ping, 8, 250),
-            new WireFrame.Join(3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true),
+            new WireFrame.Join(
+                3, new JoinCandidate(Samples.member(1), PARTITIONS, true), true, false),
             new WireFrame.Suspect(3, 1, List.of(0, 2), true),
             new WireFrame.StandbyDelta(3, 4, PARTITIONS, List.of(new byte[9])),
             new WireFrame.EnterGeneration(

@@ -149,7 +149,7 @@ public final class Joiner {
   }
 
   private void apply() {
-    if (membership.hasAcceptedLog() && !localStore.isOpening()) {
+    if (membership.hasAcceptedLog()) {
       frameSender.send(leader, application());
     }
   }
@@ -159,7 +159,8 @@ public final class Joiner {
     return new WireFrame.Join(
         generation,
         new JoinCandidate(self, localStore.recoverable(), !membership.hasServed()),
-        isEager);
+        isEager,
+        localStore.isOpening());
   }
 
   private boolean isSilent() {

@@ -9,7 +9,6 @@ import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
-import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
@@ -133,16 +132,18 @@ public final class LeaderElect {
         || Math.max(controlLog.troubleMillis(), jobs.troubleMillis()) > settings.logTimeoutMillis();
   }
 
-  public void joined(JoinCandidate candidate) {
-    ClusterMember member = candidate.member();
+  public void joined(WireFrame.Join join) {
+    ClusterMember member = join.candidate().member();
     if (gathering
         && !member.name().equals(self.name())
         && !member.equals(gathered.get(member.name()))) {
       gathered.values().removeIf(other -> other.address().equals(member.address()));
       gathered.put(member.name(), member);
-      onDisks.put(member, candidate.onDisk());
       onDisks.keySet().retainAll(gathered.values());
       lastArrivalAt = clock.now();
+    }
+    if (gathering && member.equals(gathered.get(member.name())) && !join.isDiskUnknown()) {
+      onDisks.put(member, join.candidate().onDisk());
       finishGathering();
     }
   }
@@ -196,8 +197,8 @@ public final class LeaderElect {
       return;
     }
     boolean allHere = gathered.size() + 1 >= settings.expectedWorkers() && missing().isEmpty();
-    if ((allHere && !localStore.isOpening())
-        || clock.now() - lastArrivalAt >= gatheringTimeoutMillis) {
+    boolean knowsDisks = onDisks.size() == gathered.size() && !localStore.isOpening();
+    if ((allHere && knowsDisks) || clock.now() - lastArrivalAt >= gatheringTimeoutMillis) {
       gathering = false;
       List<ClusterMember> members = new ArrayList<>(List.of(self));
       // Workers on one host then share a row of the grid, whose packets need not leave it.

@@ -103,9 +103,11 @@ public sealed interface WireFrame {
 
   /**
    * An outsider's repeated request to join. Unless it is {@code eager}, it has not yet passed its
-   * checks, and is taken in only by a cluster that is starting from cold.
+   * checks, and is taken in only by a cluster that is starting from cold. Until it has opened its
+   * disk, it cannot say what that holds.
    */
-  record Join(long generation, JoinCandidate candidate, boolean eager) implements WireFrame {}
+  record Join(long generation, JoinCandidate candidate, boolean eager, boolean isDiskUnknown)
+      implements WireFrame {}
 
   /**
    * The answer to a join, if the worker that was asked does not lead that generation and never will
