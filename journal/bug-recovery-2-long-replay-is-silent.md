@@ -6,8 +6,8 @@ With more long requests, each host in turn was dismissed as stuck, until one wor
 **Cause.** The first run rehearses a long request on another thread. The replay ran it on the thread that reads the sockets and confirms messages.
 A peer's kernel drops a connection whose window stays closed for 5 s, and its `Links` suspects a worker that confirms nothing for `stuckMillis`.
 
-**Fix.** A replay runs application code on the thread of the rehearsals (`ReplayHost`). The engine's thread only passes messages and applies changes, a slice at a time.
+**Fix.** A replay runs application code on a thread of its own (`ReplayHost`), since a rehearsal of the last generation may hold its thread for long. The engine's thread only passes messages and applies changes, a slice at a time.
 
-**Test.** `ReplayTest.nobodyIsDismissedWhileARequestIsReplayedForMinutes`.
+**Test.** `ReplayTest.nobodyIsDismissedWhileARequestIsReplayedForMinutes`, and `aReplayDoesNotWaitForARehearsalOfTheLastGeneration`.
 
 **Cost.** Two changes of thread for each replayed batch.

@@ -11,6 +11,7 @@ import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.membership.FailoverHandler;
 import baton.engine.cluster.membership.LeaderElect.InitialState;
 import baton.engine.cluster.port.CrashMarkers;
+import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.settings.Settings;
@@ -321,16 +322,12 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
 
   @Override
   public void run(RehearsalRunner.Lane lane, Supplier<Runnable> work) {
-    platform.rehearse(
-        lane,
-        () -> {
-          Runnable done = work.get();
-          return () -> {
-            if (!closed) {
-              done.run();
-            }
-          };
-        });
+    platform.rehearse(lane, jobOf(work));
+  }
+
+  @Override
+  public void runForReplay(Supplier<Runnable> work) {
+    platform.replay(jobOf(work));
   }
 
   @Override
@@ -395,6 +392,17 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
     if (leaderRole != null) {
       action.accept(leaderRole);
     }
+  }
+
+  private Job jobOf(Supplier<Runnable> work) {
+    return () -> {
+      Runnable done = work.get();
+      return () -> {
+        if (!closed) {
+          done.run();
+        }
+      };
+    };
   }
 
   private void defer(Runnable event) {

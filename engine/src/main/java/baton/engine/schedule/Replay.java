@@ -10,7 +10,6 @@ import baton.engine.grid.RoundExchange;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.StepExecutor;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -24,6 +23,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs logged batches again during recovery, within each worker's memory budget. The log has the
@@ -83,7 +84,7 @@ final class Replay {
   private final StepExecutor executor;
   private final Program program;
   private final Scheduler.Callbacks callbacks;
-  private final RehearsalRunner.Background background;
+  private final Consumer<Supplier<Runnable>> background;
   private final long budgetBytes;
   private final List<Batch> batches;
   private final long endPosition;
@@ -125,7 +126,7 @@ final class Replay {
       Workspace space,
       Program program,
       Scheduler.Callbacks callbacks,
-      RehearsalRunner.Background background,
+      Consumer<Supplier<Runnable>> background,
       long budgetBytes,
       List<Batch> batches,
       long firstPosition,
@@ -184,8 +185,7 @@ final class Replay {
     if (host instanceof ReplayHost unwanted) {
       host = null;
       unwanted.cancel();
-      background.run(
-          RehearsalRunner.Lane.PLAIN,
+      background.accept(
           () -> {
             unwanted.discard();
             return () -> {};
@@ -408,8 +408,7 @@ final class Replay {
     List<ObjectSlot> arrived = loans;
     loans = new ArrayList<>();
     if (host instanceof ReplayHost running) {
-      background.run(
-          RehearsalRunner.Lane.PLAIN,
+      background.accept(
           () -> {
             ReplayHost.Step step = running.advance(arrived);
             return () -> report(running, step);

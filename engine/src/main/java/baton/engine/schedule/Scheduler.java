@@ -53,6 +53,9 @@ public final class Scheduler {
      */
     void send(int worker, byte[] packet);
 
+    /** Runs the work on the thread for replays, and then what it returns on the scheduler's. */
+    void runForReplay(Supplier<Runnable> work);
+
     /** Decides only how much of a batch is run, and never a result. */
     long monotonicNanos();
 
@@ -233,7 +236,7 @@ public final class Scheduler {
             space,
             program,
             callbacks,
-            this::runInBackground,
+            work -> callbacks.runForReplay(thenAdvance(work)),
             tuning.budgetBytes(),
             batches,
             firstPosition,
@@ -426,24 +429,26 @@ public final class Scheduler {
     callbacks.settled(batchResult);
   }
 
-  /**
-   * Runs a rehearsal's work on its thread, and then advances, since the rehearsal may have sent a
-   * fetch to this same worker, for which no packet arrives.
-   */
   private void runInBackground(RehearsalRunner.Lane lane, Supplier<Runnable> work) {
-    callbacks.run(
-        lane,
-        () -> {
-          try {
-            Runnable done = work.get();
-            return () -> {
-              done.run();
-              advance();
-            };
-          } catch (VisitFailure failure) {
-            return () -> fail(failure);
-          }
-        });
+    callbacks.run(lane, thenAdvance(work));
+  }
+
+  /**
+   * Work on another thread may end by sending a message to this same worker, for which no packet
+   * arrives.
+   */
+  private Supplier<Runnable> thenAdvance(Supplier<Runnable> work) {
+    return () -> {
+      try {
+        Runnable done = work.get();
+        return () -> {
+          done.run();
+          advance();
+        };
+      } catch (VisitFailure failure) {
+        return () -> fail(failure);
+      }
+    };
   }
 
   private void send(int worker, byte[] packet) {

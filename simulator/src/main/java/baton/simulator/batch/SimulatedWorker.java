@@ -108,6 +108,11 @@ final class SimulatedWorker implements Scheduler.Callbacks {
   }
 
   @Override
+  public void runForReplay(Supplier<Runnable> work) {
+    later.accept(() -> later.accept(work.get()));
+  }
+
+  @Override
   public boolean isFullOfChanges() {
     return scheduler.unstoredBytes() > options.maxUnstoredBytes;
   }

@@ -42,6 +42,9 @@ final class SimulatedCluster {
   /** How long the code that is running takes. The thread that runs it is then busy for as long. */
   long spentMicros;
 
+  /** As if each thread for rehearsals were in a request that does not end. */
+  boolean areRehearsalsStuck;
+
   SimulatedReceiver receiver;
 
   private final long maxJobMicros;

@@ -52,6 +52,7 @@ final class SimulatedProcess implements Platform {
   private long heldUpMicros;
   private final Map<RehearsalRunner.Lane, Queue<Job>> lanes =
       new EnumMap<>(RehearsalRunner.Lane.class);
+  private final Queue<Job> replays = new ArrayDeque<>();
   private boolean tickPending;
   private boolean timedOut;
   private boolean ended;
@@ -143,10 +144,20 @@ final class SimulatedProcess implements Platform {
     eventLoop.after(cluster.jobMicros(), () -> whenThawed(() -> run(job)));
   }
 
-  /** Jobs start in any order, so each takes the oldest of its lane. */
   @Override
   public void rehearse(RehearsalRunner.Lane lane, Job job) {
-    Queue<Job> waiting = lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>());
+    if (!cluster.areRehearsalsStuck) {
+      startInTurn(job, lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()));
+    }
+  }
+
+  @Override
+  public void replay(Job job) {
+    startInTurn(job, replays);
+  }
+
+  /** Jobs start in any order, so each takes the oldest of its thread. */
+  private void startInTurn(Job job, Queue<Job> waiting) {
     waiting.add(job);
     start(() -> waiting.remove().run());
   }

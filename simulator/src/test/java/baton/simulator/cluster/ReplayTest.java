@@ -39,6 +39,19 @@ class ReplayTest extends ClusterFixture {
     assertThat(cluster.isWhole()).isTrue();
   }
 
+  @Test
+  void aReplayDoesNotWaitForARehearsalOfTheLastGeneration() {
+    form(3);
+    serveFor(5 * SECOND);
+
+    cluster.areRehearsalsStuck = true;
+    machineOf(2).stop();
+    eventLoop.runFor(10 * SECOND);
+
+    assertThat(notices).contains(LifecycleEvent.REPLAYING);
+    assertThat(cluster.isWhole()).isTrue();
+  }
+
   /**
    * The worker dies after each such snapshot, once the log has been trimmed. So each start must
    * find the rest of the input, and must not run the part before the snapshot again.
