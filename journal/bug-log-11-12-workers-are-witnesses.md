@@ -12,7 +12,7 @@ It appends nothing, so an empty log can still be restored into, and it starts as
 
 - A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the disk is erased as before.
 - A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start.
-- `KafkaLog` stops a running worker whose append lands below an offset that was acknowledged to it.
+- `KafkaLog` stops a running worker once an append, or the confirmed end of a stream, lies below an offset that it knows to be committed.
 
 **What it cannot see.** Requests since the disk's last snapshot, which is at most about 0.7 s of them. A worker on an empty disk has nothing to compare, and serves whatever the log has.
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.

@@ -11,8 +11,13 @@ import java.util.function.LongSupplier;
  */
 final class KnownEnds {
   private final AtomicLongArray ends = new AtomicLongArray(Streams.COUNT);
+  private volatile String loss;
 
+  /** Throws {@link FatalException} for good once any stream is known to have lost records. */
   long of(int stream) {
+    if (loss != null) {
+      throw new FatalException(loss);
+    }
     return ends.get(stream);
   }
 
@@ -32,13 +37,14 @@ final class KnownEnds {
     reached(stream, end);
   }
 
-  static void requireNoLoss(int stream, long known, long end) {
+  void requireNoLoss(int stream, long known, long end) {
     if (end < known) {
-      throw new FatalException(
+      loss =
           ("The log has lost acknowledged records: stream %d had reached offset %d, and has gone"
                   + " back to %d. Check the log nodes' folders, or fill a new log with `baton"
                   + " restore`.")
-              .formatted(stream, known, end));
+              .formatted(stream, known, end);
+      throw new FatalException(loss);
     }
   }
 }

@@ -13,6 +13,7 @@ class KnownEndsTest {
   void aLeaderThatEndsBeforeAnAcknowledgedRecordHasLostIt() {
     ends.reached(0, 10);
     assertThatThrownBy(() -> ends.confirm(0, () -> 9)).isInstanceOf(FatalException.class);
+    assertThatThrownBy(() -> ends.of(1)).hasMessageContaining("lost acknowledged records");
   }
 
   @Test
