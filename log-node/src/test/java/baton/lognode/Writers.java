@@ -2,6 +2,7 @@ package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaLog;
@@ -68,7 +69,7 @@ final class Writers implements AutoCloseable {
       int chosen = stream;
       List<Acknowledged> expected = List.copyOf(acknowledged.get(stream));
       List<Acknowledged> found =
-          patiently(() -> log.readFrom(chosen, 0)).stream()
+          patiently(() -> readToTheEnd(chosen)).stream()
               .map(e -> new Acknowledged(e.offset(), ByteBuffer.wrap(e.bytes()).getLong()))
               .toList();
       long lost = expected.stream().filter(each -> !found.contains(each)).count();
@@ -78,6 +79,11 @@ final class Writers implements AutoCloseable {
           .map(bytes -> ByteBuffer.wrap(bytes).getLong())
           .isEqualTo(expected.stream().map(Acknowledged::value).toList());
     }
+  }
+
+  private List<Log.Entry> readToTheEnd(int stream) {
+    log.confirmEnd(stream);
+    return log.readFrom(stream, 0);
   }
 
   private static <T> T patiently(Supplier<T> read) throws InterruptedException {
