@@ -38,6 +38,19 @@ class LargeEntitiesTest {
                   return first;
                 }
 
+                // An array that joins a state makes the earlier searches useless.
+                private int[] spare;
+                public char[] relabel() {
+                  spare = new int[1];
+                  return label();
+                }
+
+                @Workflow public static long relabels(int calls) {
+                  long total = 0;
+                  for (int i = 0; i < calls; i++) total += get(Shelf.class, "s" + i % 2).relabel().length;
+                  return total;
+                }
+
                 @Workflow public static int sizeOf(String key) { return get(Shelf.class, key).size(); }
 
                 @Workflow public static long total(int shelves) {
@@ -88,8 +101,17 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
 
-    assertThat(rehearsalsOf(Call.of("Shelf", "labels", 2))).isZero();
-    assertThat(rehearsalsOf(Call.of("Shelf", "labels", 50))).isOne();
+    assertThat(rehearsalsOf(Call.of("Shelf", "relabels", 2))).isZero();
+    assertThat(rehearsalsOf(Call.of("Shelf", "relabels", 50))).isOne();
+  }
+
+  @Test
+  void eachIsSearchedOnceWhileNoArrayJoinsAState() {
+    start(1);
+    run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
+    run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
+
+    assertThat(rehearsalsOf(Call.of("Shelf", "labels", 1_000))).isZero();
   }
 
   @Test

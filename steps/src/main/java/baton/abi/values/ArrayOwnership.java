@@ -9,6 +9,8 @@ import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.UncertainMarks;
 import baton.steps.bytes.ByteWriter;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -35,12 +37,12 @@ final class ArrayOwnership implements ObjectVisitor {
   private long unpaidBytes;
 
   /**
-   * What the last search of an entity's state found. Until another array may have joined that
+   * What the last search of each entity's state found. Until another array may have joined some
    * state, an array that the search did not find needs no second search.
    */
-  private record Search(Entity sender, long arrayVersion, Set<Object> found) {}
+  private Map<Entity, Set<Object>> searches = new IdentityHashMap<>();
 
-  private Search last;
+  private long searchedVersion;
 
   ArrayOwnership(Context context, CodecTable codecs, SizeAccounting accounting) {
     this.accounting = accounting;
@@ -83,10 +85,16 @@ final class ArrayOwnership implements ObjectVisitor {
   }
 
   private boolean mayBeInState(Object array, Entity sender) {
-    if (last != null && (last.sender != sender || last.arrayVersion != accounting.arrayVersion())) {
-      last = null;
+    Set<Object> found = currentSearches().get(sender);
+    return !journal.arrays().isNewborn(array) && (found == null || found.contains(array));
+  }
+
+  private Map<Entity, Set<Object>> currentSearches() {
+    if (searchedVersion != accounting.arrayVersion() && !searches.isEmpty()) {
+      searches = new IdentityHashMap<>();
     }
-    return !journal.arrays().isNewborn(array) && (last == null || last.found.contains(array));
+    searchedVersion = accounting.arrayVersion();
+    return searches;
   }
 
   void forget() {
@@ -111,7 +119,7 @@ final class ArrayOwnership implements ObjectVisitor {
       reached = inState;
       search(() -> writer.writeState(sender));
       unpaidBytes = writer.sizeBytes();
-      last = new Search(sender, accounting.arrayVersion(), inState);
+      currentSearches().put(sender, inState);
     }
   }
 
