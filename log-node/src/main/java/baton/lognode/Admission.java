@@ -8,8 +8,10 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,9 +95,11 @@ final class Admission {
     // A broker in doubt that starts while it is still listed as a leader begins its old epoch
     // again, at the end of a shortened replica. Kafka then forgets where the epoch before began.
     boolean inDoubt = folder.isBrokerInDoubt();
-    for (int polls = 1; (inDoubt || !behind.isEmpty()) && !isBarred(kafka.image()); polls++) {
+    for (int polls = 1;
+        hasTheOnlyCutRecords() || ((inDoubt || !behind.isEmpty()) && !isBarred(kafka.image()));
+        polls++) {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
-        LOG.warn("Waiting for a controller to keep this node from leading with what it lacks");
+        LOG.warn("{}", whyNoBroker());
       }
       Thread.sleep(POLL_MILLIS);
       askAgain();
@@ -103,7 +107,30 @@ final class Admission {
     if (!behind.isEmpty()) {
       LOG.info("This node is behind in {} streams, and catches up before it leads", behind.size());
     }
+    Files.deleteIfExists(folder.cutsFile());
+    replicas = withoutCuts();
     behind = Set.of();
+  }
+
+  private Map<StreamId, Replica> withoutCuts() {
+    Map<StreamId, Replica> plain = new HashMap<>(replicas);
+    plain.replaceAll((_, replica) -> replica.cutBackFrom(0));
+    return plain;
+  }
+
+  /** While this node says so, no node leads those streams. */
+  private boolean hasTheOnlyCutRecords() {
+    return behind.stream()
+        .anyMatch(
+            stream ->
+                holdings().of(stream).committedOffset() > 0 && check().longest(stream).isEmpty());
+  }
+
+  private String whyNoBroker() {
+    return hasTheOnlyCutRecords()
+        ? "Committed records that no other log node has are in this node's damaged-* files, so the log does not serve. Bring back a disk that has them, or to go on without them, delete %s and start this node again."
+            .formatted(folder.cutsFile())
+        : "Waiting for a controller to keep this node from leading with what it lacks";
   }
 
   private boolean isBarred(MetadataImage image) {

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * @param nodes what each node holds, in the order of their IDs
  */
 record ReplicaCheck(List<Holdings> nodes) {
-  /** The streams of which another node has more. */
+  /** The streams that the node must not lead. */
   Set<StreamId> behind(int node) {
     return nodes.stream()
         .flatMap(holdings -> holdings.replicas().keySet().stream())
@@ -28,10 +28,13 @@ record ReplicaCheck(List<Holdings> nodes) {
         .collect(Collectors.toSet());
   }
 
-  /** The nodes whose copy no other exceeds. */
+  /** The nodes whose copy no other exceeds. None, if even that lacks records that damage hides. */
   List<Integer> longest(StreamId stream) {
     Comparator<Replica> order = order(stream);
     Replica best = copies(stream).stream().max(order).orElseThrow();
+    if (copies(stream).stream().anyMatch(copy -> copy.committedOffset() > best.endOffset())) {
+      return List.of();
+    }
     return IntStream.range(0, nodes.size())
         .filter(node -> order.compare(nodes.get(node).of(stream), best) == 0)
         .boxed()

@@ -37,6 +37,13 @@ class ReplicaCheckTest {
   }
 
   @Test
+  void nobodyLeadsWhileCommittedRecordsAreOnlyBehindDamage() {
+    Replica cut = whole(3, 40).cutBackFrom(90);
+    assertThat(check(cut, whole(3, 90), Replica.NONE).longest(STREAM)).containsExactly(1);
+    assertThat(check(cut, whole(3, 89), Replica.NONE).behind(1)).containsExactly(STREAM);
+  }
+
+  @Test
   void aLateStartIsALossOnlyIfNoTrimExplainsIt() {
     Replica late = new Replica(10, 100, 3, 200);
     assertThat(check(late, whole(3, 200), whole(3, 200)).hasLostItsStart(0, STREAM)).isTrue();

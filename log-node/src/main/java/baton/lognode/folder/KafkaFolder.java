@@ -175,12 +175,26 @@ public final class KafkaFolder {
   /** While the broker is stopped, and after {@link Scrubber#repair}: what it will find. */
   public Map<StreamId, Replica> survey() throws IOException {
     Map<String, Long> trims = new LogStartOffsets(this).read();
+    Map<String, Long> cuts = new OffsetFile(cutsFile()).readSealed();
     Map<StreamId, Replica> found = new HashMap<>();
-    for (Map.Entry<StreamId, Path> replica : replicasByStream().entrySet()) {
-      long trimmedOffset = trims.getOrDefault(replica.getValue().getFileName().toString(), 0L);
-      found.put(replica.getKey(), new ReplicaFolder(replica.getValue()).survey(trimmedOffset));
+    for (Map.Entry<StreamId, Path> entry : replicasByStream().entrySet()) {
+      String name = entry.getValue().getFileName().toString();
+      Replica replica = new ReplicaFolder(entry.getValue()).survey(trims.getOrDefault(name, 0L));
+      found.put(entry.getKey(), replica.cutBackFrom(cuts.getOrDefault(name, 0L)));
     }
     return found;
+  }
+
+  /** Lists the replicas that were cut off at damage, until another node is seen to be whole. */
+  public Path cutsFile() {
+    return folder.resolve("baton-cuts");
+  }
+
+  void rememberCut(Path replica, long committedOffset) throws IOException {
+    OffsetFile file = new OffsetFile(cutsFile());
+    Map<String, Long> cuts = new TreeMap<>(file.readSealed());
+    cuts.merge(replica.getFileName().toString(), committedOffset, Math::max);
+    file.writeSealed(cuts);
   }
 
   public Map<StreamId, Path> replicasByStream() throws IOException {

@@ -20,7 +20,7 @@ public record Salvage(Path folder) {
   private static final Pattern NODES_FILE =
       Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-[a-z-]+");
   private static final Pattern REPLICAS_FILE =
-      Pattern.compile("[a-z-]+-offset-checkpoint|baton-trims|baton-suspect");
+      Pattern.compile("[a-z-]+-offset-checkpoint|baton-trims|baton-cuts|baton-suspect");
 
   /**
    * Ends a replica within the first of its last segments. What comes before stays, since a power

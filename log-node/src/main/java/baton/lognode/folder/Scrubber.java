@@ -77,6 +77,7 @@ public final class Scrubber {
         endOffset = verdict.endOffset();
         if (isBad(segments, index, verdict)) {
           distrust(segment.file() + " is damaged at offset " + endOffset);
+          folder.rememberCut(replica.getKey(), replica.getValue());
           folder.salvage().cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
           endOffset = Long.MAX_VALUE;
           break;

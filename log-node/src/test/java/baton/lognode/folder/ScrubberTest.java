@@ -2,6 +2,7 @@ package baton.lognode.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -89,6 +90,19 @@ class ScrubberTest {
     assertThat(isTrustedAfterRepair()).isFalse();
     assertThat(KafkaFolder.segmentsOf(replica)).map(Segment::baseOffset).containsExactly(0L, 4L);
     assertThat(cutShort.check().endOffset()).isEqualTo(6);
+  }
+
+  @Test
+  void aReplicaThatWasCutOffSaysHowFarItHadComeAtEveryStart() throws Exception {
+    byte[] bytes = twoBatchesFrom(0);
+    bytes[bytes.length - 1] ^= 1;
+    write(0, bytes);
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 4\n");
+    for (int start = 0; start < 2; start++) {
+      new Scrubber(folder).repair();
+      assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 2, 4));
+    }
   }
 
   @Test

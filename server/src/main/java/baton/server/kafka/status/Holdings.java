@@ -19,9 +19,20 @@ public record Holdings(boolean known, Map<StreamId, Replica> replicas, Set<Strea
    * @param trimmedOffset as far as the node knows, nobody needs the records below it
    * @param firstOffset where its oldest file begins
    * @param epoch the leader epoch at its end
+   * @param committedOffset if the copy was cut off at damage, the offset below which it had
+   *     committed records; else 0
    */
-  public record Replica(long trimmedOffset, long firstOffset, int epoch, long endOffset) {
+  public record Replica(
+      long trimmedOffset, long firstOffset, int epoch, long endOffset, long committedOffset) {
     public static final Replica NONE = new Replica(0, 0, 0, 0);
+
+    public Replica(long trimmedOffset, long firstOffset, int epoch, long endOffset) {
+      this(trimmedOffset, firstOffset, epoch, endOffset, 0);
+    }
+
+    public Replica cutBackFrom(long offset) {
+      return new Replica(trimmedOffset, firstOffset, epoch, endOffset, offset);
+    }
   }
 
   public Holdings(Map<StreamId, Replica> replicas, Set<StreamId> behind) {

@@ -65,6 +65,7 @@ final class StatusCodec {
       out.writeLong(replica.getValue().firstOffset());
       out.writeInt(replica.getValue().epoch());
       out.writeLong(replica.getValue().endOffset());
+      out.writeLong(replica.getValue().committedOffset());
     }
     out.writeInt(holdings.behind().size());
     for (StreamId stream : holdings.behind()) {
@@ -76,7 +77,8 @@ final class StatusCodec {
     Map<StreamId, Replica> replicas = new HashMap<>();
     for (int left = readCount(in); left > 0; left--) {
       replicas.put(
-          readStream(in), new Replica(in.readLong(), in.readLong(), in.readInt(), in.readLong()));
+          readStream(in),
+          new Replica(in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong()));
     }
     Set<StreamId> behind = new HashSet<>();
     for (int left = readCount(in); left > 0; left--) {
