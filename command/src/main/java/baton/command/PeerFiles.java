@@ -30,7 +30,7 @@ public final class PeerFiles {
       description = "The PEM certificate of an authority that signs only this cluster's nodes.")
   Path authority;
 
-  PeerTls load() throws IOException {
+  public PeerTls load() throws IOException {
     return PeerTls.load(certificate, key, authority);
   }
 

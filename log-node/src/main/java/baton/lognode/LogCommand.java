@@ -5,8 +5,10 @@ import baton.command.PeerFiles;
 import baton.command.UsageException;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.net.Address;
+import baton.server.net.PeerTls;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -86,7 +88,8 @@ public final class LogCommand implements Callable<Integer> {
     try {
       settings.openListener().ifPresent(this::requireConsent);
       Flags.requireFreePorts(address, LogNodePorts.COUNT);
-      new LogNode(settings).run(trustDisk);
+      Optional<PeerTls> tls = peerFiles == null ? Optional.empty() : Optional.of(peerFiles.load());
+      new LogNode(settings, tls).run(trustDisk);
     } catch (KafkaException failure) {
       throw new UsageException(
           "Kafka cannot run in " + folder + ": " + failure.getMessage(), failure);

@@ -2,6 +2,7 @@ package baton.lognode;
 
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.StatusServer;
+import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,14 +11,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the log nodes for their status. Lists are in the order of their IDs, with this node's. */
-record Peers(LogNodeSettings settings, StatusServer.Source own) {
+record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Source own) {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
-  private static final int PATIENT_MILLIS = 2_000;
+  static final int PATIENT_MILLIS = 2_000;
 
-  /** Empty if it does not answer in time. */
+  /** Empty if it does not answer in time. With certificates, no stranger can answer for it. */
   Optional<NodeStatus> ask(int node, int timeoutMillis) {
+    return tls.isPresent()
+        ? StatusServer.askCertified(settings.statusServer(node), tls.get(), timeoutMillis)
+        : askQuickly(node, timeoutMillis);
+  }
+
+  /** Without a handshake, for answers on which only time depends. */
+  Optional<NodeStatus> askQuickly(int node, int timeoutMillis) {
     return StatusServer.ask(settings.statusServer(node), timeoutMillis);
   }
 

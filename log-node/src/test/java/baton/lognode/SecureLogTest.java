@@ -6,6 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.command.TopicOptions;
 import baton.engine.cluster.port.FatalException;
 import baton.server.kafka.Topic;
+import baton.server.kafka.status.LogNodeHealth;
+import baton.server.kafka.status.LogNodePorts;
+import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.NodeStatus.Election;
+import baton.server.kafka.status.RaftPosition;
+import baton.server.kafka.status.StatusServer;
+import baton.server.net.Address;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -14,7 +21,10 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -72,6 +82,30 @@ class SecureLogTest {
     }
     String key = Files.readAllLines(folder.resolve("key")).get(1);
     assertThat(folder.resolve("0.out")).content().doesNotContain(key);
+  }
+
+  @Test
+  void aStrangerCannotSpeakForANodeThatIsDown() throws Exception {
+    makeKeyStore();
+    try (LogNodes nodes = new LogNodes(folder)) {
+      nodes.flags.addAll(peerFlags());
+      NodeStatus empty =
+          new NodeStatus(
+              "", RaftPosition.NONE, Election.NONE, false, false, false, LogNodeHealth.ABSENT);
+      Semaphore asked = new Semaphore(0);
+      StatusServer.serve(
+          LogNodePorts.status(Address.parse(nodes.settings().bootstrapServers().split(",", -1)[2])),
+          Optional.empty(),
+          () -> {
+            asked.release();
+            return empty;
+          });
+      nodes.start(0, 1);
+      while (!asked.tryAcquire(40, 50, TimeUnit.MILLISECONDS)) {
+        assertThat(nodes.status(0).clusterId()).isEmpty();
+      }
+      assertThat(nodes.status(0).clusterId()).as("the log that it founded").isEmpty();
+    }
   }
 
   private List<String> peerFlags() throws Exception {

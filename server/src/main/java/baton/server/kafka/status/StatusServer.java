@@ -1,11 +1,19 @@
 package baton.server.kafka.status;
 
 import baton.server.net.Address;
+import baton.server.net.PeerTls;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,10 +21,15 @@ import org.slf4j.LoggerFactory;
  * A small read-only server that gives a log node's {@link NodeStatus} to whoever connects, and its
  * client. It answers whether or not Kafka runs, since starting nodes need each other's status
  * before they may start Kafka.
+ *
+ * <p>With the peers' certificates, a caller may then begin a TLS handshake, and gets the status a
+ * second time. That one comes from a log node, and not from whoever has taken its port.
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
   private static final int TIMEOUT_MILLIS = 2_000;
+  private static final int HANDSHAKE_MILLIS = 1_000;
+  private static final int MAX_HANDSHAKES = 128;
 
   public interface Source {
     NodeStatus status() throws IOException;
@@ -25,11 +38,12 @@ public final class StatusServer {
   private StatusServer() {}
 
   /** Serves until the process ends. */
-  public static void serve(Address address, Source source) throws IOException {
+  public static void serve(Address address, Optional<PeerTls> tls, Source source)
+      throws IOException {
     ServerSocket server = new ServerSocket();
     server.setReuseAddress(true);
     server.bind(address.resolve());
-    Thread.ofPlatform().name("status-server").daemon().start(() -> answerAll(server, source));
+    Thread.ofPlatform().name("status-server").daemon().start(() -> answerAll(server, tls, source));
   }
 
   /** Whether the log node that workers know by this address is ready for them. */
@@ -52,13 +66,75 @@ public final class StatusServer {
     }
   }
 
-  private static void answerAll(ServerSocket server, Source source) {
+  /** Empty also if whoever answers has no certificate of the peers' authority. */
+  public static Optional<NodeStatus> askCertified(Address address, PeerTls tls, int timeoutMillis) {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.resolve(), timeoutMillis);
+      socket.setSoTimeout(timeoutMillis);
+      socket.setTcpNoDelay(true);
+      var _ = StatusCodec.read(new BufferedInputStream(socket.getInputStream()));
+      try (Socket secure =
+          sockets(tls.caller()).createSocket(socket, address.host(), address.port(), true)) {
+        return Optional.of(StatusCodec.read(new BufferedInputStream(secure.getInputStream())));
+      }
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  private static void answerAll(ServerSocket server, Optional<PeerTls> tls, Source source) {
+    // The oldest makes way, so that strangers who only hold connections keep no peer out.
+    Deque<Socket> handshakes = new ArrayDeque<>();
     while (!server.isClosed()) {
-      try (Socket socket = server.accept()) {
-        socket.getOutputStream().write(StatusCodec.encode(source.status()));
-      } catch (IOException | RuntimeException failure) {
+      try {
+        Socket socket = server.accept();
+        Optional<byte[]> status = answer(socket, source);
+        if (tls.isEmpty() || status.isEmpty()) {
+          socket.close();
+          continue;
+        }
+        Thread.ofVirtual().start(() -> certify(socket, tls.get(), status.get()));
+        handshakes.add(socket);
+        if (handshakes.size() > MAX_HANDSHAKES) {
+          handshakes.remove().close();
+        }
+      } catch (IOException failure) {
         LOG.debug("No status given; the other node will ask again", failure);
       }
     }
+  }
+
+  private static Optional<byte[]> answer(Socket socket, Source source) {
+    try {
+      byte[] status = StatusCodec.encode(source.status());
+      socket.getOutputStream().write(status);
+      return Optional.of(status);
+    } catch (IOException | RuntimeException failure) {
+      LOG.debug("No status given; the other node will ask again", failure);
+      return Optional.empty();
+    }
+  }
+
+  private static void certify(Socket socket, PeerTls tls, byte[] status) {
+    try (socket) {
+      socket.setSoTimeout(HANDSHAKE_MILLIS);
+      socket.setTcpNoDelay(true);
+      byte[] first = socket.getInputStream().readNBytes(1);
+      if (first.length == 0) {
+        return;
+      }
+      try (SSLSocket secure =
+          (SSLSocket)
+              sockets(tls.callee()).createSocket(socket, new ByteArrayInputStream(first), true)) {
+        secure.setNeedClientAuth(true);
+        secure.getOutputStream().write(status);
+      }
+    } catch (IOException stranger) {
+      LOG.debug("No certified status given", stranger);
+    }
+  }
+
+  private static SSLSocketFactory sockets(SslContext context) {
+    return ((JdkSslContext) context).context().getSocketFactory();
   }
 }
