@@ -5,6 +5,7 @@
 **Cause.** The map keeps its views in fields, and the guard of reads counted the write to one as a change.
 
 **Fix.** The compiler marks the write to a cache, and the journal makes its entry invisible to the guard. It is still undone with the rest of the read.
-For a library this covers every private field that is filled in that way, transient or not.
+For a library this covers every private field that is filled in that way, transient or not, as Kotlin's `buildMap` needs. `Testkit.plain` gives the same reply.
+If the workflow is run with a request ID, compiled code keeps such a field and the plain testkit does not, which `differ` reports as another state.
 
-**Test.** `values/caches` in the construct suite.
+**Test.** `values/caches` in the construct suite, and `LibrariesTest`.

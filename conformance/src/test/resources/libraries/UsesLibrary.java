@@ -9,11 +9,16 @@ public class UsesLibrary {
 
   static class Shelf extends Entity {
     int reads;
+    final Order order = new Order();
     final Text own = new Text(() -> "own");
     final Text counting = new Text(() -> "" + ++reads);
 
     Shelf(String key) {
       super(key);
+    }
+
+    int countLines() {
+      return order.lines().size();
     }
   }
 
@@ -33,6 +38,11 @@ public class UsesLibrary {
   public static String open() {
     new Shelf("s");
     return Tables.LINES + " " + Tables.SERVED.rate() + Tables.NAMED.rate();
+  }
+
+  @Workflow(readOnly = true)
+  public static int countLines(Shelf shelf) {
+    return shelf.countLines();
   }
 
   @Workflow

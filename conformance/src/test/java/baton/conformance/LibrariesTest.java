@@ -16,6 +16,7 @@ import baton.steps.LogLine;
 import baton.testkit.Call;
 import baton.testkit.CompiledTestkit;
 import baton.testkit.Mode;
+import baton.testkit.PlainApplication;
 import baton.testkit.Testkit;
 import com.google.common.collect.ImmutableList;
 import java.io.File;
@@ -98,6 +99,18 @@ class LibrariesTest {
               what.equals("read") ? Expectation.COMMITS : Expectation.FORBIDDEN));
     }
     compare(read("UsesLazyValues.java", library), requests);
+  }
+
+  @Test
+  void aReadMayFillAFieldThatALibraryFillsOnFirstUse() {
+    Application application = read("UsesLibrary.java", library);
+    for (Testkit testkit :
+        List.of(
+            new PlainApplication(application).newTestkit(),
+            new CompiledTestkit(Testkit.compile(application), Mode.LOCAL))) {
+      testkit.run(Call.parse("UsesLibrary.open []")).result();
+      assertThat(testkit.run(Call.of("UsesLibrary", "countLines", "s"))).hasToString("committed 0");
+    }
   }
 
   @Test

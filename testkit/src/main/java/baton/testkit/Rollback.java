@@ -42,6 +42,7 @@ public final class Rollback implements AutoCloseable {
   private final List<Entity> entities = new ArrayList<>();
   private final Deque<Object> toSave = new ArrayDeque<>();
   private final List<Runnable> objectRestorers = new ArrayList<>();
+  private final List<Runnable> lazyFieldRestorers = new ArrayList<>();
   private final List<Runnable> containerRestorers = new ArrayList<>();
 
   private Rollback() {}
@@ -68,6 +69,7 @@ public final class Rollback implements AutoCloseable {
   static boolean restoreAndCompare() {
     Rollback current = CURRENT.get();
     current.close();
+    current.lazyFieldRestorers.forEach(Runnable::run);
     List<String> after = current.entities.stream().map(StateText::of).toList();
     current.restore();
     return !after.equals(current.entities.stream().map(StateText::of).toList());
@@ -131,6 +133,9 @@ public final class Rollback implements AutoCloseable {
       }
       if (!Modifier.isFinal(field.getModifiers())) {
         objectRestorers.add(() -> Fields.write(field, owner, value));
+      }
+      if (value == null && WatchingLoader.isLazyInALibrary(field)) {
+        lazyFieldRestorers.add(() -> Fields.write(field, owner, null));
       }
     }
   }

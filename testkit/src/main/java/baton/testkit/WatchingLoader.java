@@ -6,9 +6,12 @@ import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Substitutes;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -25,6 +28,9 @@ final class WatchingLoader extends ResourceLoader {
   private final Map<String, byte[]> classFiles;
 
   private final ClassPath classPath;
+
+  /** By class and name, the private fields that a library fills on first use. A read may do so. */
+  private final Set<String> lazyFields = ConcurrentHashMap.newKeySet();
 
   WatchingLoader(ClassPath classPath) {
     super("plain", WatchingLoader.class.getClassLoader());
@@ -56,6 +62,12 @@ final class WatchingLoader extends ResourceLoader {
     return defineClass(name, watched, 0, watched.length);
   }
 
+  static boolean isLazyInALibrary(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    return owner.getClassLoader() instanceof WatchingLoader loader
+        && loader.lazyFields.contains(owner.getName() + "." + field.getName());
+  }
+
   private byte[] watch(byte[] original) {
     ClassReader reader = new ClassReader(original);
     ClassNode type = new ClassNode();
@@ -64,6 +76,14 @@ final class WatchingLoader extends ResourceLoader {
         CacheFields.of(type, classPath.own().contains(type.name)).stream()
             .map(field -> field.name)
             .toList();
+    if (!classPath.own().contains(type.name)) {
+      type.fields.stream()
+          .filter(
+              field ->
+                  (field.access & (Opcodes.ACC_PRIVATE | Opcodes.ACC_FINAL)) == Opcodes.ACC_PRIVATE)
+          .filter(field -> CacheFields.methodOf(type, field) != null)
+          .forEach(field -> lazyFields.add(type.name.replace('/', '.') + "." + field.name));
+    }
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     withJsonMembersMarked(reader)
         .accept(
