@@ -167,6 +167,7 @@ class LostDiskTest {
     writers.pause();
     nodes.awaitEqualCopies();
     nodes.signal(2, "STOP");
+    nodes.awaitInSync(0, 1); // Or Kafka might wait for the third, as an eligible replica.
     nodes.kill(0, 1);
     byte[] records = Files.readAllBytes(segments(2).getFirst().file());
     nodes.restoreStreams(0);
