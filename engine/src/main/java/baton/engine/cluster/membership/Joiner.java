@@ -208,6 +208,8 @@ public final class Joiner {
   }
 
   private void judge(ControlLogState logState) {
+    // Even from a read that a claim has overtaken, since the next join must say what the disk has.
+    logState.snapshot().ifPresent(localStore::follow);
     if (logState.generation() < generation) {
       return;
     }
@@ -234,9 +236,6 @@ public final class Joiner {
 
   private void learn(ControlLogState logState) {
     boolean isFirstLook = leader == null;
-    logState
-        .snapshot()
-        .ifPresent(localStore::follow); // First, since a join says what the disk has.
     logState.leader().ifPresent(member -> follow(logState.generation(), member));
     logState.code().ifPresent(programCache::get); // It loads while the others gather.
     logState.roster().ifPresent(this::joinProbe);
