@@ -9,8 +9,11 @@ earlier version stored did not, so in a replay several groups each seemed to hav
 **Fix.** Make that true again. An entity that was decoded from an earlier layout or an earlier name remembers those bytes. If it encodes to the same as
 a fresh decoding of them, it has not changed, and the old bytes are its stored form. This is in `StepRunner.encode`, so it holds for every kind of host.
 
+An entity can also be over the size limit already, after a deploy or with a lower `valueBytes`. A store into a temporary array then aborted only if the frame
+had not travelled. Such an entity's frames now park. One of an earlier layout is measured as it is decoded, so that the others' still travel.
+
 A reference to an entity now passes as a value whatever `valueBytes` is. With a very small limit it was charged for only after a remote call.
 
 **Test.** `SplitRunsTest`.
 
-**Cost.** The first write of an entity after a deploy that changed its layout decodes and encodes it once more. Until then it holds its old bytes.
+**Cost.** The first write of an entity after a deploy that changed its layout decodes and encodes it once more. Until then it holds its old bytes, and each decoding also measures it.

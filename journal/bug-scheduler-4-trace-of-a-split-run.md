@@ -8,7 +8,8 @@ where an exception was made. A replay runs on one stack, and has them.
 
 **Fix.** Where aborts are traced, one counts only if it ran on one stack. A rehearsal that ends in an abort starts again, now that it has all its
 objects, and one that ends in reconnaissance is left to a huddle. The trace stays in the digest and in the stored reply, so a retry gets the first reply, and
-the logs of 0.2.0 replay as they did. An exception that is a constant no longer collects lines from the requests that throw it.
+the logs of 0.2.0 replay as they did. An exception that is a constant no longer collects lines from the requests that throw it. One that has been stored, or is shared, has
+an empty trace, since its lines told whether it had been decoded since.
 
 **Test.** `SplitRunsTest`.
 

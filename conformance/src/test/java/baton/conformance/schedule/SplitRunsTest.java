@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,7 @@ class SplitRunsTest {
           import java.util.*;
           public class Till extends Entity {
             private static final RuntimeException SHUT = new IllegalStateException("shut");
+            private RuntimeException failure;
             Till(String key) { super(key); }
             int spin(int turns) { int sum = 0; for (int n = 0; n != turns; n++) sum += n; return sum; }
             int refuse() { spin(300_000); throw SHUT; }
@@ -72,6 +74,12 @@ class SplitRunsTest {
             RuntimeException make() { return new IllegalStateException("made"); }
             static Till till(String key) { return get(Till.class, key); }
             @Workflow public static void open() { for (int n = 0; n < 8; n++) new Till("t" + n); }
+            void keep() { failure = new IllegalStateException("kept"); }
+            int rethrow() { throw failure; }
+            int takeOut() { RuntimeException taken = failure; failure = null; throw taken; }
+            @Workflow public static void store() { till("t3").keep(); }
+            @Workflow public static int stored() { return 1 + till("t3").rethrow(); }
+            @Workflow public static int takenOut() { return 1 + till("t3").takeOut(); }
             @Workflow public static int endless() { return 1 + till("t1").spin(-1); }
             @Workflow public static int constant() { return 1 + till("t1").refuse(); }
             @Workflow public static int beneathAStream() {
@@ -116,6 +124,34 @@ class SplitRunsTest {
           .asString()
           .contains("\"trace\":[\"Till.");
     }
+  }
+
+  @Test
+  void anEntityThatIsOverALoweredLimitAbortsTheSameWhereverItsFramesRun() {
+    Program program = stockAndDeploy(SHOP);
+    limits =
+        new Limits(
+            limits.calls(), limits.depth(), limits.loopTurns(), limits.allocatedBytes(), 2_000);
+
+    assertThat(runAndReplay(program, 4, quotes())).hasSize(32);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stored", "takenOut"})
+  void theTraceOfAStoredExceptionDoesNotDependOnWhenItWasDecoded(String workflow) {
+    Program program = Programs.loadTracing(TILLS);
+    runAndReplay(program, 1, List.of(Call.of("Till", "open")));
+    Map<StateKey, byte[]> before = new HashMap<>(stored);
+    Call store = Call.of("Till", "store");
+    Call rethrow = Call.of("Till", workflow);
+
+    String together = runAndReplay(program, 1, List.of(store, rethrow)).getLast();
+    stored.clear();
+    stored.putAll(before);
+    runAndReplay(program, 1, List.of(store));
+
+    assertThat(together).contains("kept");
+    assertThat(runAndReplay(program, 1, List.of(rethrow))).containsExactly(together);
   }
 
   private static byte[] compile(String source) {

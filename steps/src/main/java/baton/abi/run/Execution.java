@@ -279,9 +279,10 @@ public final class Execution extends Context {
     if (JvmExceptions.passesEveryHandler(exception)) {
       return exception;
     }
+    StackTraceElement[] lines = program.isTracing() ? StackTraces.of(exception) : null;
     Throwable transferred = (Throwable) transferResult(exception);
-    if (program.isTracing() && transferred != exception) {
-      transferred.setStackTrace(exception.getStackTrace());
+    if (lines != null && !values.isConstant(transferred)) {
+      transferred.setStackTrace(lines);
     }
     leave(caller);
     return transferred;

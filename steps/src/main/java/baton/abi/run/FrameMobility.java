@@ -1,6 +1,7 @@
 package baton.abi.run;
 
 import baton.abi.Cell;
+import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.Sizes;
 import java.util.List;
 
@@ -32,6 +33,17 @@ public final class FrameMobility {
    */
   public boolean ownerIsNoneOf(long typeMask) {
     return owner == null || (typeMask >>> owner.type.number() & 1) == 0;
+  }
+
+  /**
+   * Whether the frames' entity may be over the size limit, as after a deploy or with a lower limit.
+   * Its frames then stay with it. A store into a temporary array makes it be measured, and the
+   * abort that follows must not depend on whether the frame has travelled.
+   */
+  boolean isOwnerTooLarge() {
+    return owner != null
+        && owner.entity instanceof CompiledEntity entity
+        && entity.batonSizeBound > execution.meter.limits().valueBytes();
   }
 
   public boolean admits(Object value) {

@@ -76,7 +76,7 @@ final class Messages {
     mobility.owner = above.cell;
     Frame end = rest.top;
     for (; end != null && end.site != Frame.BOUNDARY; end = end.caller) {
-      if (!end.canTravel(mobility)) {
+      if (mobility.isOwnerTooLarge() || !end.canTravel(mobility)) {
         return false;
       }
     }

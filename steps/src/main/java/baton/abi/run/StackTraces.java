@@ -2,6 +2,7 @@ package baton.abi.run;
 
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.ProgramIndex;
+import baton.abi.journal.MarkWord;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -29,8 +30,20 @@ final class StackTraces {
     }
   }
 
+  /**
+   * Its lines so far. One that has been stored, or may have been, has none: they would tell whether
+   * this worker has decoded it since.
+   */
+  static StackTraceElement[] of(Throwable thrown) {
+    long mark = MarkWord.of(thrown);
+    boolean mayBeStored =
+        MarkWord.isInState(mark)
+            || (MarkWord.isFrozen(mark) && !Execution.current().values.isConstant(thrown));
+    return mayBeStored ? new StackTraceElement[0] : thrown.getStackTrace();
+  }
+
   private static StackTraceElement[] linesOf(Throwable thrown, StackTraceElement place) {
-    StackTraceElement[] lines = thrown.getStackTrace();
+    StackTraceElement[] lines = of(thrown);
     // Only the JVM's own elements have a module or a class loader.
     boolean isFresh =
         lines.length > 0
