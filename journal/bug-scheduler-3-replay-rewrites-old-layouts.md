@@ -9,6 +9,9 @@ earlier version stored did not, so in a replay several groups each seemed to hav
 **Fix.** Make that true again. An entity that was decoded from an earlier layout or an earlier name remembers those bytes. If it encodes to the same as
 a fresh decoding of them, it has not changed, and the old bytes are its stored form. This is in `StepRunner.encode`, so it holds for every kind of host.
 
+A few values have another stored form than an earlier version of Baton gave them, which the decoder does not note. So if two groups still hand back one entity,
+its owner drops a value that is only the old one encoded again.
+
 An entity can also be over the size limit already, after a deploy or with a lower `valueBytes`. A store into a temporary array then aborted only if the frame
 had not travelled. Such an entity's frames now park. One of an earlier layout is measured as it is decoded, so that the others' still travel.
 

@@ -20,6 +20,7 @@ import baton.steps.upgrade.AcceptedLosses;
 import baton.steps.upgrade.Review;
 import baton.testkit.Call;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,7 @@ class SplitRunsTest {
 
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private Limits limits = Limits.DEFAULT;
+  private boolean comparesBytes = true;
   private long position;
   private int requestCount;
 
@@ -124,6 +126,17 @@ class SplitRunsTest {
           .asString()
           .contains("\"trace\":[\"Till.");
     }
+  }
+
+  @Test
+  void groupsMayAllReadWhatAnEarlierBatonStoredInAnotherForm() {
+    Program program = stockAndDeploy(SHOP);
+    // These decode as before, but are not what an encoder writes.
+    stored.replaceAll(
+        (key, bytes) -> key.isEntity() ? Arrays.copyOf(bytes, bytes.length + 1) : bytes);
+    comparesBytes = false;
+
+    assertThat(runAndReplay(program, 4, quotes())).allMatch(reply -> reply.contains("The firm"));
   }
 
   @Test
@@ -197,7 +210,10 @@ class SplitRunsTest {
       BatchSimulator other = newCluster(program, replayers, new HashMap<>(before));
       log.forEach(logged -> assertThat(other.replay(List.of(logged))).isEqualTo(logged.digest()));
       Map<StateKey, byte[]> replayed = other.snapshot();
-      stored.forEach((key, bytes) -> assertThat(replayed.get(key)).as("%s", key).isEqualTo(bytes));
+      if (comparesBytes) {
+        stored.forEach(
+            (key, bytes) -> assertThat(replayed.get(key)).as("%s", key).isEqualTo(bytes));
+      }
     }
     return replies;
   }

@@ -20,7 +20,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -359,14 +361,17 @@ final class Replay {
   }
 
   private void commit() {
+    Map<ObjectSlot, byte[]> values = new LinkedHashMap<>();
     while (changes.poll() instanceof Change change) {
       ObjectSlot slot = space.owned().slot(change.type, change.key);
-      if (slot.isChanged()) {
-        throw new IllegalStateException("two groups of one logged batch have changed " + slot);
-      }
-      slot.load(change.stored);
-      slot.setChanged(true);
+      values.merge(slot, change.stored, (first, second) -> realChange(slot, first, second));
     }
+    values.forEach(
+        (slot, stored) -> {
+          slot.load(stored);
+          slot.setChanged(true);
+        });
+    values.clear();
     space.owned().commit(space.counters());
     space.counters().add(SchedulerCounter.TRANSACTIONS, records.size());
     while (records.poll() instanceof ReplayHost.Recorded recorded) {
@@ -374,6 +379,21 @@ final class Replay {
     }
     digest += sliceDigest;
     sliceDigest = 0;
+  }
+
+  /**
+   * Only one group can have changed an entity. Another may have encoded it unchanged, which gives
+   * other bytes if an earlier version of Baton stored it.
+   */
+  private byte[] realChange(ObjectSlot slot, byte[] first, byte[] second) {
+    byte[] before = space.owned().readBeforeBatch(slot.type, slot.key);
+    byte[] unchanged = executor.encodeAgain(ObjectSlot.of(slot.type, slot.key, before));
+    if (ObjectSlot.isSameValue(first, unchanged)) {
+      return second;
+    } else if (ObjectSlot.isSameValue(second, unchanged)) {
+      return first;
+    }
+    throw new IllegalStateException("two groups of one logged batch have changed " + slot);
   }
 
   private BatchResult result(boolean needsSnapshot) {

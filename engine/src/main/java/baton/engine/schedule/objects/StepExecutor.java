@@ -114,6 +114,13 @@ public final class StepExecutor {
     return slot.encode(runner);
   }
 
+  /** What a private copy's value comes to when it is decoded and encoded, with no change. */
+  public byte[] encodeAgain(ObjectSlot copy) {
+    var _ = copy.decode(runner);
+    copy.keepWrites();
+    return copy.encode(runner);
+  }
+
   /**
    * Whether the outcome may count only if its run was not split into visits. A stack trace that is
    * pieced together can differ from that of one stack, which is what a replay has.
