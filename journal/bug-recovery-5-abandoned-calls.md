@@ -6,8 +6,8 @@
 the queue and took their turns, beside those of its next attempt.
 
 **Fix.** `DrainRate` measures how fast batches empty the queue while it has a backlog. Once a call has waited `maxQueueMillis`, a worker refuses a post if the other
-clients' turns before its last call would take longer than that. It goes on so until it has refused nothing for `queueTimeoutMillis`. The longest queue does not
-count, so one client still cannot shut out the others. A call that has been queued for a second is dropped if its connection has closed. That is as
+clients' turns before its last call would take longer than that. It goes on so until it has refused nothing for `queueTimeoutMillis`. No client counts for
+the whole of that time, so one still cannot shut out the others. A call that has been queued for a second is dropped if its connection has closed. That is as
 safe as any 503: it had not begun, and its client cannot know whether it ran.
 
 **Test.** `AdmissionQueueTest`.

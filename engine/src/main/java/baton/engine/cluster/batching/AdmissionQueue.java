@@ -41,6 +41,9 @@ public final class AdmissionQueue {
   /** One client's queue counts for no more than this towards refusing the others. */
   private static final int MAX_COUNTED_FOR_A_CLIENT = 1_024;
 
+  /** The wait behind more clients than this is estimated from those whose turns are next. */
+  private static final int SAMPLED_QUEUES = 64;
+
   /** A group may always hold this much in replies, however much the others hold. */
   private static final int ASSURED_REPLY_BYTES = 1 << 20;
 
@@ -331,26 +334,21 @@ public final class AdmissionQueue {
 
   /**
    * Whether the others' turns would take more than {@code maxAhead} submissions before a newcomer's
-   * last. The longest queue is left out, so that no single client can have the others refused.
+   * last. A group that is half done counts in full, since another will take its place. No client
+   * counts for all of {@code maxAhead}, so that none can have the others refused by itself.
    */
   private boolean hasMoreAhead(int count, long maxAhead) {
-    if (queuedCount <= maxAhead) {
-      return false;
-    }
-    long ahead = 0;
-    int longest = 0;
-    for (var entry : queues.entrySet()) {
-      int taken =
-          isInternal(entry.getKey())
-              ? 0
-              : Math.min(entry.getValue().size(), Math.max(count, TURN_COUNT));
-      ahead += taken;
-      longest = Math.max(longest, taken);
-      if (ahead - longest > maxAhead) {
-        return true;
-      }
-    }
-    return false;
+    int turnCount = Math.min(TURN_COUNT, drainRate.subBatchLimit());
+    long most = Math.min(Math.max(count, turnCount), maxAhead - maxAhead / 4);
+    long sampled =
+        queues.entrySet().stream()
+            .limit(SAMPLED_QUEUES)
+            .filter(entry -> !isInternal(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .mapToLong(
+                queue -> Math.min(most, Math.max(queue.size(), queue.getFirst().group().size())))
+            .sum();
+    return sampled * Math.max(SAMPLED_QUEUES, queues.size()) / SAMPLED_QUEUES > maxAhead;
   }
 
   private static boolean isInternal(long client) {

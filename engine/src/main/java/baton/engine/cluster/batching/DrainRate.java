@@ -39,6 +39,10 @@ final class DrainRate {
     hasLeftBacklog = false;
   }
 
+  int subBatchLimit() {
+    return limit;
+  }
+
   /** How many submissions would be taken in that time, and at least one sub-batch of them. */
   long countWithin(long someMillis) {
     return millis == 0 ? Long.MAX_VALUE : Math.max(limit, (long) (count * someMillis / millis));

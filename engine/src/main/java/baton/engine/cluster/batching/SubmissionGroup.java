@@ -78,6 +78,10 @@ final class SubmissionGroup {
     return admittedMillis;
   }
 
+  int size() {
+    return lines.length;
+  }
+
   boolean isAwaited() {
     return isAwaited.getAsBoolean();
   }

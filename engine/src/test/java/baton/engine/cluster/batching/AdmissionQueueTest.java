@@ -140,8 +140,7 @@ class AdmissionQueueTest {
     while (admission.shedsLoad(250)) {
       drainSlowly(1);
     }
-    // Two seconds' worth, and one client's queue.
-    assertThat(admission.queuedCount()).isBetween(1, 500 + 250);
+    assertThat(admission.queuedCount()).as("two seconds' worth").isBetween(1, 500);
   }
 
   @Test
