@@ -17,6 +17,7 @@ public final class MeteredRegex {
   private static final int TICKS_PER_READ = Meter.TICKS_PER_TURN;
   private static final int TICKS_PER_COMPILED_CHARACTER = 16;
   private static final int SHORT_CHARACTERS = 4096;
+  private static final int SHORT_GRAPHEME_CHARACTERS = 64;
 
   /**
    * The JDK recurses for each repetition of a group. Counting its frames makes a long match abort
@@ -41,6 +42,9 @@ public final class MeteredRegex {
     meter.spendTicks(LibrarySizes.count(regex) * TICKS_PER_COMPILED_CHARACTER);
     if (regex instanceof String text) {
       RegexBacktracking.requireFew(text, (int) flags, meter);
+      if ((flags & Pattern.CANON_EQ) != 0 && (flags & Pattern.LITERAL) == 0) {
+        NormalForms.equivalents(text, meter);
+      }
       for (int at = text.indexOf('{'), end; at >= 0; at = text.indexOf('{', end)) {
         end = text.indexOf('}', at) < 0 ? text.length() : text.indexOf('}', at);
         Cases.folded(text.substring(at, end), meter); // It may name a class of characters.
@@ -120,6 +124,7 @@ public final class MeteredRegex {
   private static final class Input implements CharSequence {
     private final CharSequence text;
     private int reads;
+    private long longestGrapheme;
 
     Input(CharSequence text) {
       this.text = text;
@@ -150,8 +155,18 @@ public final class MeteredRegex {
       return text.subSequence(start, end);
     }
 
+    /**
+     * Under {@code CANON_EQ}, which a pattern can also set for itself, the JDK calls this to
+     * normalise each prefix of the grapheme that it has just read.
+     */
     @Override
     public String toString() {
+      if (reads > SHORT_GRAPHEME_CHARACTERS) {
+        if (longestGrapheme == 0) {
+          longestGrapheme = NormalForms.longestGrapheme(text.toString());
+        }
+        Context.current().meter.spendTicks(longestGrapheme * longestGrapheme);
+      }
       return text.toString();
     }
 

@@ -1,0 +1,99 @@
+package baton.abi.charges;
+
+import static baton.abi.charges.LibrarySizes.count;
+import static baton.abi.charges.LibrarySizes.times;
+
+import baton.abi.meter.Meter;
+import baton.abi.values.Context;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.HexFormat;
+
+/**
+ * Encodings whose result can be many times their input. Each needs room for most of its result
+ * beforehand, since the charge that follows the call would come too late for the heap.
+ */
+public final class Expansions {
+  /** A percent sign and two digits, for each of a character's bytes. */
+  private static final int ESCAPE_CHARACTERS = 3;
+
+  private Expansions() {}
+
+  public static void hex(Object format, Object bytes, Meter meter) {
+    meter.requireRoom(hexLength(format, count(bytes)));
+  }
+
+  public static void hex(Object format, Object bytes, long from, long to, Meter meter) {
+    meter.requireRoom(hexLength(format, to > count(bytes) || from < 0 ? 0 : to - from));
+  }
+
+  public static void hexAppended(Object format, Object bytes, Meter meter) {
+    meter.allocate(hexLength(format, count(bytes)));
+  }
+
+  public static void hexAppended(Object format, Object bytes, long from, long to, Meter meter) {
+    meter.allocate(hexLength(format, to > count(bytes) || from < 0 ? 0 : to - from));
+  }
+
+  private static long hexLength(Object format, long bytes) {
+    return format instanceof HexFormat hex && bytes > 0
+        ? times(bytes, 2L + hex.prefix().length() + hex.suffix().length())
+            + times(bytes - 1, hex.delimiter().length())
+        : 0;
+  }
+
+  /** An encoder does not tell its line separator, so ever longer samples find its first. */
+  public static void base64(Object encoder, Object input, Meter meter) {
+    long bytes = input instanceof ByteBuffer buffer ? buffer.remaining() : count(input);
+    if (encoder instanceof Base64.Encoder lines
+        && lines != Base64.getEncoder()
+        && lines != Base64.getUrlEncoder()) {
+      for (int sample = 6; sample < bytes; sample *= 2) {
+        int separator = lines.encode(new byte[sample]).length - sample / 3 * 4;
+        if (separator > 0) {
+          meter.requireRoom(times(bytes / sample, separator));
+          return;
+        }
+      }
+    }
+  }
+
+  /** For the stream that an encoder writes to, where no compiled call stands. */
+  public static Object output(Object stream) {
+    return stream == null ? null : new Output((OutputStream) stream);
+  }
+
+  public static void escaped(Object input, Meter meter) {
+    if (input instanceof String || input instanceof URI) {
+      long foreign = input.toString().chars().filter(c -> c >= 0x80).count();
+      meter.requireRoom(foreign * ESCAPE_CHARACTERS);
+    }
+  }
+
+  private static final class Output extends FilterOutputStream {
+    Output(OutputStream out) {
+      super(out);
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      Text.character(Context.current().meter);
+      out.write(value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Allocation.bytes(length, Context.current().meter);
+      out.write(bytes, offset, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+      out.close();
+    }
+  }
+}
