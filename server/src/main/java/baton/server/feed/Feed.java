@@ -15,6 +15,7 @@ import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -104,7 +105,7 @@ public final class Feed {
    * Returns once the output has closed. Throws {@link LogTrimmed} if its reader falls too far
    * behind.
    */
-  public void writeTo(Output output) throws IOException {
+  public void writeTo(Output output, LargeValues large) throws IOException {
     if (beginsWithMark) {
       FeedLines.mark(through(), out);
       flush(output);
@@ -112,24 +113,23 @@ public final class Feed {
     for (LogHead head = log.head(); output.isOpen(); head = log.poll()) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
       while (reached.number() < head.snapshot().number()) {
-        writeDelta(snapshots, new FeedLines(log.program(head.code())), output);
+        writeDelta(snapshots, new FeedLines(log.program(head.code())), output, large);
       }
     }
   }
 
-  private void writeDelta(RetainedSnapshots snapshots, FeedLines lines, Output output)
+  private void writeDelta(
+      RetainedSnapshots snapshots, FeedLines lines, Output output, LargeValues large)
       throws IOException {
     SnapshotIndex delta = snapshots.delta(reached.number() + 1);
     for (SnapshotPart part : delta.parts()) {
-      if (!part.partitions().intersects(partitions)) {
-        continue;
-      }
-      for (Change change : snapshots.changes(delta, part)) {
-        if (partitions.get(change.partition())) {
-          writeLine(change, lines);
-        }
-        if (out.size() >= WRITE_BYTES) {
-          flush(output);
+      if (part.partitions().intersects(partitions)) {
+        try (LargeValues.Turn turn = large.new Turn()) {
+          boolean isLarge = part.plainBytes() >= LargeValues.MIN_BYTES;
+          if (isLarge) {
+            turn.take();
+          }
+          writeLines(snapshots.changes(delta, part), lines, output, turn, isLarge);
         }
       }
     }
@@ -141,10 +141,30 @@ public final class Feed {
     reached = next;
   }
 
-  private void writeLine(Change change, FeedLines lines) {
+  /** The turn is held for the whole of a large part, and otherwise for each large entity. */
+  private void writeLines(
+      List<Change> changes, FeedLines lines, Output output, LargeValues.Turn turn, boolean isLarge)
+      throws IOException {
+    for (Change change : changes) {
+      if (partitions.get(change.partition())) {
+        writeLine(change, lines, turn);
+      }
+      if (out.size() >= WRITE_BYTES) {
+        flush(output);
+      }
+      if (!isLarge) {
+        turn.close();
+      }
+    }
+  }
+
+  private void writeLine(Change change, FeedLines lines, LargeValues.Turn turn) throws IOException {
     StateKey name = StateKey.decode(change.key());
     if (!name.isRequest()) {
       if (name.isEntity() && kinds.contains(Kind.CHANGE)) {
+        if (change.value() != null && LargeValues.mayBeLarge(change.value())) {
+          turn.take();
+        }
         lines.change(name, change.value(), out);
       }
       return;

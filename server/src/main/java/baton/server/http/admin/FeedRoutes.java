@@ -8,6 +8,7 @@ import baton.server.archive.LogTrimmed;
 import baton.server.archive.RetainedSnapshots;
 import baton.server.feed.Feed;
 import baton.server.feed.KeyPages;
+import baton.server.feed.LargeValues;
 import baton.server.http.backend.Backend;
 import baton.server.http.calls.CallRoutes;
 import baton.server.http.exchange.BodyStream;
@@ -59,6 +60,7 @@ public final class FeedRoutes {
   private final Semaphore feedThreads =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_READER, 4, 64));
   private final Semaphore listThreads = new Semaphore(MAX_LISTINGS);
+  private final LargeValues largeValues = new LargeValues(Runtime.getRuntime().maxMemory());
   private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedReaders = new LongAdder();
@@ -203,7 +205,7 @@ public final class FeedRoutes {
     Reader reader = new Reader(feed, body);
     readers.add(reader);
     try {
-      feed.writeTo(reader);
+      feed.writeTo(reader, largeValues);
     } catch (SocketTimeoutException | LogTrimmed tooSlow) {
       droppedReaders.increment();
     } catch (IOException | LogUnavailable ended) {
