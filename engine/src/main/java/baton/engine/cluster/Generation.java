@@ -202,7 +202,12 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
       case WireFrame.StandbyDelta copy -> services.localStore().hold(hold(copy));
       case WireFrame.Purge(_, long number) -> asLeader(leader -> leader.purgeBefore(number));
       case WireFrame.Leave(_, int from) ->
-          asLeader(leader -> leader.reconfigurator().leaving(from));
+          asLeader(
+              leader -> {
+                if (leader.reconfigurator().leaving(from)) {
+                  send(self, new Message.Leaving(from));
+                }
+              });
       case WireFrame.Deploy request -> asLeader(leader -> leader.reconfigurator().deploy(request));
       case WireFrame.WarmedUp report -> asLeader(leader -> leader.warmed(report));
       case WireFrame.Handover(_, Roster plan) -> failover.takeOver(plan);
@@ -361,6 +366,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
       case Message.ProbeLog() -> monitor.probeLog();
       case Message.Dismiss(List<Integer> workers, LifecycleEvent why) ->
           failover.dismissed(workers, why);
+      case Message.Leaving(int worker) -> services.crashes().leaving(roster.member(worker));
       default -> memberRole.receive(from, message);
     }
     if (message instanceof Message.OpenBatch open) {

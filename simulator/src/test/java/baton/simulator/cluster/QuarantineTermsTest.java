@@ -90,6 +90,19 @@ class QuarantineTermsTest {
     assertThat(replies).contains(SubmissionReply.Status.COMMITTED);
   }
 
+  @Test
+  void anOrderlyLeaveHoldsNoHeavyRequestBack() {
+    cluster.processes().getLast().post(worker -> worker.leave(() -> {}));
+    eventLoop.runFor(5 * SECOND);
+    SimulatedProcess stays = cluster.processes().getFirst();
+    assertThat(stays.worker.status().members()).hasSize(2);
+
+    Submission call = new Submission.Call("heavy", FILLS_THE_HEAP);
+    stays.post(worker -> worker.submit(0, List.of(call), _ -> {}));
+    eventLoop.runFor(SECOND);
+    assertThat(deathCount).as("heavy requests that were let run").isEqualTo(1);
+  }
+
   private void awaitAll() {
     assertThat(
             eventLoop.runUntil(

@@ -103,8 +103,9 @@ public final class Reconfigurator {
     }
   }
 
-  public void leaving(int worker) {
-    leavers.add(roster.member(worker));
+  /** Returns whether that is news. */
+  public boolean leaving(int worker) {
+    return leavers.add(roster.member(worker));
   }
 
   public void deploy(WireFrame.Deploy request) {

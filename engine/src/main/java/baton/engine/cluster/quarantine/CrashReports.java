@@ -75,6 +75,11 @@ public final class CrashReports {
     }
   }
 
+  /** No report is awaited from it, unless it is still a member of the next generation. */
+  public void leaving(ClusterMember member) {
+    lastMembers = lastMembers.stream().filter(other -> !other.equals(member)).toList();
+  }
+
   void generationBegan(List<ClusterMember> members) {
     members.forEach(member -> stuckMembers.remove(member.incarnation()));
     unlogged = unlogged.or(() -> stuckMembers.values().stream().findFirst());

@@ -98,6 +98,9 @@ public sealed interface Message {
   /** A reading of the clock that gives batches their time, so that an idle owner can follow it. */
   record Clock(long millis) implements Broadcast {}
 
+  /** That worker has asked to leave, so its absence from the next roster is no sign of a crash. */
+  record Leaving(int worker) implements Broadcast {}
+
   enum Task {
     RESTORE,
     DELTA,
