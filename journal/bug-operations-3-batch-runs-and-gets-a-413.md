@@ -8,3 +8,6 @@
 `HttpExchange` turns any refusal of the whole into a 503.
 
 **Test.** `OldCallsTest`.
+
+**A retry at a smaller worker** could still get a 413 for calls that a larger one had run. A request that only this worker's heap cannot hold now gets a 503 that asks for smaller batches
+under the same IDs. The test is `HttpConnectionTest.aBatchThatALargerWorkerMayHaveRunIsNotRejected`.

@@ -101,7 +101,8 @@ public final class HttpServer implements AutoCloseable {
     Pipeline(
         HttpSettings settings, Backend backend, PrometheusMeterRegistry registry, Executor parsers)
         throws IOException {
-      MemoryBudget budget = new MemoryBudget(settings.limits().memoryBytes());
+      MemoryBudget budget =
+          new MemoryBudget(settings.limits().memoryBytes(), settings.limits().largestMemoryBytes());
       ConnectionTable table = new ConnectionTable(settings.limits());
       HttpRouter router =
           new HttpRouter(settings, backend, budget, new HttpMetrics(registry, budget));

@@ -147,6 +147,16 @@ class HttpConnectionTest extends ServerFixture {
     assertThat(backend.submitted).hasValue(0);
   }
 
+  @Test
+  void aBatchThatALargerWorkerMayHaveRunIsNotRejected() throws IOException {
+    start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, 64 << 20, LONG, LONG));
+    String entry = "{\"id\":\"i\",\"class\":\"Echo\",\"method\":\"say\",\"args\":[\"\"]}";
+    String batch = "[" + (entry + ",").repeat(5_000) + entry + "]";
+
+    assertThat(connect().ask(post("/v1/batch", batch)).status()).isEqualTo(503);
+    assertThat(backend.submitted).hasValue(0);
+  }
+
   private static void trickle(RawClient client) throws IOException, InterruptedException {
     for (int i = 0; i < 2_000; i++) {
       client.send("x");

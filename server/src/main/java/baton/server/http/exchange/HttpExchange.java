@@ -203,8 +203,12 @@ public final class HttpExchange {
       throw Refusal.unavailable("the request has ended"); // This stops a parser's work on it.
     }
     if (!budget.take(bytes, heldBytes + bytes)) {
-      throw budget.couldEverHold(heldBytes + bytes)
-          ? Refusal.unavailable("this worker is overloaded")
+      if (budget.couldEverHold(heldBytes + bytes)) {
+        throw Refusal.unavailable("this worker is overloaded");
+      }
+      // A 413 says that it never ran, but this may be the retry of what a larger worker took.
+      throw budget.couldAnyWorkerHold(heldBytes + bytes)
+          ? Refusal.unavailable("this worker's heap needs smaller batches, under the same IDs")
           : new Refusal(Refusal.Kind.TOO_LARGE, "this worker's heap needs smaller requests");
     }
     heldBytes += bytes;

@@ -10,10 +10,17 @@ public final class MemoryBudget {
   private static final int SMALL_REQUEST_BYTES = 64 << 10;
 
   private final long limitBytes;
+  private final long largestLimitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   public MemoryBudget(long limitBytes) {
+    this(limitBytes, limitBytes);
+  }
+
+  /** {@code largestLimitBytes} is the most that any worker of the cluster can have. */
+  public MemoryBudget(long limitBytes, long largestLimitBytes) {
     this.limitBytes = limitBytes;
+    this.largestLimitBytes = largestLimitBytes;
   }
 
   /**
@@ -29,6 +36,10 @@ public final class MemoryBudget {
 
   boolean couldEverHold(long requestBytes) {
     return requestBytes <= limitFor(requestBytes);
+  }
+
+  boolean couldAnyWorkerHold(long requestBytes) {
+    return couldEverHold(requestBytes) || requestBytes <= largestLimitBytes / 8 * 7;
   }
 
   public boolean hasRoomForSmallRequest() {
