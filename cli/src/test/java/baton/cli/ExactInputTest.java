@@ -2,6 +2,8 @@ package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.state.DatedIds;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,6 +26,7 @@ class ExactInputTest {
   private final List<String> received = new CopyOnWriteArrayList<>();
   private HttpServer worker;
   private String url;
+  private volatile long horizonMillis;
 
   @BeforeEach
   void start() throws IOException {
@@ -37,6 +40,15 @@ class ExactInputTest {
           exchange
               .getResponseBody()
               .write("{\"status\":\"rejected\"}".getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    worker.createContext(
+        "/v1/requests/",
+        exchange -> {
+          exchange.sendResponseHeaders(410, 0);
+          exchange
+              .getResponseBody()
+              .write(("{\"horizon\":" + horizonMillis + "}").getBytes(StandardCharsets.UTF_8));
           exchange.close();
         });
     worker.start();
@@ -58,6 +70,15 @@ class ExactInputTest {
   void bytesThatAreNoTextAreRefused() throws Exception {
     assertThat(inShell("M\\374ller")).contains("not valid text");
     assertThat(received).isEmpty();
+  }
+
+  @Test
+  void aNewIdIsNotDatedBeforeTheHorizon() throws IOException {
+    horizonMillis = System.currentTimeMillis() + 86_400_000;
+    Commands.run("call", "A.b", "--url", url, "--timeout", 100);
+
+    String id = new ObjectMapper().readTree(received.getFirst()).at("/0/id").asText();
+    assertThat(DatedIds.millisOf(id)).isGreaterThanOrEqualTo(horizonMillis);
   }
 
   @Test

@@ -2,12 +2,14 @@ package baton.cli.remote;
 
 import baton.client.BatonClient;
 import baton.client.Call;
+import baton.client.ClientSettings;
 import baton.client.Expired;
 import baton.client.InDoubt;
 import baton.client.Rejected;
 import baton.client.Reply;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
+import baton.engine.state.DatedIds;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -20,10 +22,17 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -36,6 +45,9 @@ import picocli.CommandLine.Spec;
 /** {@code baton call}. */
 @Command(name = "call", description = "Runs one workflow, and prints its result as JSON.")
 public final class CallCommand implements Callable<Integer> {
+  /** The horizon may move while the call is under way. */
+  private static final long HORIZON_MARGIN_MILLIS = 600_000;
+
   private static final Pattern WORKFLOW =
       Pattern.compile("([^/.]+)(?:/(.*))?[/.]([^/.]+)", Pattern.DOTALL);
 
@@ -83,13 +95,16 @@ public final class CallCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
-    Call<JsonNode> call = id == null ? parseCall() : parseCall().withId(id);
+  public Integer call() throws IOException, InterruptedException {
+    Call<JsonNode> call = parseCall();
     Duration deadline = connection.timeout(Duration.ofSeconds(10));
+    ClientSettings settings = connection.settings(TokenFiles.CALL_VARIABLE).withDeadline(deadline);
     Reply reply;
-    try (BatonClient client =
-        new BatonClient(connection.settings(TokenFiles.CALL_VARIABLE).withDeadline(deadline))) {
-      reply = client.replyTo(call);
+    try (BatonClient client = new BatonClient(settings)) {
+      reply =
+          client.replyTo(
+              call.withId(
+                  id == null ? unexpired(call.id(), settings, deadline.dividedBy(10)) : id));
     } catch (Rejected e) {
       throw new UsageException("The call was rejected: " + e.getMessage() + ".", e);
     } catch (Expired e) {
@@ -108,6 +123,31 @@ public final class CallCommand implements Callable<Integer> {
       throw new UsageException(describe(reply.json().get("error")));
     }
     return 0;
+  }
+
+  /**
+   * A cluster whose clock was once fast has a horizon in the future. This asks before the call is
+   * sent, since a 410 to the call itself would leave open whether it has run.
+   */
+  private static String unexpired(String newId, ClientSettings settings, Duration patience)
+      throws InterruptedException {
+    HttpClient http = settings.newHttpClient();
+    HttpRequest lookUp =
+        settings.request(settings.workers().getFirst(), "/v1/requests/" + newId).build();
+    try {
+      byte[] body =
+          http.sendAsync(lookUp, BodyHandlers.ofByteArray())
+              .get(patience.toMillis(), TimeUnit.MILLISECONDS)
+              .body();
+      long horizonMillis = Exact.JSON.readTree(body).path("horizon").asLong();
+      return horizonMillis > DatedIds.millisOf(newId)
+          ? DatedIds.of(horizonMillis + HORIZON_MARGIN_MILLIS, UUID.randomUUID())
+          : newId;
+    } catch (IOException | ExecutionException | TimeoutException unknown) {
+      return newId; // The call will report what is wrong, or find another worker.
+    } finally {
+      http.shutdownNow();
+    }
   }
 
   private Call<JsonNode> parseCall() {

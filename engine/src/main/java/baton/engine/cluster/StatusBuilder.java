@@ -114,6 +114,9 @@ final class StatusBuilder {
         Math.max(snapshot.position(), generation.memberRole().batchQueue().settledPosition()));
     gauges.put(
         "quarantined_requests", (long) generation.memberRole().quarantine().requests().size());
+    gauges.put(
+        WorkerStatus.LOG_TIME,
+        Math.max(snapshot.timeMillis(), generation.memberRole().batchQueue().settledTimeMillis()));
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));

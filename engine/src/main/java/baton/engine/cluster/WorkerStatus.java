@@ -31,6 +31,9 @@ public record WorkerStatus(
     List<HotKey> hottestKeys,
     Map<String, Long> deferralsByWorkflow,
     List<Crash.Suspect> quarantined) {
+  /** The gauge of the latest batch's time. */
+  public static final String LOG_TIME = "log_time_millis";
+
   public enum Phase {
     /** Looking for the leader, or warming up until the leader takes it in. */
     JOINING,

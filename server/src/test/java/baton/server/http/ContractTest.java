@@ -35,6 +35,14 @@ class ContractTest extends ServerFixture {
   }
 
   @Test
+  void anIdThatTheServerMakesIsNotOlderThanTheLog() throws IOException {
+    backend.logTimeMillis = System.currentTimeMillis() + 86_400_000;
+    Answer answer = connect().ask(post("/v1/call/Echo/say", "[\"hi\"]"));
+    assertThat(DatedIds.millisOf(answer.json().get("id").asText()))
+        .isEqualTo(backend.logTimeMillis);
+  }
+
+  @Test
   void aKeyMayHoldAnyCharacter() throws IOException {
     Answer answer = connect().ask(post("/v1/call/Door/a%2Fb+c%20%E2%82%AC/knock?x=1", "{}"));
     assertThat(answer.json().get("result").asText()).isEqualTo("a/b+c €");

@@ -115,7 +115,13 @@ class EchoBackend implements Backend, Admin, Program {
   volatile List<Catalogue> earlierCatalogues = List.of();
   volatile boolean keepsCallGroups;
   volatile boolean isReady = true;
+  volatile long logTimeMillis;
   private volatile Program program = this;
+
+  @Override
+  public long logTimeMillis() {
+    return logTimeMillis;
+  }
 
   @Override
   public boolean hasRoom() {

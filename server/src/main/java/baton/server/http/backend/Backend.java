@@ -20,6 +20,9 @@ public interface Backend {
   /** The workflows that may have read the calls at those positions. Fails if the log is away. */
   CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions);
 
+  /** The time of the latest batch that it knows, or zero. No ID of that date has expired. */
+  long logTimeMillis();
+
   /** Whether transactions are being served. */
   boolean isReady();
 

@@ -43,7 +43,9 @@ public final class CallRoutes {
   public void call(HttpExchange exchange, String className, String key, String method) {
     boolean isNamed = exchange.id != null;
     if (!isNamed) {
-      exchange.id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
+      // The log's time, and so the horizon, stays ahead after a clock that was fast is put right.
+      long millis = Math.max(System.currentTimeMillis(), backend.logTimeMillis());
+      exchange.id = DatedIds.of(millis, UUID.randomUUID());
     }
     run(
         exchange,
