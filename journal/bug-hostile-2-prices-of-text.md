@@ -12,4 +12,4 @@ paths with `..`.
 **Test.** `CasesTest` compares the pieces with the whole on random text. The corpus has each case in `limits/work-without-turns.java`.
 
 **Cost.** Text that is not ASCII costs a turn a character to change in case, and about 50 for each sigma. Code that 0.2.0 compiled keeps its old
-prices until it is deployed again. `%S` of an object of the application's is still not charged.
+prices until it is deployed again. `%S` of a list or of the application's own object pays when the JDK asks for its text.

@@ -16,3 +16,5 @@ A worker that is started by hand notes in its folder which kinds of protection i
 
 **Cost.** A cluster with tokens now uses TLS among its nodes, which was not measured, and `export`, `backup` and `restore` need the `--peer-` flags
 that `cluster up` prints. A folder of 0.2.0 has no record of variables, so its first `cluster up` still needs them.
+
+A log node's folder remembers `--peer-cert` in the same way as a worker's: `OwnFilesTest.aLogNodeThatHadACertificateDoesNotStartWithout`.

@@ -9,3 +9,5 @@
 or a `store` that it did not make. A log node refuses to start beside a folder that is no replica.
 
 **Test.** `OwnFilesTest`.
+
+Kafka cannot run beside a `lost+found`, and a node that gave up its folder would have cleared it. So a log node refuses that at once, and asks for a folder within the disk.

@@ -74,6 +74,33 @@ class OwnFilesTest {
   }
 
   @Test
+  void aLogNodeLeavesWhatTheFileSystemHasFound() throws Exception {
+    Path file = write("data/lost+found/#12");
+    int port = FreePorts.run(9);
+    String log = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3, port + 6);
+
+    assertThat(
+            run(
+                "log --address 127.0.0.1:%d --log %s --dir %s"
+                    .formatted(port, log, folder.resolve("data"))))
+        .contains("give a folder within that disk");
+    assertThat(file).hasContent("mine");
+  }
+
+  @Test
+  void aLogNodeThatHadACertificateDoesNotStartWithout() throws Exception {
+    Files.writeString(write("data/baton-protections"), "--peer-cert\n");
+    int port = FreePorts.run(9);
+    String log = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3, port + 6);
+
+    assertThat(
+            run(
+                "log --address 127.0.0.1:%d --log %s --dir %s"
+                    .formatted(port, log, folder.resolve("data"))))
+        .contains("last served with --peer-cert");
+  }
+
+  @Test
   @Timeout(600)
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void aResumedClusterHasItsTopicAndTokensAndKeepsStrangersFromItsLog() throws Exception {

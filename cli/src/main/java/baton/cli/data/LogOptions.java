@@ -103,7 +103,9 @@ final class LogOptions {
             + where
             + ": "
             + failure.getMessage().replaceFirst("\\.$", "")
-            + ".",
+            + (isKafka()
+                ? ". If `cluster up` printed --peer- flags, this command needs them."
+                : "."),
         failure);
   }
 }

@@ -1,5 +1,6 @@
 package baton.cli.worker;
 
+import baton.command.Protections;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.server.effects.Webhooks;

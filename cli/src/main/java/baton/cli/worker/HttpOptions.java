@@ -1,6 +1,7 @@
 package baton.cli.worker;
 
 import baton.command.Flags;
+import baton.command.Protections;
 import baton.command.TokenFiles;
 import baton.command.UsageException;
 import baton.server.http.HttpLimits;

@@ -18,7 +18,11 @@ public final class ForeignFolders {
 
   public static void refuseAnyIn(Path folder) throws IOException {
     for (Path child : childrenOf(folder)) {
-      List<Path> files = child.endsWith("lost+found") ? List.of() : childrenOf(child);
+      if (child.endsWith("lost+found")) {
+        throw new IOException(
+            "Kafka cannot run beside " + child + "; give a folder within that disk as --dir.");
+      }
+      List<Path> files = childrenOf(child);
       if (!files.isEmpty()
           && files.stream()
               .noneMatch(file -> file.getFileName().toString().matches(REPLICAS_FILE))) {

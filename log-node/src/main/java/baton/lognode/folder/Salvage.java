@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public record Salvage(Path folder) {
   private static final Pattern NODES_FILE =
-      Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-[a-z-]+");
+      Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-(?!protections)[a-z-]+");
   private static final Pattern REPLICAS_FILE =
       Pattern.compile("[a-z-]+-offset-checkpoint|baton-trims|baton-cuts|baton-suspect");
 

@@ -1,6 +1,5 @@
-package baton.cli.worker;
+package baton.command;
 
-import baton.command.UsageException;
 import baton.server.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,15 +9,15 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The kinds of protection that a worker starts with. Its folder remembers them, so that a restart
+ * The kinds of protection that a node starts with. Its folder remembers them, so that a restart
  * from a shell that lacks a variable fails, and does not let everybody in.
  */
-final class Protections {
+public final class Protections {
   private static final String FILE = "baton-protections";
 
   private final SortedSet<String> kinds = new TreeSet<>();
 
-  Protections with(String kind, boolean isPresent) {
+  public Protections with(String kind, boolean isPresent) {
     if (isPresent) {
       kinds.add(kind);
     }
@@ -26,7 +25,7 @@ final class Protections {
   }
 
   /** Refuses to go on with fewer than the folder has had. The caller holds its lock. */
-  void keepIn(Path folder) throws IOException {
+  public void keepIn(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     List<String> before = Files.exists(file) ? Files.readAllLines(file) : List.of();
     List<String> lost = before.stream().filter(kind -> !kinds.contains(kind)).toList();
