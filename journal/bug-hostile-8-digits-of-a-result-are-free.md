@@ -7,3 +7,5 @@
 **Fix.** It now makes the same charge, for a result, an element, a map's key and an effect's body alike.
 
 **Test.** `ReplyLimitsTest.theDigitsOfANumberAreCharged`.
+
+`inspect` ran the same conversion on a thread that serves calls, and now shows a number of over 16,384 bits as "…": `ExportedFieldsTest.anInspectionCutsAHugeNumberShort`. The feed and exports still write it whole.

@@ -140,6 +140,12 @@ public final class CompiledTestkit extends Testkit {
     return program.newStateWriter().json(name.type(), name.key(), cluster.stored().get(name));
   }
 
+  /** An entity's fields as {@code inspect} gives them. */
+  String inspected(String entity) {
+    EntityName name = existing(entity).findFirst().orElseThrow();
+    return program.stateJson(name.type(), name.key(), cluster.stored().get(name));
+  }
+
   private static <T> T onDeepStack(Supplier<T> task) {
     if (Thread.currentThread() instanceof RunnerThread) {
       return WorkerDefaults.during(task);

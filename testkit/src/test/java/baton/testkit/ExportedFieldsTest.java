@@ -62,4 +62,24 @@ class ExportedFieldsTest {
              "f": {"$contents": ["new"]},
              "g": {"$contents": {"tea": 3}}}""");
   }
+
+  @Test
+  void anInspectionCutsAHugeNumberShort(@TempDir Path sources) throws Exception {
+    Files.writeString(
+        sources.resolve("Sum.java"),
+        """
+        public class Sum extends baton.Entity {
+          java.math.BigInteger total = java.math.BigInteger.ONE.shiftLeft(20_000);
+
+          Sum(String key) { super(key); }
+
+          @baton.Workflow public static void open() { new Sum("a"); }
+        }
+        """);
+    CompiledTestkit testkit = (CompiledTestkit) Testkit.compiled(sources);
+    testkit.run(Call.of("Sum", "open")).result();
+
+    assertThat(testkit.inspected("Sum/a")).isEqualTo("{\"total\":\"…\"}");
+    assertThat(testkit.exported("Sum/a")).hasSizeGreaterThan(6_000);
+  }
 }

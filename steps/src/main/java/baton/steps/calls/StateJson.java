@@ -16,6 +16,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
@@ -52,6 +54,7 @@ public final class StateJson {
   }
 
   private static final int MOST_CHARS = 32 << 20;
+  private static final int MOST_SHORT_BITS = 1 << 14;
   private static final JsonFactory FACTORY = new JsonFactory();
   private static final ClassValue<Map<String, Field>> FIELDS =
       new ClassValue<>() {
@@ -115,6 +118,7 @@ public final class StateJson {
       case Enum<?> constant -> json.writeString(constant.name());
       case Entity entity -> json.writeString(entity.toString());
       case Optional<?> optional -> write(optional.orElse(null), argumentOf(declared, 0));
+      case Number number when hasTooManyDigits(number) -> json.writeString(CUT);
       case Number number
           when !StoredClasses.isOwn(number.getClass()) && Double.isFinite(number.doubleValue()) ->
           json.writeNumber(number.toString());
@@ -127,6 +131,14 @@ public final class StateJson {
         }
       }
     }
+  }
+
+  /** The digits of a number of megabytes take minutes, on a thread that also serves calls. */
+  private boolean hasTooManyDigits(Object value) {
+    Object whole = value instanceof BigDecimal decimal ? decimal.unscaledValue() : value;
+    return length == Length.SHORT
+        && whole instanceof BigInteger number
+        && number.bitLength() > MOST_SHORT_BITS;
   }
 
   private void writeComposite(Object value, Type declared) throws IOException {
@@ -272,7 +284,7 @@ public final class StateJson {
     int count = 0;
     for (Object entry : entries) {
       Object key = ((Map.Entry<?, ?>) entry).getKey();
-      if (++count > length.mostElements || !isPlainKey(key)) {
+      if (++count > length.mostElements || !isPlainKey(key) || hasTooManyDigits(key)) {
         return false;
       }
       classes.add(
