@@ -1,6 +1,7 @@
 package baton.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
@@ -101,6 +102,15 @@ class ClientJsonTest {
     assertThatThrownBy(() -> resultOf("\"ann\"", Account.class))
         .isInstanceOf(UnreadableResult.class);
     assertThat(resultOf("\"ann\"", Savings.class).key()).isEqualTo("ann");
+  }
+
+  /** Expected to fail, and in the README's known issues: a reply has only the key. */
+  @Test
+  void knownIssueAnEntityWhoseDeclaredClassHasASubclassIsRead() {
+    assertThatThrownBy(
+            () ->
+                assertThatCode(() -> resultOf("\"ann\"", Account.class)).doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class);
   }
 
   private static <T> T resultOf(String json, Class<T> type) throws Exception {

@@ -4,7 +4,13 @@ import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.port.LifecycleEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ClockTest extends ClusterFixture {
@@ -67,5 +73,28 @@ class ClockTest extends ClusterFixture {
     cluster.machines.stream().filter(machine -> machine != first).forEach(SimulatedMachine::start);
     eventLoop.runFor(15 * SECOND);
     assertThat(oracle.timeMillis()).isCloseTo(first.wallMillis(), within(3_000L));
+  }
+
+  @Test
+  void afterALongOutageOfAllWorkersTheFirstRequestHasTheTrueTime() {
+    form(3);
+    timeOfCall(0);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    cluster.machines.forEach(machine -> machine.wallSkewMillis = HOUR_MILLIS);
+    cluster.machines.forEach(SimulatedMachine::start);
+
+    assertThat(timeOfCall(1)).isCloseTo(cluster.machines.getFirst().wallMillis(), within(30_000L));
+  }
+
+  /** Sends it as soon as any worker takes calls. */
+  private long timeOfCall(int index) {
+    Supplier<Optional<SimulatedProcess>> entrance =
+        () -> cluster.processes().stream().filter(it -> it.worker.status().room() > 0).findAny();
+    assertThat(eventLoop.runUntil(() -> entrance.get().isPresent(), 30 * SECOND)).isTrue();
+    List<SubmissionReply> replies = new ArrayList<>();
+    List<Submission> call = List.of(workload.calls().get(index));
+    entrance.get().orElseThrow().post(worker -> worker.submit(0, call, got -> replies.add(got[0])));
+    assertThat(eventLoop.runUntil(() -> !replies.isEmpty(), 30 * SECOND)).isTrue();
+    return replies.getFirst().timeMillis();
   }
 }
