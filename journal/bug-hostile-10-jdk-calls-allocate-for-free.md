@@ -7,6 +7,12 @@
 **Fix.** Their sizes are worked out first. So are those of their relatives: a hex prefix or suffix, a `Base64` stream, `NFKD` of ligatures, and percent escapes.
 `CANON_EQ` still works for the few marks that real text puts on a letter. Matching under it pays for the longest grapheme of its input, whose every prefix the JDK may normalise.
 
+A search for more found these, which now abort too: a format that repeats a list or an object of the application's, `String.join` of its own `Iterable`, a printed list of
+exceptions or URIs, a pattern with a literal of over 100 KB, a locale whose name has over 2,000 characters, and a `DecimalFormat` that parses millions of digits.
+
+**Still open.** Printing a JDK list of thousands of the application's objects whose `toString` returns one long text, a `DateTimeFormatter` that is doubled over and over,
+and a long currency symbol that a pattern repeats can each fill a heap. Only the quarantine stops those.
+
 **Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2).
 
 **Cost.** A jar keeps the prices that it was compiled with until it is deployed again.

@@ -67,6 +67,73 @@ public class Main extends Boxes {
     return "%2$s %<S".formatted(1, List.of("ß".repeat(a().pass(400_000)))).length();
   }
 
+  static class Label {
+    final String text = "x".repeat(1_000_000);
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
+  // > exceeds
+  @Workflow
+  public static int argumentRepeated() {
+    return String.format("%1$s".repeat(a().pass(3_000)), new Label()).length();
+  }
+
+  // > exceeds
+  @Workflow
+  public static int argumentRepeatedInAMessage() {
+    return java.text.MessageFormat.format("{0}".repeat(a().pass(3_000)), List.of(new Label().text)).length();
+  }
+
+  // > exceeds
+  @Workflow
+  public static int ownIterableJoined() {
+    List<String> parts = Collections.nCopies(a().pass(3_000), new Label().text);
+    return String.join("", (Iterable<String>) () -> parts.iterator()).length();
+  }
+
+  // > exceeds
+  @Workflow
+  public static int messagesPrinted() {
+    return Collections.nCopies(a().pass(3_000), new RuntimeException(new Label().text)).toString().length();
+  }
+
+  // > exceeds
+  @Workflow
+  public static int longLiteral() {
+    return java.util.regex.Pattern.compile(java.util.regex.Pattern.quote("a".repeat(a().pass(900_000)))).flags();
+  }
+
+  // > exceeds
+  @Workflow
+  public static int manyVariants() {
+    return String.format(Locale.forLanguageTag("en" + "-abcde".repeat(a().pass(20_000))), "%,d", 1_000).length();
+  }
+
+  // > exceeds
+  @Workflow
+  public static int longDecimal() {
+    var format = new java.text.DecimalFormat("0");
+    format.setParseBigDecimal(true);
+    return format.parse("7".repeat(a().pass(3_000_000)), new java.text.ParsePosition(0)).intValue();
+  }
+
+  @Workflow
+  public static List<Object> ordinaryFormats() throws java.text.ParseException {
+    var format = new java.text.DecimalFormat("#,##0.0");
+    format.setParseBigDecimal(true);
+    return List.of(
+        format.parse("1,234.50").toString(),
+        java.text.MessageFormat.format("{0} {1} {2,number} {3} {0}", new Name("a"), List.of(1), a().pass(7), null),
+        java.text.MessageFormat.format("{0,list}", List.of("a", "b")),
+        String.join("-", (Iterable<String>) () -> List.of("a", "b").iterator()),
+        String.format(Locale.forLanguageTag("de-CH-1996"), "%-12s|%.3s", new Name("a"), Optional.of(1)),
+        "word7".matches("word|".repeat(30_000) + "word7"));
+  }
+
   @Workflow
   public static List<Object> ordinary() throws java.io.IOException {
     byte[] bytes = "Größe".repeat(a().pass(40)).getBytes();

@@ -4,12 +4,7 @@ import static baton.abi.charges.LibrarySizes.times;
 
 import baton.abi.meter.Meter;
 import baton.abi.values.Context;
-import java.time.temporal.TemporalAccessor;
-import java.util.Arrays;
-import java.util.Date;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Changes of case in linear time. The JDK copies its whole result for each letter that grows, such
@@ -28,29 +23,6 @@ public final class Cases {
 
   private static final int TICKS_PER_GROWING_LETTER = 64;
   private static final int COPIED_CHARACTERS_PER_TICK = 4;
-
-  private static final Pattern SPECIFIER =
-      Pattern.compile("%(?:0*(\\d{1,9})\\$)?+([-#+ 0,(<]*+)[.\\d]*+([tT]?.)");
-
-  /** Stands for an argument of %S whose text is known only once the JDK asks for it. */
-  private record Raised(Object argument) {
-    @Override
-    public String toString() {
-      String text = argument.toString();
-      Context.current().meter.spendTicks(text == null ? 0 : ticksToGrow(text));
-      return text;
-    }
-
-    @Override
-    public int hashCode() {
-      return argument.hashCode();
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return this == other;
-    }
-  }
 
   private Cases() {}
 
@@ -102,36 +74,9 @@ public final class Cases {
     }
   }
 
-  /** Returns the arguments, with each that %S raises and {@link #formatted} misses made to pay. */
+  /** Returns the arguments, with each that {@link #formatted} cannot measure made to pay. */
   public static Object raising(Object format, Object arguments) {
-    if (!(format instanceof String pattern && arguments instanceof Object[] all)
-        || countRaising(pattern) == 0) {
-      return arguments;
-    }
-    Object[] paying = Arrays.copyOf(all, all.length, Object[].class);
-    int next = 0;
-    int index = -1;
-    for (Matcher found = SPECIFIER.matcher(pattern); found.find(); ) {
-      if (!"%n".contains(found.group(3)) && !found.group(2).contains("<")) {
-        index = found.group(1) == null ? next++ : Integer.parseInt(found.group(1)) - 1;
-      }
-      if (found.group(3).equals("S") && index >= 0 && index < all.length && isOpaque(all[index])) {
-        paying[index] = new Raised(all[index]);
-      }
-    }
-    return paying;
-  }
-
-  /** The others have other conversions too, which need the argument itself. */
-  private static boolean isOpaque(Object argument) {
-    return argument != null
-        && !(argument instanceof TemporalAccessor)
-        && !(LibrarySizes.isLibrary(argument)
-            && (argument instanceof CharSequence
-                || argument instanceof Number
-                || argument instanceof Character
-                || argument instanceof Boolean
-                || argument instanceof Date));
+    return LateText.forFormat(format, arguments);
   }
 
   private static long countRaising(String format) {
@@ -227,7 +172,7 @@ public final class Cases {
     return type == Character.UPPERCASE_LETTER || type == Character.LOWERCASE_LETTER;
   }
 
-  private static long ticksToGrow(String text) {
+  static long ticksToGrow(String text) {
     return ticksToGrow(text, false) + ticksToGrow(text, true);
   }
 

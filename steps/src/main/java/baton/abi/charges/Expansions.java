@@ -10,16 +10,21 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.text.ParsePosition;
 import java.util.Base64;
 import java.util.HexFormat;
 
 /**
- * Encodings whose result can be many times their input. Each needs room for most of its result
+ * Encodings and parsers whose result or work can be many times their input. Each pays or needs room
  * beforehand, since the charge that follows the call would come too late for the heap.
  */
 public final class Expansions {
   /** A percent sign and two digits, for each of a character's bytes. */
   private static final int ESCAPE_CHARACTERS = 3;
+
+  private static final int BYTES_PER_PAIR_IN_A_LOCALE = 16;
 
   private Expansions() {}
 
@@ -71,6 +76,42 @@ public final class Expansions {
     if (input instanceof String || input instanceof URI) {
       long foreign = input.toString().chars().filter(c -> c >= 0x80).count();
       meter.requireRoom(foreign * ESCAPE_CHARACTERS);
+    }
+  }
+
+  /** Each use of a locale may list every prefix of its variants. */
+  public static void locale(Object name, Meter meter) {
+    meter.requireRoom(times(count(name), count(name) * BYTES_PER_PAIR_IN_A_LOCALE));
+  }
+
+  public static void parsed(Object format, Object text, Meter meter) {
+    parsed(format, text, new ParsePosition(0), meter);
+  }
+
+  /** A format that gives a {@code BigDecimal} takes as long as that class's own constructor. */
+  public static void parsed(Object format, Object text, Object start, Meter meter) {
+    if (format instanceof DecimalFormat decimal
+        && decimal.isParseBigDecimal()
+        && text instanceof String whole
+        && start instanceof ParsePosition position) {
+      DecimalFormatSymbols symbols = decimal.getDecimalFormatSymbols();
+      long digits = 0;
+      int at = Math.max(0, position.getIndex());
+      for (; at < whole.length(); at++) {
+        char c = whole.charAt(at);
+        if (Character.isDigit(c)) {
+          digits++;
+        } else if (digits > 0
+            && c != symbols.getDecimalSeparator()
+            && c != symbols.getMonetaryDecimalSeparator()
+            && !(decimal.isGroupingUsed()
+                && (c == symbols.getGroupingSeparator()
+                    || c == symbols.getMonetaryGroupingSeparator()))) {
+          break;
+        }
+      }
+      meter.spendTicks(Math.max(0, at - position.getIndex()));
+      Numbers.parsedDigits(digits, meter);
     }
   }
 

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 public final class MeteredRegex {
   private static final int TICKS_PER_READ = Meter.TICKS_PER_TURN;
   private static final int TICKS_PER_COMPILED_CHARACTER = 16;
+  private static final Pattern SETS_COMMENTS = Pattern.compile("\\(\\?[a-wyzU]*+x");
+  private static final int PAIRS_PER_TICK = 8;
   private static final int SHORT_CHARACTERS = 4096;
   private static final int SHORT_GRAPHEME_CHARACTERS = 64;
 
@@ -42,6 +44,10 @@ public final class MeteredRegex {
     meter.spendTicks(LibrarySizes.count(regex) * TICKS_PER_COMPILED_CHARACTER);
     if (regex instanceof String text) {
       RegexBacktracking.requireFew(text, (int) flags, meter);
+      if (text.length() > SHORT_CHARACTERS) {
+        long literal = longestLiteral(text, flags);
+        meter.spendTicks(literal * literal / PAIRS_PER_TICK);
+      }
       if ((flags & Pattern.CANON_EQ) != 0 && (flags & Pattern.LITERAL) == 0) {
         NormalForms.equivalents(text, meter);
       }
@@ -50,6 +56,24 @@ public final class MeteredRegex {
         Cases.folded(text.substring(at, end), meter); // It may name a class of characters.
       }
     }
+  }
+
+  /** The JDK compares an opening literal with itself at every shift. */
+  private static int longestLiteral(String regex, long flags) {
+    if ((flags & (Pattern.LITERAL | Pattern.COMMENTS)) != 0
+        || SETS_COMMENTS.matcher(regex).find()) {
+      return regex.length();
+    }
+    String plain = RegexBacktracking.withoutQuotations(regex);
+    int longest = 0;
+    for (int at = 0, run = 0; at < plain.length(); at++) {
+      run = "|()[.*+?".indexOf(plain.charAt(at)) >= 0 ? 0 : run + 1;
+      longest = Math.max(longest, run);
+      if (plain.charAt(at) == '\\') {
+        at += plain.startsWith("c", at + 1) ? 2 : 1;
+      }
+    }
+    return longest;
   }
 
   public static boolean matches(String text, String regex) {

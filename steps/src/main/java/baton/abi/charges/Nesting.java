@@ -5,6 +5,7 @@ import baton.abi.JdkNames;
 import baton.abi.MethodTest;
 import baton.abi.meter.Meter;
 import java.lang.reflect.Array;
+import java.net.URI;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Charges for {@code equals}, {@code hashCode} and {@code toString} of nested collections, by
@@ -128,7 +130,7 @@ public final class Nesting {
     spend(TICKS_PER_ELEMENT + JdkLoops.extraTicks(value));
     if (purpose.prints()) {
       Numbers.converted(value instanceof Number ? value : null, meter);
-      characters += value instanceof CharSequence ? LibrarySizes.count(value) + 1 : 2;
+      characters += leastCharacters(value);
       meter.requireRoom(characters);
     }
     // The JDK prints "(this Collection)" for an element that is its own container.
@@ -144,6 +146,17 @@ public final class Nesting {
       refuseStandIn(value);
       parts(value).forEach(part -> walk(part, value, depth + 1));
     }
+  }
+
+  /** Some of the JDK's objects hold a text of any length. */
+  private static long leastCharacters(Object value) {
+    return switch (value) {
+      case CharSequence _ -> LibrarySizes.count(value) + 1;
+      case URI _, Pattern _ -> value.toString().length();
+      case Throwable error when LibrarySizes.isLibrary(error) ->
+          LibrarySizes.count(error.getMessage());
+      case null, default -> 2;
+    };
   }
 
   private void spend(long more) {

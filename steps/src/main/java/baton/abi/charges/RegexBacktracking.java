@@ -99,7 +99,7 @@ final class RegexBacktracking {
   }
 
   /** The JDK turns quotations into escapes before it looks at anything else, even at comments. */
-  private static String withoutQuotations(String regex) {
+  static String withoutQuotations(String regex) {
     StringBuilder plain = new StringBuilder();
     for (int at = 0; at < regex.length(); ) {
       if (regex.startsWith("\\Q", at)) {
