@@ -174,7 +174,8 @@ class Schedule:
         self.deploys += 1
         kit = self.cluster.kit
         jar = kit / f"edition-{self.deploys % 2}.jar"
-        if subprocess.run([BATON, "deploy", jar, "--url", victims[0].url,
+        drop = [] if self.deploys % 2 else ["--drop", "Machine.extra"]  # Only edition 1 has that field.
+        if subprocess.run([BATON, "deploy", jar, *drop, "--url", victims[0].url,
                            "--ca", kit / "secrets/ca.pem", "--token-file", kit / "secrets/admin.tokens"]).returncode:
             self.cluster.fail("a deploy")
 
