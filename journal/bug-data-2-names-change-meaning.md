@@ -10,5 +10,9 @@ The methods that it calls are only named, so they may be edited or renamed. Each
 
 **Test.** `StoredValuesTest` and `RandomDeploysTest`. One case of `UpgradeTest` expected a refusal for a lambda that was added after a stored one, which is harmless. It now adds it before.
 
-**Cost.** A stored constant or lambda can never be edited: add another. Jars have a new entry, `stored-code`. Those of 0.2.0 lack it, so the first deploy over one compares only the shapes of its stored lambdas, and prints that.
-Of the JDK's own functions in a constant, only the objects that they captured are compared, and not the numbers.
+**Cost.** A stored constant or lambda can never be edited: add another. Jars have a new entry, `stored-code`. Those of 0.2.0 lack it, so the first deploy over one compares the compiled code of its stored lambdas (`CodeOutline`).
+That does not follow renames, nor see two local variables change places. If it refuses a harmless edit, deploy the unchanged source first.
+The fields of a stored enum constant count as its contents, and so do the numbers from which one of the JDK's functions was made.
+
+**Variants.** These were still accepted, and each has a row in `StoredValuesTest`: another case in a stored lambda's switch over an enum, whose instruction holds only numbers (`EnumSwitch` now reads the names);
+another message or cause in a constant exception; other text in a constant `StringBuilder`; and an inner class that begins to use its enclosing object, which javac had left out of the stored ones.

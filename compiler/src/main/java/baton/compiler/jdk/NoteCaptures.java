@@ -65,6 +65,13 @@ public final class NoteCaptures {
       if (Types.isReference(operands[i]) && !operands[i].equals(Type.getType(Meter.class))) {
         after.op(DUP).load(Code.OBJECT, firstSlot + Code.slotOf(operands, i));
         after.call(FunctionCaptures.class, "note");
+      } else if (operands[i].equals(Type.INT_TYPE)) {
+        // None of these methods takes another primitive.
+        after.op(DUP).load(Type.INT_TYPE, firstSlot + Code.slotOf(operands, i));
+        after.add(
+            new MethodInsnNode(
+                INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;"));
+        after.call(FunctionCaptures.class, "note");
       }
     }
     method.instructions.insertBefore(call, before.instructions());

@@ -113,13 +113,26 @@ public final class BodyDigests {
       place += instruction.getOpcode() < 0 ? 0 : 1;
     }
     for (AbstractInsnNode instruction : method.instructions) {
-      if (instruction.getOpcode() >= 0) {
+      if (EnumSwitch.at(instruction, this::original) instanceof EnumSwitch choice) {
+        add(choice, places);
+      } else if (instruction.getOpcode() >= 0) {
         add(instruction, places);
       }
     }
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
       addPlaces(List.of(block.start, block.end), block.handler, places);
       addClass(Objects.requireNonNullElse(block.type, "java/lang/Throwable"));
+    }
+  }
+
+  private void add(EnumSwitch choice, Map<LabelNode, Integer> places) {
+    text.append(" switch:").append(places.get(choice.otherwise()));
+    for (EnumSwitch.Case each :
+        choice.cases().stream()
+            .sorted(Comparator.comparing(each -> places.get(each.label())))
+            .toList()) {
+      text.append(',').append(places.get(each.label()));
+      addField(each.constant());
     }
   }
 
@@ -132,7 +145,7 @@ public final class BodyDigests {
       case IincInsnNode increment -> text.append(increment.var).append('+').append(increment.incr);
       case LdcInsnNode constant -> addConstant(constant.cst);
       case TypeInsnNode type -> addType(Type.getObjectType(type.desc));
-      case FieldInsnNode access -> addField(access);
+      case FieldInsnNode access when !EnumSwitch.isTable(access) -> addField(access);
       case MethodInsnNode call -> addCall(call);
       case TableSwitchInsnNode table -> {
         text.append(table.min);

@@ -118,16 +118,27 @@ class DeployTest {
   }
 
   @Test
-  void anEditToAStoredEnumConstantIsListed() {
+  void aStoredEnumConstantMayLoseAFieldAndThatIsListed() {
     String source =
         shop("Tier tier = Tier.GOLD;", "tier")
             .replace("BASIC, GOLD", "BASIC(1), GOLD(2); final int fee; Tier(int n) { fee = n; }");
     start(source);
 
     assertThat(accept(source.replace("BASIC(1)", "BASIC(5)")).changes()).isEmpty();
-    assertThat(accept(source.replace("GOLD(2)", "GOLD(3)")).changes())
+    assertThat(
+            accept(source.replace("final int fee; Tier(int n) { fee = n; }", "Tier(int n) {}"))
+                .changes())
         .containsExactly(
-            "Changes the fields of shop.Tier.GOLD, for the stored objects that hold it too.");
+            "Removes shop.Tier.fee, for the stored objects that hold its constants too.");
+  }
+
+  @Test
+  void aNewOrderOfAStoredEnumIsListed() {
+    String source = shop("Tier tier = Tier.GOLD;", "tier");
+    start(source);
+
+    assertThat(accept(source.replace("BASIC, GOLD", "GOLD, BASIC")).changes())
+        .containsExactly("Reorders the constants of Tier, in each stored EnumSet and EnumMap too.");
   }
 
   @Test

@@ -92,6 +92,17 @@ class StoredValuesTest {
           enum T { BASIC, GOLD } | Map<T, Long> | new TreeMap<>(Comparator.comparing(T::name)); held.put(T.values()[0], 1L) | held | BASIC => @Renamed("BASIC") USUAL | has changed how it compares
           enum T { BASIC, GOLD } | Map<T, Long> | new TreeMap<>(Comparator.comparing(t -> "" + t)); held.put(T.values()[0], 1L) | held | BASIC => @Renamed("BASIC") USUAL | has changed how it compares
           enum T { BASIC, GOLD } | Set<T> | EnumSet.allOf(T.class) | held | BASIC, => @Renamed("BASIC") | would become one
+          enum T { GOLD(1000); final long c; T(long n) { c = n; } } | T | T.GOLD | held.c | 1000 => 1200 | fields of shop.Main$T.GOLD have changed
+          enum T { GOLD(1000); final long c1; T(long n) { c1 = n; } } | T | T.GOLD | held.c1 | 1000 => 1200 && c1 => c2 | fields of shop.Main$T.GOLD have changed
+          enum T { GOLD(1000); final long c; T(long n) { c = n; } } static final List<T> ALL = new ArrayList<>(List.of(T.GOLD)); | List<T> | ALL | held.get(0).c | 1000 => 1200 | ALL has changed
+          static final java.time.temporal.TemporalAdjuster DUE = java.time.temporal.TemporalAdjusters.dayOfWeekInMonth(2, java.time.DayOfWeek.MONDAY); | java.time.temporal.TemporalAdjuster | DUE | java.time.LocalDate.EPOCH.with(held) | (2, => (3, | DUE has changed
+          static final Object PAGES = java.util.stream.Gatherers.windowFixed(2); | Object | PAGES | held != null | (2) => (3) | PAGES has changed
+          `` | ToLongFunction<java.time.Month> | m -> switch (m) { case MAY -> 1; default -> 2; } | held.applyAsLong(java.time.Month.MAY) | case MAY => case JUNE | A lambda in Main$Item.new is stored
+          enum T { A, B } | ToLongFunction<T> | t -> switch (t) { case A -> 1; default -> 2; } | held.applyAsLong(T.A) | A, B => B, A && case A => case B | A lambda in Main$Item.new is stored
+          static class E extends RuntimeException { E(String m) { super(m); } } static final E SORRY = new E("aa"); | E | SORRY | held.getMessage() | "aa" => "bb" | SORRY has changed
+          static final Exception SORRY = new Exception("x", new Exception("aa")); | Exception | SORRY | held.getCause().getMessage() | "aa" => "bb" | SORRY has changed
+          static final StringBuilder NOTE = new StringBuilder("aa"); | CharSequence | NOTE | held | "aa" => "bb" | NOTE has changed
+          static class O { long z = 3; class I { long f() { return 3; } } } | O.I | new O().new I() | held.f() | return 3 => return z | an enclosing object
           enum T { GOLD } | T | T.GOLD | held | { GOLD => { @Renamed("GOLD") BRONZE, GOLD | B015
           record L(long c) {} | L | new L(fee) | held | record L => @Renamed("shop.Main$L") record Old(long c) {} record L | B015
           record L(long c) {} | L | new L(fee) | held | (long c) => (@Renamed("c") long net, long c) && L(fee) => L(fee, 0) | B015
@@ -117,6 +128,8 @@ class StoredValuesTest {
           record Line(long c) {} static class Ls extends ArrayList<Line> {} | Ls | new Ls(); held.add(new Line(fee)) | held.get(0).c() | record Line => @Renamed("shop.Main$Line") record Line && Line> => Row> && Line( => Row(
           interface R { long of(); } record Half() implements R { public long of() { return 2; } } | R | new Half() | held.of() | new Half() => null
           static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | return 2; => long two = 2; return two;
+          enum T { A, B } | ToLongFunction<T> | t -> switch (t) { case A -> 1; default -> 2; } | held.applyAsLong(T.A) | A, B => C, A, B
+          /**/ | ToLongFunction<java.time.Month> | m -> switch (m) { case MAY -> 1; default -> 2; } | held.applyAsLong(java.time.Month.MAY) | Item(String key, long => int f(java.time.Month m) { return switch (m) { case JULY -> 1; default -> 0; }; } Item(String key, long
           static long rate() { return 2; } | LongUnaryOperator | c -> c * rate() + fee | held.applyAsLong(1) | rate() => factor()
           `` | LongUnaryOperator | c -> c + fee | held.applyAsLong(1) | c + fee; => c + fee; List.of(1).forEach(n -> {});
           record B(long a) {} | ToLongFunction<B> | B::a | held.applyAsLong(new B(4)) | long a => @Renamed("a") long z && B::a => B::z
@@ -131,6 +144,33 @@ class StoredValuesTest {
       String declarations, String type, String value, String shown, String edits) {
     String source = holding(declarations, type, value, shown);
     assertAccepted(opened(source), edited(source, edits));
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          `` | c -> c * percent / 100 + fee | c * percent / 100 + fee => fee + c * percent / 100
+          `` | fee > 0 ? c -> c * 2 : c -> c * 3 | > 0 ? c -> c * 2 : c -> c * 3 => <= 0 ? c -> c * 3 : c -> c * 2
+          `` | fee > 0 ? Math::abs : Math::negateExact | > 0 ? Math::abs : Math::negateExact => <= 0 ? Math::negateExact : Math::abs
+          `` | c -> switch (java.time.Month.of(5)) { case MAY -> 1; default -> 2; } | case MAY => case JUNE
+          `` | c -> c + key().length() + 7 | + 7 => + 8
+          `` | new LongUnaryOperator() { public long applyAsLong(long c) { return c - fee; } } | c - fee => fee - c
+          static final LongUnaryOperator FEE = c -> c + 1000; | FEE | 1000 => 1200
+          """)
+  void codeWithoutDigestsIsComparedAsItWasCompiled(String declarations, String value, String edit) {
+    String source = holding(declarations, "LongUnaryOperator", value, "held.applyAsLong(1000)");
+    Deploys deploys = opened(source);
+    deploys.forgetDigests();
+
+    assertRefused(deploys.deploy(edited(source, edit)), "Leave it as it was");
+    assertAccepted(
+        deploys,
+        edited(
+            source,
+            "class Main { => class Main { @Workflow public static void added() { List.of(1).forEach(n -> {}); }"));
   }
 
   @Test

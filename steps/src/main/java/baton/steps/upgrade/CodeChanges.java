@@ -2,6 +2,7 @@ package baton.steps.upgrade;
 
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
+import baton.abi.jar.JarLoader;
 import baton.steps.upgrade.StoredCode.Body;
 import java.util.Arrays;
 import java.util.List;
@@ -21,19 +22,12 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     Body now = nextCode.bodies().get(candidate.getName());
     return was != null && now != null
         ? was.isSameAs(now)
-        : mapping.successor(type) == candidate && shapeOf(type).equals(shapeOf(candidate));
+        : outlineOf(type).equals(outlineOf(candidate));
   }
 
-  /** The same for the class that has its name, as which its stored objects will be read. */
-  boolean keepsItsName(Class<?> type, Class<?> successor) {
-    return isSameClass(type, successor)
-        && (canCompare(type)
-            || siblings(mapping.old(), type).equals(siblings(mapping.next(), successor)));
-  }
-
-  /** The jars of 0.2.0 have no digests, which leaves only what reflection shows. */
-  boolean canCompare(Class<?> type) {
-    return !hasOnlyANumber(type) || oldCode.bodies().containsKey(type.getName());
+  /** Without the digests, which 0.2.0 did not record, a rename in its code looks like an edit. */
+  boolean hasDigestOf(Class<?> type) {
+    return oldCode.bodies().containsKey(type.getName());
   }
 
   boolean isNoLongerMade(Class<?> type, Class<?> successor) {
@@ -45,24 +39,30 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
   private boolean hasOnlyANumber(Class<?> type) {
     return ClassMapping.isNumbered(type)
         || (type.isLocalClass()
-            && (siblings(mapping.old(), type).size() > 1
-                || siblings(mapping.next(), type).size() > 1));
+            && (countNamesakes(mapping.old(), type) > 1
+                || countNamesakes(mapping.next(), type) > 1));
   }
 
-  /** What can be seen of each class that is numbered along with this one. */
-  private static List<String> siblings(CodecTable codecs, Class<?> type) {
+  private static long countNamesakes(CodecTable codecs, Class<?> type) {
     return codecs.classes().stream()
         .filter(each -> withoutNumber(each).equals(withoutNumber(type)))
-        .map(CodeChanges::shapeOf)
-        .toList();
+        .count();
   }
 
   private static String withoutNumber(Class<?> type) {
     return type.getName().replaceFirst("\\$[0-9]+([^$]*)$", "\\$#$1");
   }
 
-  private static String shapeOf(Class<?> type) {
-    List<String> interfaces = Arrays.stream(type.getInterfaces()).map(Class::getName).toList();
-    return type.getSuperclass() + " " + interfaces + StoredClasses.fieldsOf(type).keySet();
+  private static List<Object> outlineOf(Class<?> type) {
+    return type.getClassLoader() instanceof JarLoader jar
+        ? List.of(
+            type.getSuperclass().getName(),
+            Arrays.stream(type.getInterfaces())
+                .map(Class::getName)
+                .filter(name -> !name.startsWith("baton."))
+                .toList(),
+            StoredClasses.fieldsOf(type).keySet(),
+            CodeOutline.of(type, jar::entry))
+        : List.of(type);
   }
 }

@@ -3,11 +3,15 @@ package baton.steps.upgrade;
 import baton.abi.JdkNames;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
+import baton.abi.journal.Tracked;
 import baton.abi.util.PriorityQueue;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAdjuster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,10 +21,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that a deploy leaves alone the constants that stored state refers to. A constant is stored
@@ -66,31 +73,39 @@ final class ConstantChanges {
     return obstacles;
   }
 
-  /** An enum constant is only a name, so its fields may be edited. Whoever deploys should know. */
-  List<String> editedEnumConstants() {
-    List<String> sentences = new ArrayList<>();
+  /** No code can read a field that is gone, but whoever deploys should know. */
+  List<String> removedEnumFields() {
+    Set<String> sentences = new TreeSet<>();
     for (Object constant : stored.constants().values()) {
-      if (constant instanceof Enum<?> was
-          && successorOf(was) instanceof Object now
-          && !drain(pairFields(was, now))) {
-        sentences.add(
-            "Changes the fields of %s, for the stored objects that hold it too."
-                .formatted(nameOf(was)));
+      if (constant instanceof Enum<?> was && successorOf(was) instanceof Object now) {
+        Set<String> kept = StoredClasses.fieldsByAnyName(now.getClass()).keySet();
+        StoredClasses.fieldsOf(was.getClass()).keySet().stream()
+            .filter(field -> !kept.contains(field))
+            .forEach(
+                field ->
+                    sentences.add(
+                        "Removes %s.%s, for the stored objects that hold its constants too."
+                            .formatted(was.getDeclaringClass().getName(), field)));
       }
     }
-    return sentences;
+    return List.copyOf(sentences);
   }
 
   private String describeChange(String name, Object was, Object now) {
     if (name.contains("#")) {
       return "Stored objects refer to parts of the constant %s by their places in it, and one of those has moved, changed or gone. Leave them as they were, and add to its end or add another constant."
           .formatted(name.substring(0, name.indexOf('#')));
+    } else if (was instanceof Enum<?> constant && now != null && successorOf(constant) == now) {
+      return "The fields of %s have changed, and the stored objects that hold it would change with them. Leave them as they were, and add another constant, or put @Renamed on a field that has a new name. Have a method work out what you mean to edit."
+          .formatted(nameOf(constant));
     } else if (was instanceof Enum<?> constant && successorOf(constant) != null) {
       return "The constant %s may still be stored as %s. Keep that name in its @Renamed, and give it to no other constant."
           .formatted(nameOf(constant), name);
-    } else if (now == null) {
+    } else if (now == null || was instanceof Enum) {
       return "The constant %s is gone, but stored objects may hold it. Keep it%s, or put @Renamed on its successor."
-          .formatted(name, was instanceof Enum ? "" : " in a class that the code still uses");
+          .formatted(
+              was instanceof Enum<?> constant ? nameOf(constant) : name,
+              was instanceof Enum ? "" : " in a class that the code still uses");
     }
     return "The constant %s has changed, and the stored objects that hold it would change with it. Leave it as it was, and add another constant."
         .formatted(name);
@@ -129,7 +144,7 @@ final class ConstantChanges {
     } else if (paired.put(was, now) == now) {
       return true;
     } else if (was instanceof Enum<?> constant) {
-      return successorOf(constant) == now;
+      return successorOf(constant) == now && pairFields(was, now);
     } else if (was instanceof Class<?> type) {
       return mapping.successor(type) == now;
     }
@@ -137,7 +152,7 @@ final class ConstantChanges {
     if (mapping.isOld(type)) {
       return code.isSameClass(type, now.getClass())
           && pairFields(was, now)
-          && (StoredClasses.standInBeneath(type) == null
+          && ((StoredClasses.standInBeneath(type) == null && !(was instanceof Throwable))
               || pairAll(elementsOf(was), elementsOf(now)));
     } else if (type.isArray()
         ? mapping.successor(type) != now.getClass()
@@ -151,9 +166,34 @@ final class ConstantChanges {
       // One of the JDK's functions. Each place that makes one has a class of its own.
       return type == now.getClass()
           && textOf(was).equals(textOf(now))
-          && pairAll(captures, mapping.next().capturesOf(now));
+          && pairCaptures(captures, mapping.next().capturesOf(now))
+          && adjustedDates(was).equals(adjustedDates(now));
     }
-    return was.equals(now) || textOf(was).equals(textOf(now));
+    // A stand-in equals the constant that has its name, whatever they hold.
+    return (!(was instanceof Tracked) && was.equals(now)) || textOf(was).equals(textOf(now));
+  }
+
+  /** The jars of 0.2.0 do not note the numbers that a function was made from. */
+  private boolean pairCaptures(List<?> was, List<?> now) {
+    return now == null || was.size() == now.size()
+        ? pairAll(was, now)
+        : pairAll(withoutNumbers(was), withoutNumbers(now));
+  }
+
+  private static List<?> withoutNumbers(List<?> captures) {
+    return captures.stream().filter(each -> !(each instanceof Integer)).toList();
+  }
+
+  /** These show the number in "the second Monday", even in a jar of 0.2.0. */
+  private List<LocalDate> adjustedDates(Object function) {
+    return function instanceof TemporalAdjuster adjuster
+            && Stream.of(mapping.old(), mapping.next())
+                .map(codecs -> codecs.capturesOf(function))
+                .anyMatch(parts -> parts != null && parts.getLast() instanceof DayOfWeek)
+        ? IntStream.rangeClosed(1, 12)
+            .mapToObj(m -> LocalDate.of(2000, m, 1).with(adjuster))
+            .toList()
+        : List.of();
   }
 
   /** A new field takes nothing away. One that is gone does, unless the deploy says it drops it. */
@@ -167,11 +207,22 @@ final class ConstantChanges {
       } else if (newField != null) {
         Object value = StoredClasses.read(field, was);
         open.add(new Pair(widened(value, field, newField), StoredClasses.read(newField, now)));
-      } else if (!stored.hasInstances(was.getClass())) {
+      } else if (was instanceof Enum
+          ? hasNewField(was, now)
+          : !stored.hasInstances(was.getClass())) {
         return false;
       }
     }
     return true;
+  }
+
+  /** It may be one that is gone, under another name and with another value. */
+  private static boolean hasNewField(Object was, Object now) {
+    Map<String, Field> byAnyName = StoredClasses.fieldsByAnyName(now.getClass());
+    return !StoredClasses.fieldsOf(was.getClass()).keySet().stream()
+        .map(byAnyName::get)
+        .toList()
+        .containsAll(StoredClasses.fieldsOf(now.getClass()).values());
   }
 
   private Object widened(Object value, Field field, Field newField) {
@@ -207,6 +258,8 @@ final class ConstantChanges {
               new ArrayList<>(map.values()));
       case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
       case Optional<?> optional -> optional.stream().toList();
+      case Throwable thrown ->
+          Arrays.asList(thrown.getMessage(), thrown.getCause(), List.of(thrown.getSuppressed()));
       case Pattern pattern -> List.of(pattern.pattern(), pattern.flags());
       case DateTimeFormatter format ->
           Arrays.asList(

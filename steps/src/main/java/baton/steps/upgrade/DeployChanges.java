@@ -237,6 +237,11 @@ public final class DeployChanges {
     if (!stored.hasInstances(type)) {
       sentences.add("Adds %s.".formatted(fullName));
       return;
+    } else if (field.isSynthetic() && name.matches("(this|val)\\$.*")) {
+      obstacles.add(
+          "%s now uses an enclosing object or a variable (%s), which the stored ones do not have. Leave it as it was, and add another class."
+              .formatted(nameOf(type), name));
+      return;
     }
     try {
       if (field.isAnnotationPresent(HasInitialiser.class)

@@ -96,7 +96,7 @@ record OrderChanges(
         .map(constant -> ((Enum<?>) constant).getDeclaringClass().getName());
   }
 
-  private boolean isReordered(String enumName) {
+  boolean isReordered(String enumName) {
     List<Integer> ordinals =
         Arrays.stream(mapping.old().classNamed(enumName).getEnumConstants())
             .map(

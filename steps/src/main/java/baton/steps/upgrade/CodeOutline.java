@@ -1,0 +1,186 @@
+package baton.steps.upgrade;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Reads the constants, operators, branches, fields and calls of a lambda or an anonymous class from
+ * its compiled code. It stands in for a {@link StoredCode.Body}, which the jars of 0.2.0 lack. It
+ * leaves out most of what the compiler added, since that varies with the compiler's version and
+ * with the rest of the application.
+ */
+final class CodeOutline {
+  private static final Pattern ADDED_METHOD =
+      Pattern.compile("baton.*|make|saveFields|writeFields|readFields|.*\\$(resume|arrive)[0-9]+");
+  private static final Pattern BOOKKEEPING =
+      Pattern.compile("baton/abi/(run|values|journal|meter)/.*");
+  private static final Pattern NUMBERED = Pattern.compile(".*\\$[0-9]+");
+  private static final String CONSTANT = "constant ";
+
+  private final Function<String, byte[]> entries;
+  private final List<String> words = new ArrayList<>();
+  private final Set<String> seen = new HashSet<>();
+
+  private CodeOutline(Function<String, byte[]> entries) {
+    this.entries = entries;
+  }
+
+  /** The function gives the entries of the class's jar by name. */
+  static List<String> of(Class<?> type, Function<String, byte[]> entries) {
+    CodeOutline outline = new CodeOutline(entries);
+    outline.addCodeOf(type.getName().replace('.', '/'));
+    return outline.words;
+  }
+
+  /** Null unless the class is in the jar. */
+  private ClassModel find(String name) {
+    byte[] bytes = entries.apply(name + ".class");
+    return bytes == null ? null : ClassFile.of().parse(bytes);
+  }
+
+  private void addCodeOf(String className) {
+    if (seen.add(className) && find(className) instanceof ClassModel type) {
+      for (MethodModel method : type.methods()) {
+        String name = method.methodName().stringValue();
+        if (!method.flags().has(AccessFlag.SYNTHETIC)
+            && !name.contains("$")
+            && !ADDED_METHOD.matcher(name).matches()) {
+          addCodeOf(type, name, method.methodType().stringValue());
+        }
+      }
+    }
+  }
+
+  /** The compiler may have moved a method's code to another, and left a gate in its place. */
+  private void addCodeOf(ClassModel type, String name, String descriptor) {
+    if (seen.add(type.thisClass().asInternalName() + "." + name + descriptor)) {
+      Stream.of("$body$split", "$split$body", "$body", "$split", "")
+          .flatMap(
+              suffix ->
+                  type.methods().stream().filter(m -> m.methodName().equalsString(name + suffix)))
+          .filter(method -> method.methodType().equalsString(descriptor))
+          .findFirst()
+          .flatMap(MethodModel::code)
+          .ifPresent(this::addCodeOf);
+    }
+  }
+
+  private void addCodeOf(CodeModel code) {
+    MethodModel method = code.parent().orElseThrow();
+    int parameterSlots =
+        method.methodTypeSymbol().parameterList().stream()
+                .mapToInt(type -> TypeKind.from(type).slotSize())
+                .sum()
+            + (method.flags().has(AccessFlag.STATIC) ? 0 : 1);
+    for (CodeElement element : code) {
+      switch (element) {
+        case LoadInstruction load when load.slot() < parameterSlots -> addParameter(load.slot());
+        case ConstantInstruction constant -> words.add(CONSTANT + constant.constantValue());
+        case OperatorInstruction operator -> words.add(operator.opcode().name());
+        case IncrementInstruction increment -> words.add("+" + increment.constant());
+        case BranchInstruction branch when !branch.opcode().name().startsWith("GOTO") ->
+            words.add(branch.opcode().name());
+        case LookupSwitchInstruction lookup -> addCases(lookup.cases());
+        case TableSwitchInstruction table -> addCases(table.cases());
+        case NewObjectInstruction made -> addClass(made.className());
+        case TypeCheckInstruction test when test.opcode() == Opcode.INSTANCEOF ->
+            addClass(test.type());
+        case FieldInstruction access -> addField(access);
+        case InvokeInstruction call -> addCall(call);
+        case InvokeDynamicInstruction call -> words.add(call.name() + " " + call.bootstrapArgs());
+        default -> {}
+      }
+    }
+  }
+
+  /** The compiler loads a parameter once more for each check that it adds. */
+  private void addParameter(int slot) {
+    dropLast("parameter " + slot);
+    words.add("parameter " + slot);
+  }
+
+  private void addCases(List<SwitchCase> cases) {
+    words.add(cases.stream().map(SwitchCase::caseValue).toList().toString());
+  }
+
+  private void addClass(ClassEntry type) {
+    String name = type.asInternalName();
+    if (!NUMBERED.matcher(name).matches()) {
+      words.add(name.startsWith("java/") || name.startsWith("baton/") ? simple(name) : name);
+    } else if (!name.contains("$$") || name.contains("$$Lambda$")) {
+      addCodeOf(name); // The others hold the variables of a suspended method.
+    }
+  }
+
+  private static String simple(String className) {
+    return className.substring(className.lastIndexOf('/') + 1);
+  }
+
+  private void addField(FieldInstruction access) {
+    String name = access.name().stringValue();
+    if (name.startsWith("$SwitchMap$") || name.startsWith("$EnumSwitchMapping$")) {
+      // Only this table tells which constants the cases of a switch stand for.
+      addCodeOf(find(access.owner().asInternalName()), "<clinit>", "()V");
+    } else if (!BOOKKEEPING.matcher(access.owner().asInternalName()).matches()) {
+      if (!name.startsWith("baton")) {
+        words.add(access.opcode() + " " + name);
+      }
+    } else if (name.equals("depth") && dropLast(Opcode.ISUB.name())) {
+      dropLast(CONSTANT);
+    }
+  }
+
+  private void addCall(InvokeInstruction call) {
+    String owner = call.owner().asInternalName();
+    String name = call.name().stringValue().replaceAll("\\$(body|split)", "");
+    if (owner.startsWith("baton/abi/charges/") && call.type().stringValue().endsWith("V")) {
+      if (name.equals("bytes") || name.equals("turns")) {
+        dropLast(CONSTANT); // The price.
+      }
+    } else if (name.startsWith("lambda$") && find(owner) instanceof ClassModel host) {
+      addCodeOf(host, name, call.type().stringValue());
+    } else if (name.startsWith("baton$set$")) {
+      words.add(Opcode.PUTFIELD + " " + name.substring("baton$set$".length()));
+    } else if (!BOOKKEEPING.matcher(owner).matches() && !name.startsWith("baton")) {
+      if (call.opcode() == Opcode.INVOKESTATIC && entries.apply(owner + ".class") != null) {
+        addClass(call.owner());
+      }
+      words.add(name);
+    }
+  }
+
+  private boolean dropLast(String prefix) {
+    boolean isThere = !words.isEmpty() && words.getLast().startsWith(prefix);
+    if (isThere) {
+      words.removeLast();
+    }
+    return isThere;
+  }
+}
