@@ -16,3 +16,5 @@ The fields of a stored enum constant count as its contents, and so do the number
 
 **Variants.** These were still accepted, and each has a row in `StoredValuesTest`: another case in a stored lambda's switch over an enum, whose instruction holds only numbers (`EnumSwitch` now reads the names);
 another message or cause in a constant exception; other text in a constant `StringBuilder`; and an inner class that begins to use its enclosing object, which javac had left out of the stored ones.
+So was any edit to a stored Kotlin lambda, whose body is not marked as synthetic, and was taken for a method that the lambda calls.
+So was an edit to a property of a stored Kotlin `object`, which lies in a static field.

@@ -10,6 +10,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Names;
 import baton.compiler.code.OldNames;
+import baton.steps.upgrade.StoredCode;
 import baton.steps.upgrade.StoredCode.Body;
 import java.util.*;
 import org.objectweb.asm.ClassReader;
@@ -94,7 +95,7 @@ public final class BodyDigests {
         addType(Type.getType(field.desc));
       }
       for (MethodNode method : type.methods) {
-        if (!method.name.startsWith("lambda$")) {
+        if (!StoredCode.isLambdaBody(method.name)) {
           text.append(' ').append(method.name);
           addCodeOf(method);
         }
@@ -115,8 +116,11 @@ public final class BodyDigests {
     for (AbstractInsnNode instruction : method.instructions) {
       if (EnumSwitch.at(instruction, this::original) instanceof EnumSwitch choice) {
         add(choice, places);
+      } else if (EnumSwitch.comparedAt(instruction, this::original) instanceof FieldInsnNode only) {
+        addField(only);
       } else if (instruction.getOpcode() >= 0) {
         add(instruction, places);
+        EnumSwitch.tableAt(instruction, this::original).values().forEach(this::addField);
       }
     }
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
@@ -225,7 +229,8 @@ public final class BodyDigests {
     MethodNode callee = original(call.owner) == null ? null : declared(call);
     if (callee == null) {
       addUse(call.name, List.of());
-    } else if ((callee.access & (ACC_SYNTHETIC | ACC_BRIDGE)) != ACC_SYNTHETIC) {
+    } else if ((callee.access & (ACC_SYNTHETIC | ACC_BRIDGE)) != ACC_SYNTHETIC
+        && !StoredCode.isLambdaBody(call.name)) {
       addUse(call.name, otherNamesOf(call, callee));
     } else if (isNew(callee)) {
       addCodeOf(callee); // The body of a lambda, whose name has a number too.

@@ -5,12 +5,14 @@ import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.objectweb.asm.tree.*;
 
@@ -40,7 +42,7 @@ record EnumSwitch(List<Case> cases, LabelNode otherwise) {
       return null;
     }
     labels.values().removeIf(label -> label == otherwise);
-    Map<Integer, FieldInsnNode> constants = constantsFor(instruction, classes);
+    Map<Integer, FieldInsnNode> constants = constantsFor(previous(instruction), classes);
     if (constants.isEmpty() || !constants.keySet().containsAll(labels.keySet())) {
       return null;
     }
@@ -50,9 +52,32 @@ record EnumSwitch(List<Case> cases, LabelNode otherwise) {
     return new EnumSwitch(cases, otherwise);
   }
 
+  /**
+   * Kotlin compiles a single case as a comparison with a number of the table. This gives the
+   * constant if the instruction pushes that number, and otherwise null.
+   */
+  static FieldInsnNode comparedAt(AbstractInsnNode push, Function<String, ClassNode> classes) {
+    return push.getPrevious() != null
+            && push.getPrevious().getOpcode() == IALOAD
+            && push.getOpcode() > ICONST_0
+            && push.getOpcode() <= SIPUSH
+        ? constantsFor(push.getPrevious(), classes).get(numberAt(push))
+        : null;
+  }
+
+  /** The whole table, if the instruction reads a number from one for any other use. */
+  static Map<Integer, FieldInsnNode> tableAt(
+      AbstractInsnNode load, Function<String, ClassNode> classes) {
+    return load.getOpcode() == IALOAD
+            && at(load.getNext(), classes) == null
+            && comparedAt(load.getNext(), classes) == null
+        ? new TreeMap<>(constantsFor(load, classes))
+        : Map.of();
+  }
+
+  /** What each number stands for, if the instruction gives one for an enum constant. */
   private static Map<Integer, FieldInsnNode> constantsFor(
-      AbstractInsnNode jump, Function<String, ClassNode> classes) {
-    AbstractInsnNode before = previous(jump);
+      AbstractInsnNode before, Function<String, ClassNode> classes) {
     if (before instanceof MethodInsnNode call
         && call.name.equals("ordinal")
         && classes.apply(call.owner) instanceof ClassNode type) {

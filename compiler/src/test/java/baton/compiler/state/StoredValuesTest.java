@@ -103,6 +103,8 @@ class StoredValuesTest {
           static final Exception SORRY = new Exception("x", new Exception("aa")); | Exception | SORRY | held.getCause().getMessage() | "aa" => "bb" | SORRY has changed
           static final StringBuilder NOTE = new StringBuilder("aa"); | CharSequence | NOTE | held | "aa" => "bb" | NOTE has changed
           static class O { long z = 3; class I { long f() { return 3; } } } | O.I | new O().new I() | held.f() | return 3 => return z | an enclosing object
+          /* As Kotlin compiles it. */ static long f$lambda$0(long c) { return c + 7; } | LongUnaryOperator | Main::f$lambda$0 | held.applyAsLong(1) | + 7 => + 8 | A lambda in Main$Item.new is stored
+          /* Kotlin's object. */ static final class Gold { static final Gold INSTANCE = new Gold(); private static final Long price = 1000L; long getPrice() { return price; } } | Gold | Gold.INSTANCE | held.getPrice() | 1000 => 1200 | INSTANCE has changed
           enum T { GOLD } | T | T.GOLD | held | { GOLD => { @Renamed("GOLD") BRONZE, GOLD | B015
           record L(long c) {} | L | new L(fee) | held | record L => @Renamed("shop.Main$L") record Old(long c) {} record L | B015
           record L(long c) {} | L | new L(fee) | held | (long c) => (@Renamed("c") long net, long c) && L(fee) => L(fee, 0) | B015
@@ -156,6 +158,7 @@ class StoredValuesTest {
           `` | fee > 0 ? c -> c * 2 : c -> c * 3 | > 0 ? c -> c * 2 : c -> c * 3 => <= 0 ? c -> c * 3 : c -> c * 2
           `` | fee > 0 ? Math::abs : Math::negateExact | > 0 ? Math::abs : Math::negateExact => <= 0 ? Math::negateExact : Math::abs
           `` | c -> switch (java.time.Month.of(5)) { case MAY -> 1; default -> 2; } | case MAY => case JUNE
+          static long f$lambda$0(long c) { return c + 7; } | Main::f$lambda$0 | + 7 => + 8
           `` | c -> c + key().length() + 7 | + 7 => + 8
           `` | new LongUnaryOperator() { public long applyAsLong(long c) { return c - fee; } } | c - fee => fee - c
           static final LongUnaryOperator FEE = c -> c + 1000; | FEE | 1000 => 1200

@@ -164,7 +164,7 @@ final class CodeOutline {
       if (name.equals("bytes") || name.equals("turns")) {
         dropLast(CONSTANT); // The price.
       }
-    } else if (name.startsWith("lambda$") && find(owner) instanceof ClassModel host) {
+    } else if (StoredCode.isLambdaBody(name) && find(owner) instanceof ClassModel host) {
       addCodeOf(host, name, call.type().stringValue());
     } else if (name.startsWith("baton$set$")) {
       words.add(Opcode.PUTFIELD + " " + name.substring("baton$set$".length()));

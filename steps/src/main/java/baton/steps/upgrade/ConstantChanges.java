@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -152,6 +153,7 @@ final class ConstantChanges {
     if (mapping.isOld(type)) {
       return code.isSameClass(type, now.getClass())
           && pairFields(was, now)
+          && pairAll(propertiesOf(was, now), propertiesOf(now, was))
           && ((StoredClasses.standInBeneath(type) == null && !(was instanceof Throwable))
               || pairAll(elementsOf(was), elementsOf(now)));
     } else if (type.isArray()
@@ -214,6 +216,34 @@ final class ConstantChanges {
       }
     }
     return true;
+  }
+
+  /** Kotlin keeps the properties of an {@code object} in static fields. These are in both. */
+  private static List<Object> propertiesOf(Object value, Object other) {
+    Map<String, Field> own = staticsOf(value);
+    Map<String, Field> others = staticsOf(other);
+    return own.containsKey("INSTANCE") && others.containsKey("INSTANCE")
+        ? own.values().stream()
+            .filter(field -> others.containsKey(field.getName()))
+            .filter(field -> hasGetter(field) && hasGetter(others.get(field.getName())))
+            .map(field -> StoredClasses.read(field, null))
+            .toList()
+        : List.of();
+  }
+
+  private static boolean hasGetter(Field field) {
+    return Arrays.stream(field.getDeclaringClass().getDeclaredMethods())
+        .filter(method -> !Modifier.isStatic(method.getModifiers()))
+        .map(method -> method.getName().replaceFirst("^get", ""))
+        .anyMatch(field.getName()::equalsIgnoreCase);
+  }
+
+  private static Map<String, Field> staticsOf(Object value) {
+    Map<String, Field> statics = new TreeMap<>();
+    Arrays.stream(value.getClass().getDeclaredFields())
+        .filter(field -> Modifier.isStatic(field.getModifiers()) && !field.isSynthetic())
+        .forEach(field -> statics.put(field.getName(), field));
+    return statics;
   }
 
   /** It may be one that is gone, under another name and with another value. */

@@ -36,6 +36,11 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
     }
   }
 
+  /** Kotlin calls it {@code make$lambda$0}, and does not mark it as synthetic. */
+  public static boolean isLambdaBody(String methodName) {
+    return methodName.startsWith("lambda$") || methodName.contains("$lambda");
+  }
+
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().writeUnsigned(unmade.size());
     unmade.forEach(out::writeString);
