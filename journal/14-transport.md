@@ -14,7 +14,7 @@ CPU for each wake-up.
 **The engine thread is the event loop.** It sleeps in `epoll_wait`, reads its own sockets and writes
 to them directly, through Netty's `ManualIoEventLoop`. A packet wakes one thread. We did not measure
 the alternative: the host was never quiet enough to time a round. To try it, give the first
-`Switchboard` in `Peers` a loop of its own and hand `send` to that loop.
+`Switchboard` in `PeerTransports` a loop of its own and hand `send` to that loop.
 
 The price is that a busy engine reads nothing, pings included. So a copy of each ping goes to a second
 port, whose thread does nothing but answer. Checksums and TLS also run on the engine thread; what TLS

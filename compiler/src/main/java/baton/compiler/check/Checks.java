@@ -52,7 +52,7 @@ public final class Checks {
     writes.checkSeen(feedback);
     new StaticsCheck(application, reach, feedback, writes, findings).run();
     new InitialiserCycles(application, initialisers, reach, findings).run();
-    new IdentityCheck(application, findings).run();
+    new IdentityUseCheck(application, findings).run();
     new SharingCheck(application, reach, writes, findings).run();
     new StaleReads(application, findings).run(reach);
     aborts.insert();

@@ -95,7 +95,7 @@ public final class RunningWorker {
     EngineThread engine = new EngineThread(parts.settings());
     ClusterMember self =
         new ClusterMember(name, identity.address().toString(), zone, new SecureRandom().nextLong());
-    Peers peers = new Peers(engine, self, identity, parts.markers());
+    PeerTransports peers = new PeerTransports(engine, self, identity, parts.markers());
     peers.listen();
     return new RunningWorker(
         engine,

@@ -26,7 +26,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * Object}, whose results differ between workers. Using such an object as a key is fine, since no
  * table's order depends on hashes.
  */
-final class IdentityCheck {
+final class IdentityUseCheck {
   private static final String CLASS = "java/lang/Class";
   private static final String HASH_CODE = "hashCode";
   private static final String TO_STRING = "toString";
@@ -38,7 +38,7 @@ final class IdentityCheck {
   private final Hierarchy hierarchy;
   private final ViolationReporter findings;
 
-  IdentityCheck(Application application, ViolationReporter findings) {
+  IdentityUseCheck(Application application, ViolationReporter findings) {
     this.application = application;
     this.hierarchy = application.hierarchy();
     this.findings = findings;
