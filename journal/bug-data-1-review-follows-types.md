@@ -15,3 +15,7 @@ They now use what their application really stores.
 
 **Cost.** A class that only a dropped field held can be removed, but not changed, since its bytes are still decoded. The logged jar has a new entry, `history`.
 A cluster that 0.2.0 has already stopped in this way is not mended.
+
+**Variants.** A class that a dropped field held could be removed although a remaining field hid one too: in the other half of a map whose keys or values it held, or in a composed comparator.
+The next write then could not be encoded. Now a class must stay if a remaining field can hold such a view and any version's code may have kept one (`MapViews`), and a function must stay if one can hold a comparator.
+`StoredValuesTest.aClassMustStayIfARemainingFieldMayHideIt` shows it. An unchecked cast can still hide one, which `knownIssueAnUncheckedCastHidesADroppedClass` shows.

@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -260,6 +261,52 @@ class StoredValuesTest {
 
     assertAccepted(deploys, withFields(before, "", "1"), "Main.Item.old");
     assertRefused(deploys.deploy(withFields(after, "", "1")), reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Set<Long> live = new HashMap<>(Map.of(1L, new G())).keySet(); | Set<Long> live;
+          Collection<Long> live = new HashMap<>(Map.of(new G(), 1L)).values(); | Collection<Long> live;
+          Comparator<Long> live = Comparator.comparing(new G()); | Comparator<Long> live;
+          """)
+  void aClassMustStayIfARemainingFieldMayHideIt(String field, String emptyField) {
+    String type =
+        "record G() implements Function<Long, Long> { public Long apply(Long n) { return n; } }";
+    String old = "G old = new G();";
+    Deploys deploys = opened(withFields(type, old + field, "1"));
+    assertRefused(deploys.deploy(withFields("", emptyField, "1"), "Main.Item.old"), "G is gone");
+
+    assertRefused(
+        deploys.deploy(withFields(type, emptyField, "1"), "Main.Item.old"), "never makes");
+
+    String maker = "@Workflow public static String make() { return new G().toString(); }";
+    assertAccepted(deploys, withFields(type + maker, emptyField, "1"), "Main.Item.old");
+    assertRefused(deploys.deploy(withFields("", emptyField, "1")), "G is gone");
+  }
+
+  @Test
+  void aViewThatIsOnlyReadKeepsNoDroppedClass() {
+    String live =
+        "Set<Long> live = new HashSet<>(Map.of(1L, 2L).keySet()); { for (long n : Map.of(1L, 2L).values()) live.add(n); }";
+    Deploys deploys = opened(withFields("record N() {}", "N old = new N();" + live, "live"));
+
+    assertAccepted(deploys, withFields("", live, "live"), "Main.Item.old");
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueAnUncheckedCastHidesADroppedClass() {
+    String fields =
+        "N old = new N(); List<String> live = (List<String>) (Object) List.of(new N());";
+    Deploys deploys = opened(withFields("record N() {}", fields, "live"));
+    List<String> obstacles =
+        deploys.deploy(withFields("", "List<String> live;", "live"), "Main.Item.old");
+
+    assertThatThrownBy(() -> assertRefused(obstacles, "N is gone"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

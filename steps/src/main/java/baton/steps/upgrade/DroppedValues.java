@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -37,6 +38,9 @@ final class DroppedValues {
           ToLongFunction.class,
           ToDoubleFunction.class);
 
+  /** Among the names once any version's code may have stored a view of a map. */
+  private static final String VIEWS = "views of maps";
+
   private final StoredTypes stored;
   private final SortedSet<String> names;
 
@@ -57,6 +61,15 @@ final class DroppedValues {
       }
     }
     addContents(dropped);
+    if (names.contains(VIEWS) || old.codecs().classes().stream().anyMatch(MapViews::mayBeKeptBy)) {
+      names.add(VIEWS);
+      if (remaining.stream().anyMatch(each -> each.isAssignableFrom(NavigableSet.class))) {
+        remaining.add(Object.class);
+      }
+    }
+    if (remaining.stream().anyMatch(ORDERING::contains)) {
+      remaining.addAll(ORDERING); // A composed comparator holds functions.
+    }
   }
 
   /** What a dropped field may have held, in this deploy or an earlier one. */
@@ -64,7 +77,7 @@ final class DroppedValues {
     return names;
   }
 
-  boolean mayInclude(Class<?> type) {
+  private boolean mayInclude(Class<?> type) {
     return StoredClasses.namesOf(type).stream().anyMatch(names::contains);
   }
 
