@@ -11,6 +11,7 @@ import baton.engine.state.Compressor;
 import baton.engine.state.HashedKey;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
+import baton.server.files.SyncedFiles;
 import baton.steps.bytes.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -61,6 +62,21 @@ class HashDiskTest {
       }
     }
     assertThat(files()).hasSizeLessThan(15).doesNotContain(folder.resolve("0.entries"));
+  }
+
+  /** Only the last file may be torn by a loss of power. */
+  @Test
+  void aFileIsSyncedBeforeTheNextBegins() throws Exception {
+    try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
+      for (int key = 0; files().size() < 4; key++) {
+        List<Path> before = files();
+        List<Change> changes = List.of(new Change(key(0, key), new byte[(1 << FILE_BITS) / 3]));
+        List<Path> synced = SyncedFiles.during(() -> disk.write(changes));
+        if (files().size() > before.size()) {
+          assertThat(synced).containsSubsequence(before.getLast(), folder);
+        }
+      }
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.server.ByteMutations;
+import baton.server.files.SyncedFiles;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
@@ -72,6 +73,14 @@ class FileLogTest {
         assertThat(texts(log, 3)).containsExactly("three", "four");
       }
       assertThat(file).hasBinaryContent(whole);
+    }
+  }
+
+  @Test
+  void anAppendIsSyncedBeforeItReturns() throws Exception {
+    try (FileLog log = new FileLog(folder)) {
+      assertThat(SyncedFiles.during(() -> log.append(0, bytes("one"))))
+          .contains(segments().getFirst());
     }
   }
 
