@@ -59,7 +59,13 @@ final class HistoryCheck {
       List<byte[]> jar = new ArrayList<>();
       folder.read(held.file(), item -> jar.add(((BackupRecord.Jar) item).bytes()));
       BlobRef blobRef = logged.get(i).blobRef();
-      if (blobRef.length() != jar.getFirst().length
+      long endPosition = logged.get(i).endPosition();
+      boolean ranAsLong =
+          held.endPosition() == Long.MAX_VALUE
+              ? endPosition >= listing.endPosition()
+              : endPosition == held.endPosition();
+      if (!ranAsLong
+          || blobRef.length() != jar.getFirst().length
           || blobRef.checksum() != Blobs.checksum(jar.getFirst(), 0)) {
         return false;
       }
@@ -70,10 +76,11 @@ final class HistoryCheck {
   private boolean hasTheSameEnd() throws IOException {
     readEnd();
     Snapshot latest = head.snapshot();
-    if (cut.number() < latest.oldestKeptNumber()) {
-      return true; // Nothing can be compared, but the run then begins a chain of its own.
-    }
     RetainedSnapshots snapshots = new RetainedSnapshots(log, latest);
+    if (cut.number() < latest.oldestKeptNumber()) {
+      // No more can be compared, but the run then begins a chain of its own.
+      return snapshots.get(latest.oldestKeptNumber()).position() >= cut.position();
+    }
     if (cut.number() > latest.number()
         || !SnapshotStamp.of(cut).equals(SnapshotStamp.of(snapshots.get(cut.number())))) {
       return false;
