@@ -66,6 +66,7 @@ public final class ExportCommand implements Callable<Integer> {
     LogHead head = complete.orElseGet(reader::head);
     Export.write(reader, head, folder)
         .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
+    notes.printf("Follow the feed from this mark with --cluster %s%n", head.clusterName());
     return head;
   }
 }

@@ -50,6 +50,12 @@ public final class FeedCommand implements Callable<Integer> {
   Long after;
 
   @Option(
+      names = "--cluster",
+      paramLabel = "NAME",
+      description = "The name that `baton export` printed. A restore changes it, and is refused.")
+  String cluster = "";
+
+  @Option(
       names = "--until",
       paramLabel = "P",
       description = "Stop at the first mark at or past this position.")
@@ -72,7 +78,6 @@ public final class FeedCommand implements Callable<Integer> {
 
   private final AtomicLong heardAtNanos = new AtomicLong();
   private volatile boolean isPrinting;
-  private String cluster = "";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
