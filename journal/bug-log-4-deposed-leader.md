@@ -11,6 +11,9 @@ Appends raise that end, and so does `Log.confirmEnd`, which `LogReader` calls be
 To confirm, `ReplicaClient` asks the replicas who leads until all but one have answered, and asks the leader of the latest epoch for its end in that epoch.
 An acknowledged record is on two replicas that both know its epoch, so one of them is among those that answered. A new leader gives no end until it has committed all that it inherited.
 
+That is Kafka's `Partition.fetchOffsetForTimestamp`, which refuses another epoch, and a high watermark below the start of its own. A restarted broker takes any epoch for a new one,
+so a stale checkpoint of the high watermark is refused too. A confirmed end therefore goes back only if records were lost.
+
 We did not confirm by an append, since readers would then need the right to write, and would make an idle control stream grow without end.
 
 **Test.** `UntrustedBrokerTest.aDeposedLeadersEndIsNotTakenForThePresent` on real nodes, `LogReaderTest` and `ReplicaQuorumTest`.

@@ -1,6 +1,7 @@
 package baton.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -134,6 +135,69 @@ class OneHistoryTest {
       assertThat(status.get()).isOne();
       assertThat(errors.toString()).contains("before a restore");
     }
+  }
+
+  @Test
+  void aDiskGivesWayToALaterRestoreButNotToAnEarlierOne() throws Exception {
+    assertThat(backUp(data).status()).isZero();
+    Path earlier = restore("earlier");
+    Path later = restore("later");
+    try (DevProcess dev = new DevProcess(application, earlier, OFTEN)) {
+      addAndAwaitSnapshot(dev, "abandoned");
+    }
+    Files.move(earlier.resolve("store"), later.resolve("store"));
+    try (DevProcess dev = new DevProcess(application, later, OFTEN)) {
+      addAndAwaitSnapshot(dev, "kept");
+      addAndAwaitSnapshot(dev, "stored");
+    }
+    Files.move(later.resolve("store"), earlier.resolve("store"));
+
+    assertThatThrownBy(() -> new DevProcess(application, earlier, OFTEN).close())
+        .hasMessageContaining("an earlier restore than the disk");
+  }
+
+  @Test
+  void aNewFeedStopsAtARestoreIfItIsToldTheClusterOfItsMark() throws Exception {
+    assertThat(backUp(data).status()).isZero();
+    long mark;
+    try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
+      mark = addAndAwaitSnapshot(dev, "abandoned");
+    }
+    Path restored = restore("restored");
+    int port = FreePorts.run(1);
+    try (DevProcess dev = new DevProcess(port, application, restored, OFTEN)) {
+      long last = 0;
+      while (last <= mark) {
+        last = addAndAwaitSnapshot(dev, "restored");
+      }
+      String feed =
+          "feed --url http://127.0.0.1:%d --after %d --until %d".formatted(port, mark, last);
+      assertThat(run(feed + clusterFlagOf(data)).errors()).contains("before a restore");
+      assertThat(run(feed + clusterFlagOf(restored)).status()).isZero();
+
+      knownIssueABareMarkIsTakenAfterARestore(run(feed));
+    }
+  }
+
+  /** In the README's known issues. */
+  private static void knownIssueABareMarkIsTakenAfterARestore(Commands.Outcome feed) {
+    assertThatThrownBy(() -> assertThat(feed.status()).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  private String clusterFlagOf(Path log) throws IOException {
+    Path export = Files.createTempDirectory(folder, "export");
+    Commands.Outcome outcome = Commands.run("export", "--log", log, "-o", export);
+    return outcome.errors().replaceFirst("(?s).*( --cluster \\w+).*", "$1");
+  }
+
+  private static Commands.Outcome run(String line) {
+    return Commands.run((Object[]) line.split(" ", -1));
+  }
+
+  private Path restore(String name) {
+    Path restored = folder.resolve(name);
+    assertThat(Commands.run("restore", backup, "--log", restored).status()).isZero();
+    return restored;
   }
 
   private Commands.Outcome backUp(Path log) {

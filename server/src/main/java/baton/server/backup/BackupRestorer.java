@@ -22,7 +22,8 @@ import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.SnapshotStamp;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,8 +48,8 @@ public final class BackupRestorer {
   private final RestorePoint point;
   private final long wantedEnd;
   private final boolean keepsLastDeploy;
-  private final long clusterId = new SecureRandom().nextLong();
-  private final StreamOffsets streamOffsets = new StreamOffsets(Snapshot.first(clusterId, 0));
+  private final long clusterId;
+  private final StreamOffsets streamOffsets;
   private final List<Chunk> unwritten = new ArrayList<>();
   private final List<SnapshotPart> parts = new ArrayList<>();
   private Log log;
@@ -67,6 +68,9 @@ public final class BackupRestorer {
     keepsLastDeploy = position.isEmpty();
     point = RestorePoint.find(folder, listing, wantedEnd);
     requireOneHistory();
+    clusterId =
+        point.snapshot().idOfRestoreAt(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    streamOffsets = new StreamOffsets(Snapshot.first(clusterId, 0));
   }
 
   /** 0.2.0 could add the deltas of one history to those of another. */

@@ -42,10 +42,67 @@ class WitnessTest {
     long appendCount = cluster.log.appendCount();
 
     assertStops("the log is empty");
-    assertThat(cluster.log.appendCount()).as("a restore needs an empty log").isEqualTo(appendCount);
+    assertStops("the log is empty");
+    assertThat(logState().nextOffset()).as("a restore needs an empty control stream").isZero();
+    assertThat(cluster.log.appendCount()).as("one objection").isEqualTo(appendCount + 1);
 
     mountTheLog.run();
     serve(witness, 1);
+  }
+
+  @Test
+  void aWorkerOnAnEmptyDiskFoundsNoClusterUntilTheWitnessGivesUpItsState() {
+    emptyTheLog.run();
+    assertStops("the log is empty");
+
+    cluster.addMachine().start();
+    eventLoop.runFor(20 * SECOND);
+    assertThat(logState().nextOffset()).isZero();
+
+    witness.disk.goBack(witness.disk.stepCount());
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void norDoesOneThatHasAlreadyClaimedAndWaitsForOthers() {
+    emptyTheLog.run();
+    cluster.settings = cluster.settings.with("expectedWorkers", 2);
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(() -> logState().leader().isPresent(), 20 * SECOND)).isTrue();
+
+    assertStops("the log is empty");
+    eventLoop.runFor(30 * SECOND);
+    assertThat(logState().snapshot()).isEmpty();
+  }
+
+  /** A member that fails over does not look at the log as an outsider does. */
+  @Test
+  void aSurvivorDoesNotServeFromADiskThatIsAheadOfTheLog() {
+    SimulatedMachine leader = cluster.addMachine();
+    leader.start();
+    eventLoop.runFor(5 * SECOND);
+    witness.start();
+    eventLoop.runFor(20 * SECOND);
+    Runnable loseTheLastSnapshots = cluster.log.copy();
+    commit(witness, 3);
+
+    leader.stop();
+    loseTheLastSnapshots.run();
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .isInstanceOf(FatalException.class)
+        .hasMessageContaining("but the log ends at snapshot");
+  }
+
+  /** In the README's known issues. */
+  @Test
+  void knownIssueAWorkerOnAnEmptyDiskServesALogThatWasPutBack() {
+    putTheLogBack.run();
+    assertStops("gone back");
+
+    cluster.addMachine().start();
+    boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
+    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -129,13 +186,17 @@ class WitnessTest {
   private void serve(SimulatedMachine machine, int snapshotCount) {
     machine.start();
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    commit(machine, snapshotCount);
+    machine.stop();
+  }
+
+  private void commit(SimulatedMachine machine, int snapshotCount) {
     for (int i = 0; i < snapshotCount; i++) {
       byte[] message = RelayProgram.message(sentCount, List.of("post-" + sentCount % 3));
       Submission call = new Submission.Call("call-" + sentCount++, message);
       machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
       eventLoop.runFor(2 * SECOND);
     }
-    machine.stop();
   }
 
   private void assertStops(String why) {
@@ -158,8 +219,10 @@ class WitnessTest {
   }
 
   private Snapshot latest() {
-    return ControlLogState.read(cluster.log.connect(() -> false, () -> {}))
-        .snapshot()
-        .orElseThrow();
+    return logState().snapshot().orElseThrow();
+  }
+
+  private ControlLogState logState() {
+    return ControlLogState.read(cluster.log.connect(() -> false, () -> {}));
   }
 }

@@ -41,6 +41,9 @@ public record Snapshot(
     implements ControlEntry {
   private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
 
+  /** In the year 2112. */
+  private static final long MAX_RESTORE_MICROS = 1L << 52;
+
   /**
    * A full copy, begun once the snapshot of that number was committed. It was read from disks that
    * went on applying deltas, so it is exact only with the later deltas on top.
@@ -72,6 +75,20 @@ public record Snapshot(
   /** Whether its cluster began with a restore from a backup. */
   public boolean isOfRestoredCluster() {
     return clusterId != fingerprintKey;
+  }
+
+  /**
+   * The ID for a cluster that is restored from this snapshot at that time. It exceeds the
+   * fingerprint key by the time, which puts restores in order and is as secret as the key.
+   */
+  public long idOfRestoreAt(long epochMicros) {
+    return fingerprintKey + Math.max(epochMicros, restoreMicros(clusterId, fingerprintKey) + 1);
+  }
+
+  /** When that cluster was restored. Zero if it never was, or by 0.2.0, whose IDs were random. */
+  public static long restoreMicros(long clusterId, long fingerprintKey) {
+    long micros = clusterId - fingerprintKey;
+    return micros > 0 && micros < MAX_RESTORE_MICROS ? micros : 0;
   }
 
   /** The log keeps every base and delta of this number or a later one. */

@@ -190,7 +190,7 @@ public final class Joiner {
   private void consult() {
     busy = true;
     jobs.attempt(
-        localStore.witness()::readLog,
+        () -> localStore.witness().readLog(self.name()),
         logState -> {
           membership.logAccepted();
           rest();

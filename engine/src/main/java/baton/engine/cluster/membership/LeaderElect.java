@@ -206,8 +206,24 @@ public final class LeaderElect {
           .sorted(Comparator.comparing(ClusterMember::address))
           .forEach(members::add);
       onDisks.put(self, localStore.recoverable());
-      record(PlacementPlanner.afterFailure(logState.roster(), members, onDisks));
+      List<PartitionAssignment> assignments =
+          PlacementPlanner.afterFailure(logState.roster(), members, onDisks);
+      if (allHere || logState.snapshot().isPresent()) {
+        record(assignments);
+      } else {
+        foundUnlessObjectedTo(assignments);
+      }
     }
+  }
+
+  /** A worker that was expected and has not come may have objected since the claim. */
+  private void foundUnlessObjectedTo(List<PartitionAssignment> assignments) {
+    jobs.insist(
+        _ -> {
+          localStore.witness().requireNoObjection(self.name());
+          return assignments;
+        },
+        this::record);
   }
 
   private void record(List<PartitionAssignment> assignments) {

@@ -6,17 +6,19 @@ import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.engine.state.Change;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
 
 /**
  * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
  * log is empty, has gone back or tells another history, the disk may be the last copy of what was
- * acknowledged, so the worker stops before it appends or erases anything.
+ * acknowledged, so the worker stops before it claims or erases anything.
  *
  * <p>Only jobs call it, several at once, and every method blocks.
  */
@@ -40,16 +42,21 @@ public final class Witness {
 
   private final Log log;
   private final Disk disk;
+  private final Objections objections;
 
   Witness(Log log, Disk disk) {
     this.log = log;
     this.disk = disk;
+    objections = new Objections(log);
   }
 
   /** Reads the control log. Throws {@link FatalException} if that lacks what the disk holds. */
-  public ControlLogState readLog() {
+  public ControlLogState readLog(String worker) {
     Optional<Held> held = held(); // First, since the disk goes on following the log.
     ControlLogState logState = ControlLogState.read(log);
+    if (held.isEmpty() && logState.snapshot().isEmpty()) {
+      requireNoObjection(worker);
+    }
     if (held.isEmpty() || objection(held.get(), logState).isEmpty()) {
       return logState;
     }
@@ -60,12 +67,33 @@ public final class Witness {
       return logState;
     }
     long clusterId = held.get().clusterId();
-    if (logState.snapshot().filter(latest -> latest.clusterId() == clusterId).isPresent()) {
+    if (logState.snapshot().isEmpty()) {
+      objections.raise(worker);
+    } else if (logState.snapshot().get().clusterId() == clusterId) {
+      // No note in the log: a later record could make this copy outrank one that is whole.
       disk.write(List.of(new Change(LOSS_KEY, bytesOf(clusterId))));
     }
     throw new FatalException(
         "This worker's disk holds snapshot %d, but %s.%s"
             .formatted(held.get().number(), objection.get(), ADVICE));
+  }
+
+  /**
+   * Call it before founding a cluster. Throws {@link LogUnavailable} while another worker objects.
+   * An objection of this one is withdrawn, since it has given up its disk's state.
+   */
+  public void requireNoObjection(String worker) {
+    SortedSet<String> objectors = objections.read();
+    if (objectors.remove(worker)) {
+      objections.withdraw(worker);
+    }
+    if (!objectors.isEmpty()) {
+      throw new LogUnavailable(
+          ("the log is empty, but the disks of %s hold a cluster's state. Bring the log back, or fill"
+                  + " one with `baton restore`. To begin anew, start each of them without its"
+                  + " folder `store`, or use a new topic")
+              .formatted(objectors));
+    }
   }
 
   /**
@@ -104,9 +132,12 @@ public final class Witness {
     }
     Snapshot latest = logState.snapshot().get();
     if (latest.clusterId() != held.clusterId()) {
-      return isRestoredFrom(held, latest)
-          ? Optional.empty()
-          : Optional.of("the log is that of another cluster");
+      if (!isRestoredFrom(held, latest)) {
+        return Optional.of("the log is that of another cluster");
+      }
+      return isRestoredLater(held, latest)
+          ? Optional.of("the log is of an earlier restore than the disk")
+          : Optional.empty();
     }
     if (latest.number() < held.number()) {
       return Optional.of("the log has gone back to snapshot " + latest.number());
@@ -133,6 +164,12 @@ public final class Witness {
         && held.stamp()
             .map(stamp -> stamp.fingerprintKey() == latest.fingerprintKey())
             .orElse(true);
+  }
+
+  /** Of two restores it is the later one that the operator has chosen. */
+  private static boolean isRestoredLater(Held held, Snapshot latest) {
+    return Snapshot.restoreMicros(held.clusterId(), latest.fingerprintKey())
+        > Snapshot.restoreMicros(latest.clusterId(), latest.fingerprintKey());
   }
 
   /** Each delta's index names the snapshot before it. */

@@ -1,0 +1,184 @@
+package baton.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Snapshot;
+import baton.server.archive.LogReader;
+import baton.server.filelog.FileLog;
+import baton.server.files.SyncedFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two runs part after their first snapshot, as when a copy of the log is put back. */
+class BackupHistoryTest {
+  private final List<FileLog> logs = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  private Path backup;
+  private MadeHistory old;
+  private MadeHistory other;
+
+  @BeforeEach
+  void beginAlike() throws IOException {
+    backup = folder.resolve("backup");
+    old = new MadeHistory(newLog()).batch(10, 1).cut();
+    other = new MadeHistory(newLog()).batch(10, 1).cut();
+  }
+
+  @AfterEach
+  void closeLogs() throws IOException {
+    for (FileLog log : logs) {
+      log.close();
+    }
+  }
+
+  @Test
+  void anotherReleaseIsRefusedAlthoughAllSnapshotsAgree() throws IOException {
+    backUp(old.deploy("second"));
+
+    assertRefused(other);
+    assertRefused(other.deploy("SECOND"));
+    backUp(old.batch(10, 2).cut().deploy("third"));
+  }
+
+  @Test
+  void aDeployAtAnotherPositionIsRefusedEvenAfterATrim() throws IOException {
+    backUp(old.batch(10, 2).cut());
+    assertRefused(other.deploy("second").batch(20, 3).cut().cut().trim());
+
+    backUp(old.deploy("second"));
+    assertRefused(other);
+  }
+
+  @Test
+  void aLaterSnapshotAtAnEarlierPositionIsRefusedEvenAfterATrim() throws IOException {
+    backUp(old.batch(10, 2).cut());
+
+    assertRefused(other.batch(1, 3).cut().batch(1, 3).cut().trim().batch(20, 3).cut());
+  }
+
+  @Test
+  void aBackupGoesOnAfterATrim() throws IOException {
+    backUp(old.batch(10, 2));
+
+    assertThat(backUp(old.cut().batch(10, 3).cut().trim()).hasGap()).isTrue();
+    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(6);
+  }
+
+  /** In the README's known issues. Each position still restores one history, and never a mix. */
+  @Test
+  void knownIssueALogThatWasPutBackIsNotRefusedOnceItIsTrimmedPastTheBackup() throws IOException {
+    backUp(old.batch(10, 2).cut());
+    other.batch(10, 30).cut().batch(10, 400).cut().trim();
+
+    assertThatThrownBy(() -> assertRefused(other)).isInstanceOf(AssertionError.class);
+    assertThat(restore(OptionalLong.of(19)).snapshot().orElseThrow().digest()).isEqualTo(3);
+    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(431);
+  }
+
+  @Test
+  void aSnapshotWithinABatchEndsNoBackupAndRepeatsNoBatch() throws IOException {
+    backUp(old.batch(10, 2));
+    backUp(old.cutWithinLastBatch());
+    assertThat(restore(OptionalLong.empty()).manifests())
+        .extracting(Manifest::endPosition)
+        .containsExactly(20L);
+    assertRefused(other.batch(10, 3).cutWithinLastBatch().batch(10, 4));
+
+    backUp(old.batch(10, 4).cut());
+    assertThat(restore(OptionalLong.of(24)).manifests())
+        .extracting(Manifest::endPosition)
+        .containsExactly(20L, 25L);
+  }
+
+  @Test
+  void aBackupThatMixesTwoHistoriesIsNotRestored() throws IOException {
+    Path oldBackup = folder.resolve("old");
+    backUp(old.batch(10, 2).cut(), oldBackup);
+    backUp(other.batch(10, 3).cut());
+    backUp(other.batch(10, 4).cut().batch(10, 5).cut());
+
+    // The folder as 0.2.0 would have left it, with the first run's deltas from the old history.
+    BackupListing listing = new BackupFolder(backup).verify();
+    List<BackupListing.Segment> segments = new ArrayList<>(listing.segments());
+    BackupListing.Segment foreign = new BackupFolder(oldBackup).verify().segments().getFirst();
+    String name = foreign.file().name();
+    segments.replaceAll(each -> each.file().name().equals(name) ? foreign : each);
+    Files.copy(oldBackup.resolve(name), backup.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    new BackupFolder(backup)
+        .publish(
+            new BackupListing(
+                listing.format(),
+                listing.clusterId(),
+                listing.codeHash(),
+                listing.releases(),
+                listing.bases(),
+                segments));
+
+    assertThatThrownBy(() -> restore(OptionalLong.empty()))
+        .isInstanceOf(BackupRefused.class)
+        .hasMessageContainingAll("mixes two histories", "snapshot 2");
+  }
+
+  @Test
+  void everyFileIsSyncedBeforeTheListingNamesIt() throws IOException {
+    List<Path> synced = SyncedFiles.during(() -> backUp(old));
+
+    assertThat(new BackupFolder(backup).verify().files())
+        .isNotEmpty()
+        .allSatisfy(
+            file ->
+                assertThat(synced)
+                    .containsSubsequence(
+                        backup.resolve(file.name()), backup.resolve("backup.json.draft"), backup));
+  }
+
+  @Test
+  void aRestoreComesAfterThatOfItsBackupWhateverTheClockSays() throws IOException {
+    backUp(old);
+    Snapshot restored = restore(OptionalLong.empty()).snapshot().orElseThrow();
+    long key = restored.fingerprintKey();
+
+    assertThat(Snapshot.restoreMicros(restored.idOfRestoreAt(1), key))
+        .isGreaterThan(Snapshot.restoreMicros(restored.clusterId(), key));
+  }
+
+  private void assertRefused(MadeHistory history) {
+    assertThatThrownBy(() -> backUp(history))
+        .isInstanceOf(BackupRefused.class)
+        .hasMessageContaining("use a new folder");
+  }
+
+  private Backup.Result backUp(MadeHistory history) throws IOException {
+    return backUp(history, backup);
+  }
+
+  private static Backup.Result backUp(MadeHistory history, Path path) throws IOException {
+    return Backup.take(new LogReader(history.log, Duration.ZERO), path, Long.MAX_VALUE);
+  }
+
+  private ControlLogState restore(OptionalLong position) throws IOException {
+    FileLog log = newLog();
+    new BackupRestorer(backup, position).fill(log);
+    return ControlLogState.read(log);
+  }
+
+  private FileLog newLog() throws IOException {
+    logs.add(new FileLog(folder.resolve("log-" + logs.size())));
+    return logs.getLast();
+  }
+}

@@ -1,0 +1,116 @@
+package baton.server.backup;
+
+import baton.engine.batch.Batch;
+import baton.engine.cluster.control.ControlEntry;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.KindSet;
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Restored;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.SnapshotIndex;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Writes a cluster's releases, batches and snapshots into a log, with no state in them. All have
+ * the same ID, so two that begin alike are a log and a copy of it that was put back.
+ */
+final class MadeHistory {
+  final Log log;
+  private final List<Manifest> unsnapshotted = new ArrayList<>();
+  private Snapshot latest = Snapshot.first(7, 0);
+  private DeployedCode code;
+  private long lastCommitted;
+  private long position;
+  private long digest;
+
+  MadeHistory(Log log) {
+    this.log = log;
+    new ControlRecord.Claim(ControlLogState.NO_GENERATION, new ClusterMember("a", "a:1", "", 0))
+        .appendTo(log);
+    code = logged("first");
+    commit(new Restored(code), latest);
+  }
+
+  MadeHistory deploy(String release) {
+    code = code.replacedBy(logged(release), position);
+    return commit(new Restored(code));
+  }
+
+  /** Batches that differ in their contents have other digests. */
+  MadeHistory batch(int positionCount, long contents) {
+    Batch batch = new Batch(position, 0, 0, 0, Settings.DEFAULT.limits());
+    position += positionCount;
+    digest += contents;
+    unsnapshotted.add(new Manifest(batch, position, List.of(), digest, 0));
+    return commit(unsnapshotted.getLast());
+  }
+
+  MadeHistory cut() {
+    return cut(position, digest, latest.base(), latest.spare());
+  }
+
+  /** As a replay may. */
+  MadeHistory cutWithinLastBatch() {
+    return cut(position - 1, ~digest, latest.base(), latest.spare());
+  }
+
+  /** The log then keeps nothing from before the latest snapshot. */
+  MadeHistory trim() {
+    var index = new SnapshotIndex(latest.number(), latest, List.of());
+    var base = new Snapshot.Base(latest.number(), write(index), 0, latest.streamOffsets());
+    return cut(position, digest, base, base);
+  }
+
+  private MadeHistory cut(long at, long itsDigest, Snapshot.Base base, Snapshot.Base spare) {
+    byte[] input = SnapshotIndex.Manifests.CODEC.encode(new SnapshotIndex.Manifests(unsnapshotted));
+    long number = latest.number() + 1;
+    BlobRef index =
+        write(
+            new SnapshotIndex(number, latest, List.of(), Blobs.write(log, Streams.CATALOG, input)));
+    unsnapshotted.removeIf(manifest -> manifest.endPosition() <= at);
+    latest =
+        new Snapshot(
+            latest.clusterId(),
+            latest.fingerprintKey(),
+            number,
+            0,
+            at,
+            0,
+            0,
+            itsDigest,
+            Stream.concat(Stream.of(index), latest.recentIndexes().stream()).toList(),
+            latest.streamOffsets(),
+            base,
+            spare,
+            0,
+            KindSet.EMPTY,
+            List.of());
+    return commit(latest);
+  }
+
+  private BlobRef write(SnapshotIndex index) {
+    return Blobs.write(log, Streams.CATALOG, SnapshotIndex.CODEC.encode(index));
+  }
+
+  private DeployedCode logged(String release) {
+    byte[] bytes = release.getBytes(StandardCharsets.UTF_8);
+    return new DeployedCode(Blobs.write(log, Streams.CODE, bytes), release, 0);
+  }
+
+  private MadeHistory commit(ControlEntry... entries) {
+    lastCommitted =
+        new ControlRecord.LeaderAppend(0, lastCommitted, List.of(entries)).appendTo(log);
+    return this;
+  }
+}
