@@ -18,7 +18,11 @@ import java.util.stream.Collectors;
  * part once the plan is known and another after the run, and parts may be joined end to end.
  */
 public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<StruckCall> strikes) {
-  public record LoggedCall(int group, long position, Submission.Call call) {}
+  /**
+   * @param imposedError null, or the JSON of an abort that came from a worker's lack of memory and
+   *     not from the code. A replay gives it again without running the call
+   */
+  public record LoggedCall(int group, long position, Submission.Call call, byte[] imposedError) {}
 
   /** The type's number is that of the code that ran the batch, which also replays it. */
   public record LoggedKey(int group, int typeNumber, String key) {}
@@ -43,8 +47,13 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
     }
 
     public void addCall(int group, int transaction, String requestId, byte[] call) {
+      addCall(group, transaction, requestId, call, null);
+    }
+
+    public void addCall(
+        int group, int transaction, String requestId, byte[] call, byte[] imposedError) {
       out.writeByte(CALL).writeUnsigned(group).writeUnsigned(transaction);
-      out.writeString(requestId).writeBytes(call);
+      writeCall(out, requestId, call, imposedError);
     }
 
     public void addKey(int group, int typeNumber, String key) {
@@ -61,6 +70,25 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
       out.truncate(headerBytes);
       return part;
     }
+  }
+
+  /** An imposed error comes after an empty ID, which no logged call has. */
+  public static void writeCall(ByteWriter out, String requestId, byte[] call, byte[] imposedError) {
+    if (imposedError != null) {
+      out.writeString("").writeBytes(imposedError);
+    }
+    out.writeString(requestId).writeBytes(call);
+  }
+
+  public static LoggedCall readCall(ByteReader in, int group, long position) {
+    String requestId = in.readString();
+    byte[] imposedError = null;
+    if (requestId.isEmpty()) {
+      imposedError = in.readBytes();
+      requestId = in.readString();
+    }
+    return new LoggedCall(
+        group, position, new Submission.Call(requestId, in.readBytes()), imposedError);
   }
 
   /** Of all the parts of a batch, the calls that took effect, in their order. */
@@ -88,7 +116,8 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
     for (LoggedCall logged : part.calls) {
       if (logged.position < endPosition) {
         Writer single = new Writer(scratch, logged.position);
-        single.addCall(logged.group, 0, logged.call.requestId(), logged.call.call());
+        single.addCall(
+            logged.group, 0, logged.call.requestId(), logged.call.call(), logged.imposedError);
         out.writeRaw(scratch.array(), 0, scratch.size());
       }
     }
@@ -111,8 +140,7 @@ public record BatchPart(List<LoggedCall> calls, List<LoggedKey> keys, List<Struc
       } else if (tag == CALL) {
         int group = in.readBelow(Integer.MAX_VALUE);
         long position = firstPosition + in.readBelow(Integer.MAX_VALUE);
-        part.calls.add(
-            new LoggedCall(group, position, new Submission.Call(in.readString(), in.readBytes())));
+        part.calls.add(readCall(in, group, position));
       } else if (tag == STRIKE) {
         int group = in.readBelow(Integer.MAX_VALUE);
         part.strikes.add(new StruckCall(group, firstPosition + in.readBelow(Integer.MAX_VALUE)));

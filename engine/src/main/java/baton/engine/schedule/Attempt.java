@@ -38,6 +38,13 @@ record Attempt(
     return (Submission.Call) request.submission();
   }
 
+  /** Null unless it is to abort, without running, because its objects do not fit. */
+  byte[] imposedError() {
+    return rehearsed != null && rehearsed.isOversized()
+        ? Outcomes.bodyOf(rehearsed.outcome())
+        : null;
+  }
+
   /**
    * The next try, after this one was struck. {@code found} is what that try learnt, if anything.
    */

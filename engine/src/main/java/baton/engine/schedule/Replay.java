@@ -217,10 +217,9 @@ final class Replay {
     if (worker == outbox.self()) {
       calls.add(logged);
     } else {
-      to(worker, Kind.CALL, logged.call().call().length)
-          .writeUnsigned(logged.position())
-          .writeString(logged.call().requestId())
-          .writeBytes(logged.call().call());
+      Submission.Call call = logged.call();
+      ByteWriter out = to(worker, Kind.CALL, call.call().length).writeUnsigned(logged.position());
+      BatchPart.writeCall(out, call.requestId(), call.call(), logged.imposedError());
     }
   }
 
@@ -248,10 +247,7 @@ final class Replay {
 
   private void receive(ByteReader in) {
     switch (KINDS.get(in.readByte())) {
-      case CALL ->
-          calls.add(
-              new BatchPart.LoggedCall(
-                  0, in.readUnsigned(), new Submission.Call(in.readString(), in.readBytes())));
+      case CALL -> calls.add(BatchPart.readCall(in, 0, in.readUnsigned()));
       case STRIKE -> struckPositions.add(in.readUnsigned());
       case NEED -> needs.add(readNeed(in));
       case HINT -> hints.add(readNeed(in));

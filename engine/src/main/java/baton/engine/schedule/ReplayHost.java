@@ -219,6 +219,10 @@ final class ReplayHost implements StepExecutor.Scope {
   private boolean proceed() {
     BatchPart.LoggedCall logged = calls.get(nextCall);
     Facts facts = factsOf(logged);
+    if (logged.imposedError() != null) {
+      finish(logged, facts, new Outcome.Aborted(logged.imposedError()));
+      return true;
+    }
     Outcome outcome;
     if (waiting == null) {
       peakBytes = Math.max(peakBytes, boundedBytes());

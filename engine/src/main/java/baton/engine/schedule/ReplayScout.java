@@ -104,6 +104,9 @@ final class ReplayScout {
     void run(List<BatchPart.LoggedCall> calls, long turns) {
       long turnsLeft = turns;
       for (int i = 0; i < calls.size() && turnsLeft > 0 && heldBytes < roomBytes; i++) {
+        if (calls.get(i).imposedError() != null) {
+          continue;
+        }
         guesser.runWhole(this, within(facts.apply(calls.get(i)), turnsLeft), calls.get(i).call());
         guesser.undo().revert(0, guesser.undo().mark());
         guesser.undo().clear();

@@ -7,6 +7,7 @@ import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.plan.Rank;
 import baton.engine.schedule.plan.Strike;
+import baton.engine.schedule.rehearsal.RehearsalResult;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
@@ -57,6 +58,7 @@ final class RetryQueue {
 
   private long rehearsedBytes;
   private int batchesWaited;
+  private boolean mayAbortOversized;
 
   RetryQueue(
       Tuning tuning,
@@ -122,7 +124,23 @@ final class RetryQueue {
     return new SubBatch(
         attempts,
         requestCount,
-        new SubBatchHeader(counts, batchesWaited, needsClockHeld, releases));
+        new SubBatchHeader(counts, batchesWaited, needsClockHeld, releases, budgetMegabytes()));
+  }
+
+  /**
+   * A request that does not fit here aborts, unless a worker has clearly more room for its retry.
+   * Nor is a budget of under a megabyte a limit that any application could be held to.
+   */
+  void compareBudgets(List<SubBatchHeader> headers) {
+    long own = budgetMegabytes();
+    mayAbortOversized = own > 0;
+    for (SubBatchHeader header : headers) {
+      mayAbortOversized &= header.budgetMegabytes() <= own + own / 4;
+    }
+  }
+
+  private long budgetMegabytes() {
+    return tuning.budgetBytes() >> 20;
   }
 
   private static List<Attempt> takeReads(List<Attempt> attempts) {
@@ -199,10 +217,9 @@ final class RetryQueue {
         batch,
         results -> {
           guaranteed = new ArrayList<>();
-          results.forEach(result -> guaranteed.add(attempts.get(guaranteed.size()).with(result)));
-          counters.add(SchedulerCounter.OVERDUE_REQUESTS, results.size());
-          if (results.isEmpty()) {
-            refuse(attempts.getFirst());
+          if (!isRefused(attempts.getFirst(), results)) {
+            results.forEach(result -> guaranteed.add(attempts.get(guaranteed.size()).with(result)));
+            counters.add(SchedulerCounter.OVERDUE_REQUESTS, results.size());
           }
           attempts
               .subList(Math.max(1, results.size()), attempts.size())
@@ -281,12 +298,10 @@ final class RetryQueue {
         List.of(attempt.call()),
         batch,
         results -> {
-          if (results.isEmpty()) {
-            refuse(attempt);
-          } else {
+          if (!isRefused(attempt, results)) {
             counters.increment(SchedulerCounter.REHEARSALS_ENDED);
             Attempt ready =
-                needsResult
+                needsResult || results.getFirst().isOversized()
                     ? attempt.with(results.getFirst())
                     : attempt.withKeysOf(results.getFirst());
             queueOf(ready).add(ready);
@@ -295,9 +310,22 @@ final class RetryQueue {
         });
   }
 
-  private void refuse(Attempt attempt) {
+  /**
+   * Hands the request back if its rehearsal has no result that may go into a batch. A wake or an
+   * answer would be submitted again even after an abort.
+   */
+  private boolean isRefused(Attempt attempt, List<RehearsalResult> results) {
+    if (!results.isEmpty() && !results.getFirst().isOversized()) {
+      return false;
+    }
     counters.increment(SchedulerCounter.OVERSIZED_REQUESTS);
+    if (!results.isEmpty()
+        && mayAbortOversized
+        && !InternalCall.isInternal(attempt.call().call())) {
+      return false;
+    }
     SharedRead.forEachIn(attempt.request(), oversized::add);
+    return true;
   }
 
   private static long bytesOf(Attempt attempt) {

@@ -466,6 +466,7 @@ public final class Scheduler {
   private final class Dependencies implements BatchRun.Dependencies {
     @Override
     public void ordered(List<SubBatchHeader> headers) {
+      retryQueue.compareBudgets(headers);
       ReservationTurns.Change change = turns.follow(headers);
       if (change == ReservationTurns.Change.RELEASED) {
         fetcher.releaseAll();

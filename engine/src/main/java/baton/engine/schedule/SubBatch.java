@@ -125,7 +125,7 @@ final class SubBatch {
         Huddle.sendCall(outbox, group, transaction, call, attempt.rehearsed());
       }
       if (!call.isRead()) {
-        log.addCall(group, transaction, call.requestId(), call.call());
+        log.addCall(group, transaction, call.requestId(), call.call(), attempt.imposedError());
         loggedGroups[index] = group;
       }
     }

@@ -13,15 +13,17 @@ import java.util.List;
  * @param overdueWait for how many batches it has wanted to reserve objects, or zero
  * @param needsClockHeld whether its overdue requests ask for the time, which must then stand still
  * @param releases whether this sub-batch ends its reservations
+ * @param budgetMegabytes its {@code budgetBytes}, rounded down
  */
-record SubBatchHeader(int[] counts, int overdueWait, boolean needsClockHeld, boolean releases) {
+record SubBatchHeader(
+    int[] counts, int overdueWait, boolean needsClockHeld, boolean releases, long budgetMegabytes) {
   private static final int RANK_COUNT = Rank.values().length;
 
   void writeTo(ByteWriter out, int worker) {
     out.writeUnsigned(worker);
     Arrays.stream(counts).forEach(out::writeUnsigned);
     out.writeUnsigned(overdueWait);
-    out.writeBoolean(needsClockHeld).writeBoolean(releases);
+    out.writeBoolean(needsClockHeld).writeBoolean(releases).writeUnsigned(budgetMegabytes);
   }
 
   /** Every worker's, by its number. */
@@ -34,7 +36,12 @@ record SubBatchHeader(int[] counts, int overdueWait, boolean needsClockHeld, boo
         counts[rank] = (int) in.readUnsigned();
       }
       headers[worker] =
-          new SubBatchHeader(counts, (int) in.readUnsigned(), in.readBoolean(), in.readBoolean());
+          new SubBatchHeader(
+              counts,
+              (int) in.readUnsigned(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readUnsigned());
     }
     return List.of(headers);
   }

@@ -9,7 +9,8 @@ import baton.steps.Range;
 import java.util.Map;
 
 /**
- * The scheduler's settings. They affect speed, and never a result.
+ * The scheduler's settings. They affect speed, and never a result, except that a request aborts if
+ * its objects do not fit {@code budgetBytes}.
  *
  * @param maxWorkersWithoutHubs with more workers than this, rounds go through one hub in each row
  *     of the grid.

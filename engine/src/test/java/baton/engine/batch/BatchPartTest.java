@@ -42,4 +42,17 @@ class BatchPartTest {
       assertThat(parts.getFirst().keys()).containsExactly(new BatchPart.LoggedKey(2, 7, "key"));
     }
   }
+
+  @Test
+  void andItsImposedErrors() {
+    BatchPart.Writer writer = new BatchPart.Writer(new ByteWriter(), FIRST_POSITION);
+    writer.addCall(0, 0, "too large", new byte[] {1}, new byte[] {2});
+    writer.addCall(0, 1, "usual", new byte[] {3});
+
+    BatchPart part = BatchPart.decode(BatchPart.before(FIRST_POSITION + 2, writer.takePart()));
+
+    assertThat(part.calls()).map(it -> it.call().requestId()).containsExactly("too large", "usual");
+    assertThat(part.calls().getFirst().imposedError()).containsExactly(2);
+    assertThat(part.calls().getLast().imposedError()).isNull();
+  }
 }

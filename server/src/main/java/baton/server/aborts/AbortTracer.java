@@ -129,7 +129,7 @@ public final class AbortTracer {
     Outcome outcome;
     try {
       Submission.Call call = new Submission.Call(request.id(), request.call());
-      outcome = executor.start(new Copies(), parking, facts, call);
+      outcome = executor.start(new Copies(executor), parking, facts, call);
     } finally {
       parking.clear();
     }
@@ -171,7 +171,12 @@ public final class AbortTracer {
   private final class Copies implements StepExecutor.Scope {
     private final SlotTable slots = new SlotTable();
     private final long deadlineNanos = System.nanoTime() + FETCHING_NANOS;
-    private long storedBytes;
+    private final StepExecutor executor;
+    private long heldBytes;
+
+    Copies(StepExecutor executor) {
+      this.executor = executor;
+    }
 
     /** Null ends the run, as if the object were on another worker. */
     @Override
@@ -189,9 +194,9 @@ public final class AbortTracer {
       }
       byte[] stored =
           reply.status() == SubmissionReply.Status.INSPECTED ? reply.body() : ObjectSlot.ABSENT;
-      storedBytes += stored.length;
       // A decoded object may be many times the size of its stored form.
-      return storedBytes > roomBytes / 8 ? null : slots.add(ObjectSlot.of(type, key, stored));
+      heldBytes += stored.length + executor.takeDecodedBytes();
+      return heldBytes > roomBytes / 8 ? null : slots.add(ObjectSlot.of(type, key, stored));
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -56,6 +57,9 @@ public final class BatchSimulator {
 
     /** A replay stops for a snapshot when a worker holds more changes than this. */
     public long maxUnstoredBytes = Long.MAX_VALUE;
+
+    /** Makes the last worker's tuning from that of the others. */
+    public UnaryOperator<Tuning> lastTuning = UnaryOperator.identity();
   }
 
   /** Enough for the longest transaction that the default limits allow, many times over. */
@@ -85,7 +89,7 @@ public final class BatchSimulator {
     for (int number = 0; number < placement.workerCount(); number++) {
       workers.add(
           new SimulatedWorker(
-              tuning,
+              number == placement.workerCount() - 1 ? options.lastTuning.apply(tuning) : tuning,
               program,
               placement,
               number,

@@ -40,6 +40,10 @@ final class Rehearsal {
   private final List<RehearsalResult> results = new ArrayList<>();
   private final SlotTable copies = new SlotTable();
   private final List<ObjectSlot> arrived = new ArrayList<>();
+
+  /** The copies that may have been fetched on a wrong guess. */
+  private final List<ObjectSlot> guesses = new ArrayList<>();
+
   private StepExecutor executor;
   private long sizeBytes;
   private long allocatedBytes;
@@ -125,6 +129,7 @@ final class Rehearsal {
       copies.add(copy);
       runAhead.offerSample(copy.type, copy.storedOrNull());
     }
+    guesses.addAll(arrived);
     arrived.clear();
     while (run != null || (!isStopped && mayStartAnother(maxBytes))) {
       if (run == null) {
@@ -132,12 +137,14 @@ final class Rehearsal {
       }
       if (!run.proceed()) {
         fetchCount++;
+        makeRoom();
         return run.lacksTarget ? List.of() : run.wanted(runAhead);
       }
       run = null;
     }
     // Its decoded objects and buffers may be many times the size of its results.
     copies.clear();
+    guesses.clear();
     executor = null;
     return List.of();
   }
@@ -147,6 +154,20 @@ final class Rehearsal {
     if (run != null) {
       run.parking.clear();
     }
+  }
+
+  /** Returns whether it fits. A request must not be given up for objects that it has not used. */
+  private boolean makeRoom() {
+    if (unlimitedBytes() > roomBytes) {
+      for (ObjectSlot copy : guesses) {
+        if (copy.lastUser() == ObjectSlot.NOBODY) {
+          copies.remove(copy.type, copy.key);
+          sizeBytes -= copy.memoryBytes();
+        }
+      }
+      guesses.clear();
+    }
+    return unlimitedBytes() <= roomBytes;
   }
 
   private StepExecutor newExecutor() {
@@ -219,6 +240,7 @@ final class Rehearsal {
     /** Goes back to the start. All its objects are here now, so it will not wait again. */
     private void rewind() {
       parking.clear();
+      guesses.removeIf(copy -> copy.lastUser() != ObjectSlot.NOBODY);
       for (ObjectSlot copy : touched) {
         sizeBytes -= copy.memoryBytes();
         copy.load(copy.storedOrNull());
@@ -258,10 +280,10 @@ final class Rehearsal {
     public ObjectSlot enter(EntityType type, String key, boolean creates) {
       ObjectSlot copy = copies.find(type, key);
       if (copy != null && copy.lastUser() != number) {
-        if (countDecoded() && unlimitedBytes() > roomBytes) {
+        copy.use(number);
+        if (countDecoded() && !makeRoom()) {
           return null;
         }
-        copy.use(number);
         touched.add(copy);
       }
       return copy;
@@ -321,7 +343,7 @@ final class Rehearsal {
         accesses.add(new RehearsalResult.Access(copy.type, copy.key, before, after));
       }
       executor.undo().clear();
-      results.add(new RehearsalResult(outcome, accesses, turns, validTimeMillis()));
+      results.add(new RehearsalResult(outcome, accesses, turns, validTimeMillis(), false));
       sizeBytes += results.getLast().sizeBytes();
     }
   }

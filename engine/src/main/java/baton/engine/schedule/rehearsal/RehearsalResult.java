@@ -1,12 +1,15 @@
 package baton.engine.schedule.rehearsal;
 
+import baton.LimitExceeded;
 import baton.abi.EntityType;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
+import baton.steps.Runner;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.calls.Errors;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,8 +19,11 @@ import java.util.List;
  *
  * @param outcome committed or aborted
  * @param timeMillis the time that it read, or {@link #ANY_TIME} if it did not
+ * @param isOversized whether it was given up, because its objects do not fit this worker. Its
+ *     outcome is then an abort that says so, and holds at any position
  */
-public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns, long timeMillis) {
+public record RehearsalResult(
+    Outcome outcome, List<Access> accesses, long turns, long timeMillis, boolean isOversized) {
   public static final long ANY_TIME = -1;
 
   /** For a run that asked for its position, which no rehearsal knows. Only its keys are of use. */
@@ -27,6 +33,17 @@ public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns
 
   /** {@code after} is null unless the object was changed. */
   public record Access(EntityType type, String key, byte[] before, byte[] after) {}
+
+  static RehearsalResult oversized(long roomBytes) {
+    long megabytes = roomBytes >> 20;
+    byte[] error =
+        Errors.json(
+            LimitExceeded.class.getName(),
+            ("the request uses more entities than a worker can hold at once, which is %d MB as"
+                    + " stored or %d MB in memory; split it, or give the workers more memory")
+                .formatted(megabytes, megabytes * Runner.HEAP_BYTES_FOR_A_STORED_BYTE));
+    return new RehearsalResult(new Outcome.Aborted(error), List.of(), 0, ANY_TIME, true);
+  }
 
   public long sizeBytes() {
     long bytes = body().length;
@@ -51,7 +68,7 @@ public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns
         ObjectSlot.writeStored(out, access.after);
       }
     }
-    out.writeUnsigned(turns).writeSigned(timeMillis);
+    out.writeUnsigned(turns).writeSigned(timeMillis).writeBoolean(isOversized);
   }
 
   public static RehearsalResult readFrom(ByteReader in, StepExecutor executor) {
@@ -68,7 +85,8 @@ public record RehearsalResult(Outcome outcome, List<Access> accesses, long turns
               ObjectSlot.readStored(in),
               in.readBoolean() ? ObjectSlot.readStored(in) : null));
     }
-    return new RehearsalResult(outcome, accesses, in.readUnsigned(), in.readSigned());
+    return new RehearsalResult(
+        outcome, accesses, in.readUnsigned(), in.readSigned(), in.readBoolean());
   }
 
   private byte[] body() {

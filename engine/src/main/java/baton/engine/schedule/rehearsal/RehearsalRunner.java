@@ -107,7 +107,8 @@ public final class RehearsalRunner {
 
   /**
    * Rehearses the calls in order, each on what the last has left, and calls back with the results
-   * of the first few. There are none if the first call's objects do not fit in memory.
+   * of the first few. If the first call's objects do not fit in memory, the only result says so.
+   * There are none if it is heavy, and that is not allowed.
    */
   public void rehearse(
       List<Submission.Call> calls, Batch batch, Consumer<List<RehearsalResult>> ended) {
@@ -215,7 +216,9 @@ public final class RehearsalRunner {
     boolean fits = !rehearsal.lacksWhatItAskedFor() && entry.spareBytes() >= 0;
     if (hasEnded || (!fits && entry == large)) {
       deactivate(entry);
-      entry.ended.accept(rehearsal.results());
+      boolean isOversized = !hasEnded && rehearsal.results().isEmpty();
+      entry.ended.accept(
+          isOversized ? List.of(RehearsalResult.oversized(roomBytes)) : rehearsal.results());
     } else if (fits) {
       fetch(entry, wanted);
     } else if (large == null

@@ -1,0 +1,178 @@
+package baton.conformance.schedule;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.compiler.application.ApplicationReader;
+import baton.engine.batch.Submission;
+import baton.engine.batch.SubmissionReply;
+import baton.engine.batch.SubmissionReply.Status;
+import baton.engine.schedule.Tuning;
+import baton.engine.state.Placement;
+import baton.engine.state.StateKey;
+import baton.simulator.batch.BatchSimulator;
+import baton.testkit.Call;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests within the counted limits, whose entities do not fit a worker's memory together. */
+class OversizedRequestsTest {
+  private static final int BUDGET_BYTES = 1 << 20;
+  private static final int SHOW_COUNT = 100;
+  private static final Tuning SMALL =
+      Tuning.DEFAULT.with("budgetBytes", BUDGET_BYTES).with("budgetCalls", 10);
+  private static final PlainAndCompiled SHOWS =
+      PlainAndCompiled.of(
+          ApplicationReader.fromSources(
+              """
+              import baton.*;
+              public class Show extends Entity {
+                private final int[] seats;
+                private final String notes;
+                private int sold;
+                Show(String key, int seatCount, int noteLength) {
+                  super(key);
+                  seats = new int[seatCount];
+                  notes = "x".repeat(noteLength);
+                }
+
+                @Workflow public static void open(String key, int seatCount, int noteLength) {
+                  new Show(key, seatCount, noteLength);
+                }
+
+                public int take() { return ++sold; }
+                public int sold() { return sold; }
+
+                @Workflow public static int sellAll(int shows) {
+                  int total = 0;
+                  for (int i = 0; i < shows; i++) total += get(Show.class, "s" + i).take();
+                  return total;
+                }
+
+                @Workflow(readOnly = true) public static int report(int shows) {
+                  int total = 0;
+                  for (int i = 0; i < shows; i++) total += get(Show.class, "s" + i).sold();
+                  return total;
+                }
+
+                // A guess from the small entities takes it through the large ones.
+                @Workflow public static int mislead(int shows) {
+                  int total = 0;
+                  for (int i = 0; i < 20; i++) total += get(Show.class, "small" + i).sold();
+                  if (get(Show.class, "switch").notes().isEmpty()) return report(shows);
+                  return total + get(Show.class, "last").sold();
+                }
+
+                public String notes() { return notes; }
+              }
+              """));
+
+  private final List<BatchSimulator.Logged> log = new ArrayList<>();
+  private final BatchSimulator.Options options = new BatchSimulator.Options();
+  private BatchSimulator cluster;
+
+  /** The first kind is large when stored, and the second only when decoded. */
+  @ParameterizedTest
+  @CsvSource({"0, 30000, 1", "0, 30000, 3", "30000, 0, 1", "30000, 0, 3"})
+  void itAbortsOnceAndReplaysSoOnWorkersOfAnySize(int seats, int noteLength, int workerCount) {
+    start(workerCount, seats, noteLength);
+
+    SubmissionReply first = run(0, "all", Call.of("Show", "sellAll", SHOW_COUNT));
+
+    assertThat(first).isNotNull();
+    assertThat(first.status()).isEqualTo(Status.ABORTED);
+    assertThat(textOf(first)).contains("baton.LimitExceeded", "1 MB as stored");
+    assertThat(run(workerCount - 1, "all", Call.of("Show", "sellAll", SHOW_COUNT)))
+        .usingRecursiveComparison()
+        .isEqualTo(first);
+    assertThat(textOf(run(0, "some", Call.of("Show", "sellAll", 20)))).isEqualTo("20");
+    for (Tuning tuning : List.of(Tuning.DEFAULT, SMALL)) {
+      BatchSimulator other = newCluster(2, tuning);
+      log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
+      assertThat(stateOf(other).equals(stateOf(cluster))).as("the same state").isTrue();
+    }
+  }
+
+  @Test
+  void aReadFailsInTheSameWay() {
+    start(3, 30_000, 0);
+
+    SubmissionReply reply = run(0, "", Call.of("Show", "report", SHOW_COUNT));
+
+    assertThat(reply).isNotNull();
+    assertThat(reply.status()).isEqualTo(Status.READ_FAILED);
+    assertThat(textOf(reply)).contains("baton.LimitExceeded");
+  }
+
+  @Test
+  void itIsLeftToAWorkerWithMoreMemory() {
+    options.lastTuning = tuning -> tuning.with("budgetBytes", 8 * BUDGET_BYTES);
+    start(3, 0, 30_000);
+
+    assertThat(run(0, "all", Call.of("Show", "sellAll", SHOW_COUNT))).isNull();
+    assertThat(textOf(run(2, "all", Call.of("Show", "sellAll", SHOW_COUNT)))).isEqualTo("100");
+  }
+
+  @Test
+  void entitiesThatWereFetchedOnAWrongGuessDoNotCount() {
+    start(3, 0, 30_000);
+    for (int i = 0; i < 20; i++) {
+      run(0, "open small" + i, Call.of("Show", "open", "small" + i, 0, 0));
+    }
+    run(0, "open switch", Call.of("Show", "open", "switch", 0, 1));
+    run(0, "open last", Call.of("Show", "open", "last", 0, 1));
+
+    SubmissionReply reply = run(0, "misled", Call.of("Show", "mislead", SHOW_COUNT));
+
+    assertThat(reply).isNotNull();
+    assertThat(textOf(reply)).isEqualTo("0");
+  }
+
+  private void start(int workerCount, int seats, int noteLength) {
+    cluster = newCluster(workerCount, SMALL);
+    cluster.serve(SerialRun.FIRST_BATCH);
+    for (int show = 0; show < SHOW_COUNT; show++) {
+      run(0, "open" + show, Call.of("Show", "open", "s" + show, seats, noteLength));
+    }
+  }
+
+  private BatchSimulator newCluster(int workerCount, Tuning tuning) {
+    return new BatchSimulator(
+        SHOWS.program(),
+        Placement.even(workerCount),
+        tuning,
+        new HashMap<>(),
+        new SplittableRandom(1),
+        options);
+  }
+
+  /** Null if it was handed back. */
+  private SubmissionReply run(int worker, String id, Call call) {
+    Submission submission = SHOWS.submission(id, call);
+    cluster.submit(worker, submission);
+    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    while (cluster.unansweredCount() > 0) {
+      BatchSimulator.Result result = cluster.runBatch(0);
+      log.add(result.logged());
+      answers.addAll(result.answers());
+    }
+    return answers.getFirst().reply();
+  }
+
+  private static Map<StateKey, ByteBuffer> stateOf(BatchSimulator simulator) {
+    Map<StateKey, ByteBuffer> state = new HashMap<>();
+    simulator.snapshot().forEach((key, bytes) -> state.put(key, ByteBuffer.wrap(bytes)));
+    return state;
+  }
+
+  private static String textOf(SubmissionReply reply) {
+    return new String(reply.body(), UTF_8);
+  }
+}

@@ -1,0 +1,20 @@
+# scheduler-5, hostile-5: a request over many entities got a 503 for ever
+
+**How it showed.** A report over 20,000 documents of 2 kB, on an idle cluster, got 159 503s in a minute and no other answer. Once entities counted by their decoded size
+([recovery-1](bug-recovery-1-replay-fills-the-heap.md)), a report over 1,000 seat maps no longer killed workers, and did the same.
+
+**Cause.** A rehearsal whose entities passed `budgetBytes` ended with no result, and its request was handed back as if the worker were busy.
+
+**Fix.** Such a request aborts with `baton.LimitExceeded`, and a message that gives the limit.
+
+- The abort goes through a batch like any result. So it takes the request's ID, or finds that another attempt has. A 413 could have been false, since another attempt may yet commit.
+- The limit is a worker's memory, which a replay cannot count on. So the log keeps the error beside the call, and a replay gives it again without running the call.
+- Entities that were fetched on a wrong guess are dropped first, and do not count.
+- If another worker has a budget that is over a quarter larger, the answer is still a 503, since a retry there may commit.
+- The console's tracer, which runs an aborted request again, now counts entities as decoded too.
+
+**Test.** `OversizedRequestsTest`, and `BatchPartTest.andItsImposedErrors`.
+
+**Cost.** A new form of logged call, which 0.2.0 cannot read, and a byte or two in each worker's header of a batch. More memory does not help an ID that has aborted.
+
+**Still open.** A wake or an effect's answer whose entities do not fit is submitted again for ever.
