@@ -25,3 +25,5 @@ after snapshots within batches. Every seed of `simulate schedule` now also repla
   `benchmarks/storm.py` passes, and had run everything 13 s after the kill. We did not time a large cluster.
 - Caches hold fewer entities of the kinds that grow more than fourfold when decoded. A request is refused if its entities, the largest apart, take over four budgets when decoded, by default a quarter of the heap.
 - A snapshot may lie within a batch, which 0.2.0 cannot read. Only a whole batch has a digest, so a replay that differs is noticed only after such a snapshot is committed.
+  The snapshot has the digest so far, so every later start notices it too. The feed, `export --allow-incomplete` and a restore into that batch at first gave out its state unchecked. Now they wait or refuse
+  (`LogHead.isSnapshotChecked`), which `FeedAndBackupTest.aSnapshotWithinABatchThatDiffersIsNeverServed` shows.

@@ -8,6 +8,9 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
+import baton.server.archive.LogReader;
+import baton.server.feed.Feed;
+import baton.server.feed.LargeValues;
 import baton.server.filelog.FileLog;
 import baton.server.filelog.FileLogView;
 import baton.steps.bytes.ByteWriter;
@@ -28,12 +31,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -181,6 +187,10 @@ class FeedAndBackupTest {
     Await.until(() -> logStateOf(data).manifests().isEmpty());
     assertThat(logStateOf(data).snapshot().orElseThrow().number()).isGreaterThan(4);
     run("backup", "--log", data, "-o", folder.resolve("backup"));
+    assertThat(parse(feed("--until", lastPosition(), "--only", "reply")))
+        .filteredOn(line -> !line.has("through"))
+        .<JsonNode>map(line -> ((ObjectNode) line).without("kind"))
+        .containsExactlyInAnyOrderElementsOf(adds.stream().map(Add::reply).toList());
     kill();
 
     for (int index : new int[] {20, 45}) {
@@ -200,7 +210,7 @@ class FeedAndBackupTest {
     addSome();
     add(List.of("last"), 1);
     kill();
-    long forged = commitARequestWithAWrongDigest(data);
+    long forged = commitRequestsWithAWrongDigest(data, 1);
 
     Path output = folder.resolve("stopped");
     dev =
@@ -217,6 +227,82 @@ class FeedAndBackupTest {
     start(restored, "one", 0);
     assertThat(exportedState(restored)).isEqualTo(serialState(Long.MAX_VALUE));
     assertThat(get("/v1/requests/forged").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void aSnapshotWithinABatchThatDiffersIsNeverServed() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600, "snapshotMillis=1000000");
+    addSome();
+    add(List.of("last"), 1);
+    kill();
+    long forged = commitRequestsWithAWrongDigest(data, 100);
+
+    assertStopsAtTheDifference(data, "--set", "budgetBytes=1024", "--set", "maxUncutBytes=256");
+    long cut = logStateOf(data).snapshot().orElseThrow().position();
+    assertThat(cut).isBetween(forged + 1, forged + 99);
+    assertStopsAtTheDifference(data);
+
+    assertThat(feedInTheLog(data)).doesNotContain("forged");
+    Commands.Outcome export =
+        Commands.run("export", "--log", data, "-o", folder.resolve("export"), "--allow-incomplete");
+    assertThat(export.errors()).contains("cut in a replay that has not ended");
+    Path backup = folder.resolve("backup");
+    Path restored = folder.resolve("restored");
+    run("backup", "--log", data, "-o", backup);
+    for (long position : new long[] {cut - 1, cut}) {
+      Commands.Outcome restore =
+          Commands.run("restore", backup, "--log", restored, "--to-position", position);
+      assertThat(restore.errors()).contains("may have differed");
+    }
+    run("restore", backup, "--log", folder.resolve("whole"));
+    assertStopsAtTheDifference(folder.resolve("whole"));
+
+    run("restore", backup, "--log", restored, "--to-position", forged - 1);
+    start(restored, "one", 0);
+    assertThat(exportedState(restored)).isEqualTo(serialState(Long.MAX_VALUE));
+  }
+
+  private void assertStopsAtTheDifference(Path data, Object... flags) throws Exception {
+    Path output = Files.createTempFile(folder, "stopped", null);
+    List<Object> arguments =
+        new ArrayList<>(List.of("dev", folder.resolve("app"), "--dir", data, "--port", port));
+    arguments.addAll(List.of("--set", "keepFeedSeconds=600"));
+    arguments.addAll(List.of(flags));
+    dev = Commands.start(output, arguments);
+    assertThat(dev.waitFor()).isNotZero();
+    assertThat(Files.readString(output))
+        .contains("other results than the first run", "where the replay has cut a snapshot");
+  }
+
+  /** What a reader gets before the feed first waits for more. */
+  private static String feedInTheLog(Path data) throws IOException {
+    StringBuilder lines = new StringBuilder();
+    Feed.Output output =
+        new Feed.Output() {
+          private int asked;
+
+          @Override
+          public void write(byte[] bytes, int length) {
+            lines.append(new String(bytes, 0, length, StandardCharsets.UTF_8));
+          }
+
+          @Override
+          public boolean isOpen() {
+            return asked++ == 0;
+          }
+        };
+    try (FileLogView log = new FileLogView(data.resolve("log"))) {
+      LogReader reader = new LogReader(log, Duration.ofSeconds(30));
+      Feed.open(
+              reader,
+              reader.head(),
+              OptionalLong.empty(),
+              Set.of(Feed.Kind.REPLY),
+              Feed.shard(0, 1))
+          .writeTo(output, new LargeValues(Runtime.getRuntime().maxMemory()));
+    }
+    return lines.toString();
   }
 
   @Test
@@ -263,8 +349,8 @@ class FeedAndBackupTest {
     }
   }
 
-  /** It repeats the last call under another ID. Returns its position. */
-  private static long commitARequestWithAWrongDigest(Path data) throws IOException {
+  /** It repeats the last call under other IDs, in one batch. Returns the first position. */
+  private static long commitRequestsWithAWrongDigest(Path data, int count) throws IOException {
     try (FileLog log = new FileLog(data.resolve("log"))) {
       ControlLogState logState = ControlLogState.read(log);
       Manifest last = logState.manifests().getLast();
@@ -274,11 +360,14 @@ class FeedAndBackupTest {
           Blobs.readPayloads(log, logged).stream().map(BatchPart::decode).toList();
       long position = last.endPosition();
       BatchPart.Writer part = new BatchPart.Writer(new ByteWriter(), position);
-      part.addCall(0, 0, "forged", BatchPart.effectiveCalls(parts).getLast().call().call());
+      byte[] call = BatchPart.effectiveCalls(parts).getLast().call().call();
+      for (int i = 0; i < count; i++) {
+        part.addCall(0, i, i == 0 ? "forged" : "forged-" + i, call);
+      }
       Manifest forged =
           new Manifest(
               last.batch().movedTo(position, last.batch().timeMillis(), last.batch().idRules()),
-              position + 1,
+              position + count,
               List.of(new Payload.InlinePayload(part.takePart())),
               last.digest() + 1,
               0);

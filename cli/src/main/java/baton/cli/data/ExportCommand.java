@@ -64,6 +64,10 @@ public final class ExportCommand implements Callable<Integer> {
       notes.println("No worker takes snapshots, so the last requests in the log are left out.");
     }
     LogHead head = complete.orElseGet(reader::head);
+    if (!head.isSnapshotChecked()) {
+      throw new UsageException(
+          "The last snapshot was cut in a replay that has not ended, and may differ from what was acknowledged; try again once the workers serve.");
+    }
     Export.write(reader, head, folder)
         .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
     notes.printf("Follow the feed from this mark with --cluster %s%n", head.clusterName());

@@ -19,6 +19,15 @@ public record LogHead(Snapshot snapshot, DeployedCode code, List<Manifest> manif
     return manifests.isEmpty() ? snapshot.position() : manifests.getLast().endPosition();
   }
 
+  /**
+   * False while the snapshot lies within a batch. A replay has then cut it, and whether that gave
+   * the same results as the first run shows only at the batch's end.
+   */
+  public boolean isSnapshotChecked() {
+    return manifests.isEmpty()
+        || manifests.getFirst().batch().firstPosition() >= snapshot.position();
+  }
+
   /** Differs after a restore. It is a hash, since the cluster's ID is a secret. */
   public String clusterName() {
     byte[] id = ByteBuffer.allocate(Long.BYTES).putLong(snapshot.clusterId()).array();

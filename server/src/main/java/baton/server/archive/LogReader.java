@@ -63,7 +63,9 @@ public final class LogReader {
   public Optional<LogHead> awaitSnapshot() {
     long startNanos = System.nanoTime();
     LogHead head = head();
-    for (long wanted = head.endPosition(); head.snapshot().position() < wanted; head = poll()) {
+    for (long wanted = head.endPosition();
+        head.snapshot().position() < wanted || !head.isSnapshotChecked();
+        head = poll()) {
       if (System.nanoTime() - startNanos > SNAPSHOT_TIMEOUT_NANOS) {
         return Optional.empty();
       }

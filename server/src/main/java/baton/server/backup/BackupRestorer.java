@@ -68,9 +68,30 @@ public final class BackupRestorer {
     keepsLastDeploy = position.isEmpty();
     point = RestorePoint.find(folder, listing, wantedEnd);
     requireOneHistory();
+    requireCheckedSnapshot();
     clusterId =
         point.snapshot().idOfRestoreAt(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     streamOffsets = new StreamOffsets(Snapshot.first(clusterId, 0));
+  }
+
+  /**
+   * The backup may end in a snapshot that a replay cut within a batch. That replay may have
+   * differed, which a worker finds out only if it is given all of the batch.
+   */
+  private void requireCheckedSnapshot() throws IOException {
+    BackupListing.Segment tail = listing.segments().getLast();
+    folder.read(
+        tail.file(),
+        item -> {
+          if (item instanceof BackupRecord.Input(Manifest manifest)
+              && manifest.batch().firstPosition() < point.snapshot().position()
+              && manifest.batch().firstPosition() < tail.firstPosition()
+              && manifest.endPosition() > point.endPosition()) {
+            throw new BackupRefused(
+                "The backup was taken during a replay of positions %d to %d, which may have differed from the first run; restore a position before or after those."
+                    .formatted(manifest.batch().firstPosition(), manifest.endPosition() - 1));
+          }
+        });
   }
 
   /** 0.2.0 could add the deltas of one history to those of another. */

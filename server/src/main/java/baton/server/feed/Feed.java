@@ -112,7 +112,7 @@ public final class Feed {
     }
     for (LogHead head = log.head(); output.isOpen(); head = log.poll()) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
-      while (reached.number() < head.snapshot().number()) {
+      while (head.isSnapshotChecked() && reached.number() < head.snapshot().number()) {
         writeDelta(snapshots, new FeedLines(log.program(head.code())), output, large);
       }
     }

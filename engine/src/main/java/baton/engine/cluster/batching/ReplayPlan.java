@@ -42,9 +42,13 @@ final class ReplayPlan {
   private int checkedCount;
   private long digest;
 
+  /** The last place where a snapshot was cut, or the replay stopped for one. */
+  private long cutPosition;
+
   ReplayPlan(ControlLogState logState, Snapshot snapshot) {
     manifests = logState.manifests();
     snapshotPosition = snapshot.position();
+    cutPosition = snapshotPosition;
     digest = snapshot.digest();
   }
 
@@ -62,6 +66,7 @@ final class ReplayPlan {
         throw difference(manifest, calls);
       }
     }
+    cutPosition = result.totals().needsSnapshot() ? result.endPosition() : cutPosition;
   }
 
   /** The log has one digest for a whole batch, so only a request that was alone can be named. */
@@ -77,6 +82,11 @@ final class ReplayPlan {
               : ", among %d requests from %s on"
                   .formatted(calls.callCount(), calls.firstRequestId());
     }
+    String caveat =
+        cutPosition > first
+            ? " That fails too if the difference is before position %d, where the replay has cut a snapshot."
+                .formatted(cutPosition)
+            : "";
     String lastResort =
         first == 0
             ? "start on an empty log"
@@ -85,11 +95,12 @@ final class ReplayPlan {
     return new FatalException(
         ("Replaying the log up to position %d gave other results than the first run did. %s."
                 + " Baton stops rather than contradict its replies. If the JDK or Baton has changed,"
-                + " start with the old one, which loses nothing. Otherwise %s, which gives up the"
+                + " start with the old one, which loses nothing.%s Otherwise %s, which gives up the"
                 + " acknowledged requests at positions %d to %d.")
             .formatted(
                 manifest.endPosition(),
                 where,
+                caveat,
                 lastResort,
                 first,
                 manifests.getLast().endPosition() - 1));
