@@ -18,6 +18,8 @@ arguments and on each other's results, in three JVMs with different identity has
 | the text of a parsed date, a collector, a gatherer, a formatter with `parseDefaulting`, or a lambda's class; `%h` | aborts |
 | a lambda's address in a failed cast, array store or format | removed |
 | `isProbablePrime` at a low certainty | tested at 100 |
+| the hash of an application's subclass of `Clock`, which only seemed to inherit one | zero |
+| the text of a stream's spliterator, or of an object of the JDK's that has a hash but no `toString`; the name of an array of lambdas | aborts |
 | `getAvailableLocales`, `DateTimeFormatter.toFormat` | compile errors |
 
 Samples cannot show that nothing is left.

@@ -34,4 +34,9 @@ public final class JdkNames {
         .replace("baton.abi.util.StringBuilder", "java.lang.StringBuilder")
         .replace("baton.abi.util.", "java.util.");
   }
+
+  /** Whether it is one of the JDK's lambdas, or an array of them: its name then has an address. */
+  public static boolean isLambda(Class<?> type) {
+    return type.isArray() ? isLambda(type.componentType()) : type.isHidden();
+  }
 }

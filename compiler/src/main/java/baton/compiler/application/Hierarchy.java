@@ -307,4 +307,9 @@ public final class Hierarchy {
   private static String componentOf(String array) {
     return Type.getType(array.substring(1)).getInternalName();
   }
+
+  /** Whether its equals and hashCode go by identity. Clock declares both, only to call Object's. */
+  public static boolean hasMethodsOfObject(String className) {
+    return className.equals(OBJECT) || className.equals("java/time/Clock");
+  }
 }

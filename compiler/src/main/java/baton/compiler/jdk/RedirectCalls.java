@@ -97,7 +97,7 @@ public final class RedirectCalls {
     if (declared != null && changesAnException(declared)) {
       Code check = new Code().op(DUP2, POP).call(Exceptions.class, "requireOwn").op(POP);
       method.instructions.insertBefore(call, check.instructions());
-    } else if (declared == null || !declared.owner().name.equals(Hierarchy.OBJECT)) {
+    } else if (declared == null || !Hierarchy.hasMethodsOfObject(declared.owner().name)) {
       return;
     } else if (call.name.equals("equals")) {
       Instructions.replace(method, call, new Code().call(Identity.class, "same"));

@@ -187,7 +187,7 @@ public final class FieldBarriers {
 
   private void overrideIfInherited(ClassNode root, Code code, String name, String descriptor) {
     Method inherited = hierarchy.resolveMethod(root.name, name, descriptor);
-    if (inherited.owner().name.equals(Hierarchy.OBJECT)) {
+    if (Hierarchy.hasMethodsOfObject(inherited.owner().name)) {
       code.define(root, ACCESS, name, descriptor);
     }
   }

@@ -25,6 +25,8 @@ class StorableStateTest {
             @Workflow public static void keep(String what) { shelf().keep(what); }
             @Workflow public static String describe() { return shelf().describe(); }
           }
+          class DiskFull extends UncheckedIOException { DiskFull() { super(new IOException("full")); } }
+          class BadDay extends java.time.format.DateTimeParseException { BadDay() { super("bad", "32", 0); } }
           class Link { Object next; }
           class Shelf extends Entity {
             Link history = new Link();
@@ -66,6 +68,10 @@ class StorableStateTest {
                 }
                 case "locale" -> Locale.of("ja", "JP", "JP").stripExtensions();
                 case "class" -> java.util.function.Function.identity().getClass();
+                case "disk full" -> new DiskFull();
+                case "bad day" -> new BadDay();
+                case "target" -> new java.lang.reflect.InvocationTargetException(new IOException());
+                case "spaced flags" -> java.util.regex.Pattern.compile("(?x)a( ?i )b");
                 default -> URI.create("http://host/").relativize(URI.create("http://host/" + what));
               };
             }
@@ -124,7 +130,7 @@ class StorableStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"locale", "class"})
+  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target", "spaced flags"})
   void aValueThatWouldReadBackAsAnotherIsRefused(String what) {
     assertThat(worker.run("keep", "[\"" + what + "\"]")).contains("cannot be stored");
   }

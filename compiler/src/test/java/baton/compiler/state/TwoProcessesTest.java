@@ -44,6 +44,18 @@ class TwoProcessesTest {
         Named(Object value) { put("a", value); }
         @Override public String toString() { return "named" + super.toString(); }
       }
+      class Stopped extends Clock {
+        public ZoneId getZone() { return ZoneOffset.UTC; }
+        public Clock withZone(ZoneId zone) { return this; }
+        public Instant instant() { return Instant.EPOCH; }
+      }
+      class Late extends Stopped { @Override public int hashCode() { return super.hashCode() + 1; } }
+      class Early extends Clock {
+        public ZoneId getZone() { return ZoneOffset.UTC; }
+        public Clock withZone(ZoneId zone) { return this; }
+        public Instant instant() { return Instant.EPOCH; }
+        @Override public int hashCode() { return super.hashCode() - 1; }
+      }
       class Pair extends AbstractMap.SimpleImmutableEntry<Object, Object> { Pair(Object key) { super(key, 1); } }
       """;
 
@@ -110,6 +122,15 @@ class TwoProcessesTest {
     CASES.put("new Named(1)", "named{a=1}");
     CASES.put("new Pair(new int[0])", REFUSED);
     CASES.put("new Pair(DayOfWeek.MONDAY).hashCode() + \" \" + new Pair(2)", " 2=1");
+    CASES.put("Clock.offset(new Stopped(), Duration.ofDays(1))", "Stopped@0");
+    CASES.put("List.of(new Late().hashCode(), new Early().hashCode())", "[1, -1]");
+    CASES.put("new DecimalFormatSymbols(Locale.US)", REFUSED);
+    CASES.put(
+        "Stream.of(Stream.of(1).map(n -> n).spliterator()).peek(Spliterator::estimateSize).toList()",
+        REFUSED);
+    CASES.put(
+        "java.lang.reflect.Array.newInstance(Function.identity().getClass(), 1).getClass().getName()",
+        REFUSED);
   }
 
   @TestFactory

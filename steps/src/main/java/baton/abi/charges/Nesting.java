@@ -205,12 +205,16 @@ public final class Nesting {
 
   /**
    * The JDK's objects whose own {@code toString} shows an address, or the order of identity hashes.
-   * Its records are collectors and gatherers, which print their lambdas.
+   * Its records are collectors and gatherers, which print their lambdas, and the parts of a stream
+   * print their sources. One that has only a {@code hashCode} prints that, which may be built from
+   * an address.
    */
   private static boolean hasUnsteadyText(Object value) {
     Class<?> type = value.getClass();
     return type.getClassLoader() == null
         && (value instanceof Record
+            || PRINTS_HASH.get(type)
+            || type.getPackageName().equals("java.util.stream")
             || type.getName().equals("java.time.format.Parsed")
             || (value instanceof DateTimeFormatter && value.toString().contains("java.time.")));
   }
@@ -225,7 +229,7 @@ public final class Nesting {
   private void refuseStandIn(Object value) {
     if (purpose.prints() && value instanceof Class<?> type && JdkNames.isStandIn(type)) {
       refuse("printing the Class of a collection. Print its getName()");
-    } else if (purpose.prints() && value instanceof Class<?> type && type.isHidden()) {
+    } else if (purpose.prints() && value instanceof Class<?> type && JdkNames.isLambda(type)) {
       refuse("printing the Class of a lambda, whose name differs on every worker");
     }
   }

@@ -26,8 +26,11 @@ final class SerialisedThrowables {
     try (ObjectOutputStream out = new Bare(bytes, thrown)) {
       out.writeObject(thrown);
       out.flush();
-      // One that refers to a class of the application's cannot be read back.
-      read(bytes.toByteArray());
+      // One that refers to a class of the application's cannot be read back. One that keeps its
+      // cause in a field of its own reads back as its own cause, which cannot be set again.
+      if (read(bytes.toByteArray()).getCause() != null) {
+        throw new Unencodable(thrown.getClass().getName(), false);
+      }
     } catch (IOException | MalformedBytes e) {
       throw new Unencodable(thrown.getClass().getName(), false);
     }

@@ -40,12 +40,14 @@ final class ThrowableCodec extends TypeCodec {
   @Override
   void writeHead(ValueWriter out, Object value) {
     Throwable thrown = (Throwable) value;
-    if (thrown instanceof DateTimeParseException failure) {
+    // These forms name no class, so a subclass would read back as its parent.
+    if (thrown instanceof DateTimeParseException failure
+        && thrown.getClass() == DateTimeParseException.class) {
       out.writeByte(PARSE_FAILURE);
       out.writeValue(failure.getMessage());
       out.writeValue(failure.getParsedString());
       out.writeInt(failure.getErrorIndex());
-    } else if (thrown instanceof UncheckedIOException) {
+    } else if (thrown.getClass() == UncheckedIOException.class) {
       out.writeByte(UNCHECKED_IO);
       out.writeValue(thrown.getMessage());
       out.writeWithBodyLater(thrown.getCause());

@@ -103,7 +103,7 @@ public final class Defaults {
   }
 
   private static Class<?> requireNamed(Class<?> type) {
-    if (type.isHidden()) {
+    if (JdkNames.isLambda(type)) {
       throw Context.current()
           .meter
           .unsupported("the name of the class of a lambda, which differs on every worker");

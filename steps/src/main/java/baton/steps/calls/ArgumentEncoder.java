@@ -11,6 +11,7 @@ import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -314,7 +315,11 @@ final class ArgumentEncoder {
       byName(shape.members(), shape);
     } else {
       tag(CallBytes.MAP, Containers.mapFor(shape.raw) != null, shape);
+      Set<String> keys = new HashSet<>();
       for (String name; (name = json.nextFieldName()) != null; ) {
+        if (!keys.add(name)) {
+          throw BadCall.malformed(BadCall.quote(name) + " is given twice");
+        }
         try {
           mapKey(name, shape.key());
           json.nextToken();

@@ -171,6 +171,7 @@ class CatalogueTest {
           texts  | [{"c":"c","at":"noon"}] | args.value.at: expected Instant
           containers | [[],[],[null],{}] | args.deque[0]: expected Long
           containers | [[],[],[],{"x":1}] | args.map['x']: expected Integer
+          containers | [[],[],[],{"1":1,"1":2}] | '1' is given twice
           """)
   void refusalsSayWhatIsWrong(String method, String json, String message) {
     assertThatThrownBy(() -> encode(method, json))
