@@ -9,7 +9,11 @@ did not fill in type variables, so their constructors were pruned.
 **Fix.** `JsonMembers` marks the constructors, factories, setters and fields that other code could use, and `PlainClass` uses only those, on workers and in the testkit.
 A class that has none is B014. `ArgumentTypes` fills in type variables for the search and for B014. If the compiler misses a class all the same, it has no marks, and the call is refused.
 
-**Test.** `PlainArgumentsTest`, which runs plain and compiled.
+The first version of this refused ordinary code: any effect that held a plain class or was answered with one, a Kotlin data class that held a value class, a constructor that took an `int` for a `long` or a list for a set,
+and a factory beside a constructor without parameters. It also let three things through: a value class as a workflow's own parameter, which is now B014, a field that only a subclass's setter guards,
+and a factory such as `refunding(cents)`, whose result is now compared with what was sent. `KotlinMetadata` tells `ValueClasses` which bare values are value classes, and `Conversions` adapts the other types.
 
-**Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. A jar of 0.2.0 has no marks, and makes its arguments as before,
+**Test.** `PlainArgumentsTest` and `ValueClassesTest`, which run plain and compiled.
+
+**Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. Nor is one that only a builder can make. A jar of 0.2.0 has no marks, and makes its arguments as before,
 since its log must replay alike. So the fix takes a deploy.

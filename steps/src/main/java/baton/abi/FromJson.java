@@ -12,6 +12,9 @@ import java.lang.annotation.RetentionPolicy;
  */
 @Retention(RetentionPolicy.RUNTIME)
 public @interface FromJson {
+  /** The static method in which Kotlin runs the {@code init} blocks of a value class. */
+  String VALUE_CONSTRUCTOR = "constructor-impl";
+
   /** A constructor or static factory, and the field that each of its parameters stands for. */
   @Retention(RetentionPolicy.RUNTIME)
   @interface Makes {
@@ -22,7 +25,28 @@ public @interface FromJson {
 
     /** The fields that were matched only by their types, and so must be checked afterwards. */
     String[] guessed() default {};
+
+    /** The parameters that are value classes in Kotlin. */
+    Unboxed[] unboxed() default {};
   }
+
+  /** The constructor of that value class must take this parameter first. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Unboxed {
+    int parameter();
+
+    boolean isNullable();
+
+    String className();
+  }
+
+  /** A class whose makers have been chosen, even if none was found. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Examined {}
+
+  /** The constructor of a value class that an {@link Unboxed} names. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Checks {}
 
   /** Kotlin's constructor that fills in the defaults, for the one that makes these fields. */
   @Retention(RetentionPolicy.RUNTIME)

@@ -6,6 +6,7 @@ import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Substitutes;
+import baton.compiler.application.ValueClasses;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,8 +129,18 @@ final class WatchingLoader extends ResourceLoader {
               ? new ClassReader(parent)
               : null;
     }
-    JsonMembers.mark(lineage);
+    JsonMembers.mark(lineage, new ValueClasses(this::parse));
     return lineage.getFirst();
+  }
+
+  /** Null if it is not the application's. */
+  private ClassNode parse(String internalName) {
+    if (!(classFiles.get(internalName) instanceof byte[] classFile)) {
+      return null;
+    }
+    ClassNode type = new ClassNode();
+    new ClassReader(classFile).accept(type, ClassReader.SKIP_CODE);
+    return type;
   }
 
   private boolean isEntity(String internalName) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
+import baton.steps.PendingEffect;
 import baton.steps.program.Program;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,36 @@ class PlainArgumentsTest {
           private final long cents;
           Scaled(long euros) { cents = 100 * euros; }
         }
+        static final class Fare {
+          private final long cents;
+          private Fare(long cents) { this.cents = cents; }
+          static Fare refunding(long cents) { return new Fare(-cents); }
+        }
+        public static class Fee {
+          private long cents;
+          protected Fee() {}
+          public static Fee of(long cents) { Fee fee = new Fee(); fee.cents = positive(cents); return fee; }
+        }
+        static final class Label {
+          private final long width;
+          private final Set<String> tags;
+          private final List<String> lines;
+          private final Optional<String> note;
+          private Integer copies;
+          Label(int width, List<String> tags, String note, String... lines) {
+            this.width = positive(width);
+            this.tags = new TreeSet<>(tags);
+            this.note = Optional.ofNullable(note);
+            this.lines = List.of(lines);
+          }
+          void setCopies(int copies) { this.copies = copies; }
+        }
+        static class Open { protected long cents = 1; }
+        static class Guarded extends Open { public void setCents(long cents) { this.cents = positive(cents); } }
+        @Workflow public static Label label(Label it) { return it; }
+        @Workflow public static Guarded guarded(Guarded it) { return it; }
+        @Workflow public static Fare fare(Fare it) { return it; }
+        @Workflow public static Fee fee(Fee it) { return it; }
         @Workflow public static Checked checked(Checked it) { return it; }
         @Workflow public static Scaled scaled(Scaled it) { return it; }
         static class Item { int quantity = 1; }
@@ -128,6 +159,13 @@ class PlainArgumentsTest {
           Shop.checked [{"cents": 7}]                         | {"cents":7}
           Shop.checked [{"cents": -7}]                        | not positive
           Shop.scaled [{"cents": 7}]                          | Scaled.cents cannot be given
+          Shop.label [{"width": 2, "tags": ["b", "a"], "lines": ["c"], "note": "d", "copies": 3}] | {"width":2,"tags":["a","b"],"lines":["c"],"note":"d","copies":3}
+          Shop.label [{"width": 4294967297}]                  | does not fit
+          Shop.label [{"width": 2, "tags": [], "lines": [], "copies": null}] | does not fit
+          Shop.guarded [{"cents": -7}]                        | not positive
+          Shop.fare [{"cents": 7}]                            | Fare.cents cannot be given
+          Shop.fee [{"cents": 7}]                             | {"cents":7}
+          Shop.fee [{"cents": -7}]                            | not positive
           Shop.price [{}]                                     | {"cents":1,"withFee":31}
           Shop.price [{"cents": 7}]                           | {"cents":7,"withFee":37}
           Shop.price [{"cents": 7, "withFee": 37}]            | {"cents":7,"withFee":37}
@@ -159,6 +197,46 @@ class PlainArgumentsTest {
       assertThatThrownBy(() -> testkit.run(Call.parse("Shop.transfer [{\"fee\": 1}]")))
           .hasMessageContaining("'cents' is missing");
     }
+  }
+
+  @Test
+  void anEffectMayHoldAClassThatJsonCannotMakeAndItsAnswerIsMadeLikeAnArgument() {
+    String source =
+        """
+        import baton.*;
+        class Invoice { private final long cents; Invoice(String text) { cents = text.length(); } }
+        class Paid { final long cents; Paid(long cents) { this.cents = Math.toIntExact(cents); } }
+        record Charge(Invoice invoice) implements Effect<Paid> {}
+        public class Till extends Entity implements Sender {
+          Till(String key) { super(key); send(new Charge(new Invoice("tea"))); }
+          @Workflow public static void open() { new Till("t"); }
+        }
+        """;
+    for (Testkit testkit :
+        List.of(
+            new PlainApplication(ApplicationReader.fromSources(source)).newTestkit(),
+            new CompiledTestkit(
+                Testkit.compile(ApplicationReader.fromSources(source)), Mode.REMOTE))) {
+      testkit.run(Call.of("Till", "open"));
+      PendingEffect charge = testkit.pendingEffects("Till/t").getFirst();
+      assertThat(charge.toString()).contains("{\"cents\":3}");
+      assertThat(testkit.answer("Till/t", charge.id(), "{\"cents\": 9999999999}").toString())
+          .contains("integer overflow");
+    }
+  }
+
+  @Test
+  void anAnswerThatJsonCannotMakeIsACompileError() {
+    String source =
+        """
+        import baton.*;
+        class Paid { private long cents; }
+        record Charge() implements Effect<Paid> {}
+        public class Till extends Entity implements Sender { Till(String key) { super(key); } }
+        """;
+    assertThatThrownBy(() -> Testkit.compile(ApplicationReader.fromSources(source)))
+        .hasMessageContaining("B014")
+        .hasMessageContaining("Paid has only private fields");
   }
 
   @ParameterizedTest

@@ -3,12 +3,17 @@ package baton.compiler.application;
 import static org.objectweb.asm.Opcodes.*;
 
 import baton.abi.FromJson;
+import baton.compiler.application.ValueClasses.Check;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.AnnotationNode;
@@ -26,25 +31,38 @@ import org.objectweb.asm.tree.VarInsnNode;
  */
 public final class JsonMembers {
   private static final String MARKS = "L" + Type.getInternalName(FromJson.class);
-  private static final String KOTLIN_MARKER = "Lkotlin/jvm/internal/DefaultConstructorMarker;";
+  static final String KOTLIN_MARKER = "Lkotlin/jvm/internal/DefaultConstructorMarker;";
+
+  private static final String WHOLE_NUMBER = "int|long|java.lang.(Integer|Long)";
 
   /** Each of its parameters stands for the field at the same index, for some only by a guess. */
   private record Maker(MethodNode method, List<String> fields, List<String> guessed) {}
 
+  private final List<ClassNode> lineage;
   private final ClassNode type;
   private final Map<String, FieldNode> fields = new LinkedHashMap<>();
 
-  private JsonMembers(List<ClassNode> lineage) {
+  private final ValueClasses valueClasses;
+
+  private JsonMembers(List<ClassNode> lineage, ValueClasses valueClasses) {
+    this.valueClasses = valueClasses;
+    this.lineage = lineage;
     type = lineage.getFirst();
     lineage.forEach(
         each -> instanceFields(each).forEach(field -> fields.putIfAbsent(field.name, field)));
   }
 
   /** Takes a class and then its superclasses in the application. Marking twice is harmless. */
-  public static void mark(List<ClassNode> lineage) {
-    lineage.forEach(each -> instanceFields(each).forEach(field -> markField(each, field)));
-    if (!hasMaker(lineage.getFirst())) {
-      JsonMembers members = new JsonMembers(lineage);
+  public static void mark(List<ClassNode> lineage, ValueClasses valueClasses) {
+    for (int i = 0; i < lineage.size(); i++) {
+      List<ClassNode> ownerAndHeirs = lineage.subList(0, i + 1);
+      instanceFields(lineage.get(i)).forEach(field -> markField(ownerAndHeirs, field));
+    }
+    // Once only, since pruning takes away methods and Kotlin's metadata, which the choice rests on.
+    ClassNode type = lineage.getFirst();
+    if (!has(type.visibleAnnotations, FromJson.Examined.class)) {
+      type.visibleAnnotations = with(type.visibleAnnotations, FromJson.Examined.class);
+      JsonMembers members = new JsonMembers(lineage, valueClasses);
       List<Maker> certain = members.makers(false);
       boolean takesFields = certain.stream().anyMatch(maker -> !maker.fields.isEmpty());
       (takesFields ? certain : members.makers(true)).forEach(members::markMaker);
@@ -75,18 +93,32 @@ public final class JsonMembers {
             .anyMatch(method -> isMarked(method) && Type.getArgumentCount(method.desc) > 0);
   }
 
-  private static void markField(ClassNode owner, FieldNode field) {
-    MethodNode setter =
-        owner.methods.stream().filter(method -> isSetter(method, field)).findFirst().orElse(null);
-    if (setter != null) {
-      setter.visibleAnnotations =
-          with(setter.visibleAnnotations, FromJson.Sets.class, "value", field.name);
+  /** A subclass may be the one to guard an inherited field with a setter. */
+  private static void markField(List<ClassNode> ownerAndHeirs, FieldNode field) {
+    if ((field.access & ACC_PRIVATE) == 0) {
+      ownerAndHeirs.forEach(each -> markSetter(each, field));
+    }
+    if (markSetter(ownerAndHeirs.getLast(), field)) {
+      return;
     } else if ((field.access & (ACC_PRIVATE | ACC_FINAL)) == 0) {
       field.visibleAnnotations =
           with(field.visibleAnnotations, FromJson.Sets.class, "value", field.name);
     } else if ((field.access & ACC_PRIVATE) == 0) {
       field.visibleAnnotations = with(field.visibleAnnotations, FromJson.Exposed.class);
     }
+  }
+
+  private static boolean markSetter(ClassNode owner, FieldNode field) {
+    Optional<MethodNode> found =
+        owner.methods.stream()
+            .filter(method -> isSetter(method, field))
+            .min(
+                Comparator.comparing(each -> !accepts(Type.getArgumentTypes(each.desc)[0], field)));
+    found.ifPresent(
+        setter ->
+            setter.visibleAnnotations =
+                with(setter.visibleAnnotations, FromJson.Sets.class, "value", field.name));
+    return found.isPresent();
   }
 
   /** Kotlin's setter of {@code isOpen} is {@code setOpen}. */
@@ -96,15 +128,20 @@ public final class JsonMembers {
             || method.name.equals("set" + name.replaceFirst("^Is(?=[A-Z])", "")))
         && (method.access & (ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC)) == 0
         && Type.getArgumentCount(method.desc) == 1
-        && accepts(Type.getArgumentTypes(method.desc)[0], field);
+        && converts(Type.getArgumentTypes(method.desc)[0], field);
   }
 
   /** A constructor that is less visible than a factory may leave its checks to that factory. */
   private List<Maker> makers(boolean guesses) {
     List<Maker> all =
         type.methods.stream()
-            .filter(method -> (method.access & ACC_SYNTHETIC) == 0)
             .filter(method -> method.name.equals("<init>") || isFactory(method))
+            .filter(
+                method ->
+                    (method.access & ACC_SYNTHETIC) == 0
+                        || valueClasses.isOpenToKotlin(type, method))
+            .filter(
+                method -> valueClasses.checksOf(type, method).stream().noneMatch(Check::isPrivate))
             .map(this::match)
             .filter(each -> each != null && (guesses || each.guessed.isEmpty()))
             .toList();
@@ -125,6 +162,11 @@ public final class JsonMembers {
     if (constructors.stream().noneMatch(each -> each.fields.isEmpty())
         && visibility(factories) > visibility(constructors)) {
       return factories;
+    } else if (!factories.isEmpty()
+        && constructors.stream().allMatch(each -> each.fields.isEmpty())
+        && factories.getFirst().fields.stream().anyMatch(name -> !canBeSet(name))) {
+      // A constructor without parameters may be there only for a framework.
+      return Stream.concat(constructors.stream(), factories.stream()).toList();
     }
     // A private class's constructor is private unless it says otherwise.
     boolean isPrivate =
@@ -135,34 +177,50 @@ public final class JsonMembers {
         : constructors;
   }
 
+  private boolean canBeSet(String name) {
+    FieldNode field = fields.get(name);
+    return hasMark(field.visibleAnnotations)
+        || lineage.stream()
+            .flatMap(each -> each.methods.stream())
+            .anyMatch(method -> isSetter(method, field));
+  }
+
   private boolean isFactory(MethodNode method) {
     return (method.access & (ACC_STATIC | ACC_SYNTHETIC)) == ACC_STATIC
         && method.desc.endsWith(")L" + type.name + ";");
   }
 
-  private static int visibility(List<Maker> makers) {
+  private int visibility(List<Maker> makers) {
     return makers.stream().mapToInt(each -> visibility(each.method)).max().orElse(0);
   }
 
-  private static int visibility(MethodNode method) {
-    return (method.access & ACC_PRIVATE) != 0 ? 0 : (method.access & ACC_PUBLIC) != 0 ? 2 : 1;
+  private int visibility(MethodNode method) {
+    if ((method.access & ACC_PRIVATE) != 0) {
+      return valueClasses.isOpenToKotlin(type, method) ? 2 : 0;
+    }
+    return (method.access & ACC_PUBLIC) != 0 ? 2 : 1;
   }
 
   /**
-   * A parameter stands for the field that has its name, or to which it is assigned as it is.
-   * Failing that, the guess is the first free field of its type. Null if there is none.
+   * A parameter stands for the field that has its name, or to which it is assigned as it is. It is
+   * a guess if its type must be converted. Failing that, the guess is the first free field of its
+   * type. Null if there is none.
    */
   private Maker match(MethodNode method) {
     Type[] parameters = Type.getArgumentTypes(method.desc);
     List<String> names = new ArrayList<>();
+    List<String> guessed = new ArrayList<>();
     int slot = isFactory(method) ? 0 : 1;
     for (Type parameter : parameters) {
       String name = nameOf(method, names.size(), slot);
       FieldNode field = fields.get(fields.containsKey(name) ? name : assignedFrom(method, slot));
-      names.add(field != null && isFree(field, parameter, names) ? field.name : null);
+      boolean fits = field != null && converts(parameter, field) && !names.contains(field.name);
+      names.add(fits ? field.name : null);
+      if (fits && !accepts(parameter, field)) {
+        guessed.add(field.name);
+      }
       slot += parameter.getSize();
     }
-    List<String> guessed = new ArrayList<>();
     for (int i = names.indexOf(null); i >= 0; i = names.indexOf(null)) {
       Type parameter = parameters[i];
       FieldNode guess =
@@ -223,6 +281,24 @@ public final class JsonMembers {
     }
   }
 
+  /** Whether {@code Conversions} can turn the field's value into the parameter's. */
+  private static boolean converts(Type parameter, FieldNode field) {
+    String from = Type.getType(field.desc).getClassName();
+    String to = parameter.getClassName();
+    return accepts(parameter, field)
+        || boxOf(from).equals(boxOf(to))
+        || (from.matches(WHOLE_NUMBER) && to.matches(WHOLE_NUMBER))
+        || from.equals("java.util.Optional")
+        || (from.matches(".*\\[]|java.util.\\w*(Collection|List|Set|Deque|Queue)")
+            && to.matches(".*\\[]|java.util.(Collection|List)|java.lang.Iterable"));
+  }
+
+  private static String boxOf(String className) {
+    return Class.forPrimitiveName(className) instanceof Class<?> primitive
+        ? MethodType.methodType(primitive).wrap().returnType().getName()
+        : className;
+  }
+
   private void markMaker(Maker maker) {
     MethodNode method = maker.method;
     List<String> optional = new ArrayList<>();
@@ -252,7 +328,18 @@ public final class JsonMembers {
             "optional",
             optional,
             "guessed",
-            maker.guessed);
+            // A factory such as refunding(cents) need not mean by that name what the field does.
+            isFactory(method) && !method.name.matches("of|valueOf|create|from")
+                ? maker.fields
+                : maker.guessed,
+            "unboxed",
+            valueClasses.checksOf(type, method).stream().map(JsonMembers::markCheck).toList());
+  }
+
+  private static AnnotationNode markCheck(Check check) {
+    MethodNode constructor = check.constructor().node();
+    constructor.visibleAnnotations = with(constructor.visibleAnnotations, FromJson.Checks.class);
+    return check.mark();
   }
 
   /** Kotlin's constructor tests one bit of a mask for each parameter that has a default. */

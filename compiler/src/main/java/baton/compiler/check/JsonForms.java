@@ -46,7 +46,20 @@ final class JsonForms {
   private final Hierarchy hierarchy;
   private final Set<List<String>> seen = new HashSet<>();
 
-  JsonForms(Application application) {
+  private final boolean isRead;
+
+  /** For what a client sends. */
+  static JsonForms toRead(Application application) {
+    return new JsonForms(application, true);
+  }
+
+  /** For what is only ever written as JSON, and so needs no way to be made from it. */
+  static JsonForms toWrite(Application application) {
+    return new JsonForms(application, false);
+  }
+
+  private JsonForms(Application application, boolean isRead) {
+    this.isRead = isRead;
     this.application = application;
     this.hierarchy = application.hierarchy();
   }
@@ -117,7 +130,7 @@ final class JsonForms {
         return Optional.of("in " + field + ", " + why.get());
       }
     }
-    return type.superName.equals("java/lang/Record") ? Optional.empty() : inMaking(type);
+    return !isRead || type.superName.equals("java/lang/Record") ? Optional.empty() : inMaking(type);
   }
 
   /** Its type arguments are the sealed interface's, which have been checked. */

@@ -103,7 +103,7 @@ final class OptInCheck {
       } else if (!names.add(name)) {
         refuse(Rule.DUPLICATE_NAME, where, "two effects have the simple name " + name);
       }
-      new JsonForms(application)
+      JsonForms.toWrite(application)
           .obstacle(new TypeUse(effect.name, List.of()))
           .ifPresent(
               why ->
@@ -113,7 +113,8 @@ final class OptInCheck {
                       "the effect %s has no JSON form: %s".formatted(name, why)));
       TypeUse answer = TypeUse.of(optIns.answerSignature(effect));
       if (!answer.name().equals("java/lang/Void")) {
-        new JsonForms(application)
+        // Whether it can be made is checked later, as for any workflow's parameter.
+        JsonForms.toWrite(application)
             .obstacle(answer)
             .ifPresent(
                 why ->

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.ValueClasses;
 import baton.compiler.check.reach.ArgumentTypes;
 import baton.compiler.check.reach.TypeUse;
 import baton.compiler.check.reach.ViolationReporter;
@@ -53,13 +54,20 @@ final class WorkflowCheck {
   private void checkParameters(Method workflow) {
     ArgumentTypes.parametersOf(application, workflow)
         .forEach(each -> checkParameters(workflow, each));
+    ValueClasses.markedOn(workflow.node()).stream()
+        .map(Names::simple)
+        .map(
+            name ->
+                "%s takes the value class %s, whose checks a client could pass by. Put it in a data class"
+                    .formatted(workflow, name))
+        .forEach(what -> refuse(Rule.JSON_FORM, workflow, what));
   }
 
   private void checkParameters(Method workflow, List<TypeUse> parameters) {
     for (int index = 0; index < parameters.size(); index++) {
       var names = workflow.node().parameters;
       String name = names == null ? String.valueOf(index + 1) : names.get(index).name;
-      new JsonForms(application)
+      JsonForms.toRead(application)
           .obstacle(parameters.get(index))
           .map(why -> "parameter %s of %s has no JSON form: %s".formatted(name, workflow, why))
           .ifPresent(what -> refuse(Rule.JSON_FORM, workflow, what));

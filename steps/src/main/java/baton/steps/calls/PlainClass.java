@@ -31,6 +31,7 @@ public final class PlainClass {
       List<String> fields,
       List<String> optional,
       List<String> guessed,
+      List<FromJson.Unboxed> unboxed,
       Constructor<?> fillsDefaults) {
     /** The indexes of the parameters that would be null or zero. */
     IntStream missing(Set<String> given) {
@@ -56,11 +57,15 @@ public final class PlainClass {
     for (Field field : fields) {
       this.fields.put(field.getName(), field);
       setters.remove(field.getName()); // A subclass's field hides one of the same name.
-      for (Method method : field.getDeclaringClass().getDeclaredMethods()) {
-        if (method.getAnnotation(FromJson.Sets.class) instanceof FromJson.Sets sets
-            && sets.value().equals(field.getName())) {
-          method.setAccessible(true);
-          setters.put(field.getName(), method);
+      for (Class<?> each = type;
+          each != field.getDeclaringClass().getSuperclass();
+          each = each.getSuperclass()) {
+        for (Method method : each.getDeclaredMethods()) {
+          if (method.getAnnotation(FromJson.Sets.class) instanceof FromJson.Sets sets
+              && sets.value().equals(field.getName())) {
+            method.setAccessible(true);
+            setters.putIfAbsent(field.getName(), method);
+          }
         }
       }
     }
@@ -89,6 +94,7 @@ public final class PlainClass {
         List.of(makes.value()),
         List.of(makes.optional()),
         List.of(makes.guessed()),
+        List.of(makes.unboxed()),
         fillsDefaults);
   }
 
@@ -158,7 +164,8 @@ public final class PlainClass {
       } else if (maker.fields.contains(name)) {
         continue;
       } else if (setters.get(name) instanceof Method setter) {
-        setter.invoke(made, given.get(name));
+        setter.invoke(
+            made, Conversions.convert(name, given.get(name), setter.getParameterTypes()[0]));
       } else if (isAssignable(maker, fields.get(name))) {
         fields.get(name).set(made, given.get(name));
       } else {
@@ -183,9 +190,20 @@ public final class PlainClass {
     int[] masks = new int[Math.ceilDiv(count, Integer.SIZE)];
     for (int i = 0; i < count; i++) {
       String name = maker.fields.get(i);
-      arguments.add(given.containsKey(name) ? given.get(name) : absent(types[i]));
+      arguments.add(
+          given.containsKey(name)
+              ? Conversions.convert(name, given.get(name), types[i])
+              : absent(types[i]));
       if (!given.containsKey(name) && maker.optional.contains(name)) {
         masks[i / Integer.SIZE] |= 1 << (i % Integer.SIZE);
+      }
+    }
+    for (FromJson.Unboxed unboxed : maker.unboxed) {
+      String name = maker.fields.get(unboxed.parameter());
+      Object value = arguments.get(unboxed.parameter());
+      boolean isDefault = !given.containsKey(name) && maker.optional.contains(name);
+      if (!isDefault && !(value == null && unboxed.isNullable())) {
+        construct(maker.code.getDeclaringClass(), unboxed, types[unboxed.parameter()], value);
       }
     }
     if (Arrays.stream(masks).anyMatch(mask -> mask != 0)) {
@@ -197,6 +215,17 @@ public final class PlainClass {
       case Constructor<?> constructor -> constructor.newInstance(arguments.toArray());
       case Method factory -> factory.invoke(null, arguments.toArray());
     };
+  }
+
+  /** Runs the {@code init} blocks of one of Kotlin's value classes. */
+  private static void construct(
+      Class<?> user, FromJson.Unboxed unboxed, Class<?> type, Object value)
+      throws ReflectiveOperationException {
+    Method constructor =
+        Class.forName(unboxed.className(), false, user.getClassLoader())
+            .getDeclaredMethod(FromJson.VALUE_CONSTRUCTOR, type);
+    constructor.setAccessible(true);
+    constructor.invoke(null, value);
   }
 
   /** Zero, null or an empty optional. */

@@ -15,6 +15,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Method;
 import baton.compiler.application.OptIns;
+import baton.compiler.application.ValueClasses;
 import baton.compiler.code.Names;
 import baton.compiler.diagnostics.CompileFailed;
 import java.util.ArrayDeque;
@@ -38,6 +39,7 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
@@ -80,6 +82,7 @@ public final class Reachability {
     for (Method workflow : workflows) {
       root(workflow);
       JsonMembers.markOwnerOfWorkflow(workflow.owner());
+      new ValueClasses(application::find).markIfUnchecked(workflow);
       ArgumentTypes.parametersOf(application, workflow).stream()
           .flatMap(List::stream)
           .forEach(type -> arrivesAsJson(type, new HashSet<>()));
@@ -390,8 +393,15 @@ public final class Reachability {
   private void followJsonMembers(ClassNode type) {
     if (!type.superName.equals("java/lang/Record") && canBeUsed(type)) {
       List<ClassNode> lineage = ArgumentTypes.lineageOf(application, type.name);
-      JsonMembers.mark(lineage);
+      JsonMembers.mark(lineage, new ValueClasses(application::find));
       for (Method method : methodsOf(lineage)) {
+        for (String name : ValueClasses.markedOn(method.node())) {
+          if (application.find(name) instanceof ClassNode valueClass
+              && ValueClasses.constructorOf(valueClass) instanceof MethodNode constructor) {
+            initialise(valueClass, Step.ROOT);
+            visit(new Method(valueClass, constructor), false, Step.ROOT);
+          }
+        }
         if (JsonMembers.isMarked(method.node()) && !method.isConstructor()) {
           // A setter is found by its mark, and so must be kept even if it is overridden.
           visit(method, false, Step.ROOT);
