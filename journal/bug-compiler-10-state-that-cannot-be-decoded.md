@@ -7,8 +7,8 @@
 
 **Fix.** `UriCodec` marks such a path, and makes it again by `relativize`. It also reads the `12:30` that 0.2.0 stored. Three more values had the fault.
 An `UncheckedIOException` that its cause refers to now reads back. The `Class` of a JDK lambda, and a `Locale` that would change, are refused when they are stored.
-So are a subclass of `UncheckedIOException` or `DateTimeParseException`, which read back as its parent, an `InvocationTargetException`, which read back as its own cause,
-and a pattern with comments that changes its flags by a group with white space in it.
+So are a subclass of `UncheckedIOException` or `DateTimeParseException`, which read back as its parent, and an `InvocationTargetException`, which read back as its own cause.
+A pattern with comments that changes its flags by a group with white space in it is stored with the flags that it began with.
 
 A failure to decode is now `UnreadableState`. It aborts the request with `baton.Unsupported`, and leaves the bytes alone. `EffectDeliveries` skips that sender, and `baton pending` says why.
 

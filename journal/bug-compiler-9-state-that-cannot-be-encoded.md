@@ -8,6 +8,7 @@ from zero, while the encoder counted from the entity. And the barrier after a JD
 
 **Fix.** `ValueWriter` counts only the immutable holders that hold each other directly. That number does not depend on where the value is, or is later moved to,
 so the check and the encoder agree. `ArrayBarriers` runs its barriers after an exception too.
+A third gap was the JDK's own `addSuppressed` when a stream closes, which could change a stored exception. An `onClose` handler that throws now aborts the request.
 
 A failure to encode still stops the worker. When an entity is encoded depends on the cache, so no outcome may depend on it, and storing anything else would lose what was acknowledged.
 

@@ -84,6 +84,9 @@ public final class RedirectCalls {
       Instructions.replace(method, call, gather(call, firstSlot));
     } else if (call.getOpcode() == INVOKESPECIAL) {
       redirectSuperCall(method, call);
+    } else if (call.name.equals("onClose") && call.owner.startsWith("java/util/stream/")) {
+      Code wrap = new Code().call(Exceptions.class, "closeHandler");
+      method.instructions.insertBefore(call, wrap.instructions());
     } else {
       BY_JDK_NAME.getOrDefault(call.name, List.of()).stream()
           .filter(replacement -> fits(call, replacement))

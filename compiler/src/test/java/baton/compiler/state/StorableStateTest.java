@@ -23,10 +23,12 @@ class StorableStateTest {
             @Workflow public static void bury(int levels) { shelf().bury(levels); }
             @Workflow public static void halfFill(String how) { shelf().halfFill(how); }
             @Workflow public static void keep(String what) { shelf().keep(what); }
+            @Workflow public static void close() { shelf().close(); }
             @Workflow public static String describe() { return shelf().describe(); }
           }
           class DiskFull extends UncheckedIOException { DiskFull() { super(new IOException("full")); } }
           class BadDay extends java.time.format.DateTimeParseException { BadDay() { super("bad", "32", 0); } }
+          class Holding extends RuntimeException { Object cursor = List.of(1).iterator(); }
           class Link { Object next; }
           class Shelf extends Entity {
             Link history = new Link();
@@ -76,10 +78,20 @@ class StorableStateTest {
               };
             }
 
+            void close() {
+              try {
+                Arrays.stream(slots)
+                    .onClose(() -> { throw (RuntimeException) kept; })
+                    .onClose(() -> { throw new Holding(); })
+                    .close();
+              } catch (RuntimeException stored) {}
+            }
+
             String describe() {
               return switch (kept) {
                 case URI link -> link + " " + link.getScheme() + " " + link.getPath() + " " + link.getQuery();
                 case Throwable outer -> "" + (outer.getCause().getSuppressed()[0] == outer);
+                case java.util.regex.Pattern pattern -> "" + pattern.matcher("Ab").matches();
                 default -> "" + kept;
               };
             }
@@ -120,8 +132,15 @@ class StorableStateTest {
     worker.store();
   }
 
+  @Test
+  void aStreamThatClosesAddsNothingToAStoredException() {
+    worker.run("keep", "[\"cycle\"]");
+    assertThat(worker.run("close", "[]")).contains("baton.Unsupported");
+    worker.store();
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"12:30", "id:42", "a:b/c?d=e#f", "plain", "cycle"})
+  @ValueSource(strings = {"12:30", "id:42", "a:b/c?d=e#f", "plain", "cycle", "spaced flags"})
   void aValueReadsBackAsItWas(String what) {
     assertThat(worker.run("keep", "[\"" + what + "\"]")).isEqualTo("null");
     String before = worker.run("describe", "[]");
@@ -130,7 +149,7 @@ class StorableStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target", "spaced flags"})
+  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target"})
   void aValueThatWouldReadBackAsAnotherIsRefused(String what) {
     assertThat(worker.run("keep", "[\"" + what + "\"]")).contains("cannot be stored");
   }

@@ -1,5 +1,11 @@
 package baton.abi.codec;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -18,22 +24,43 @@ final class PatternCodec extends TypeCodec {
   @Override
   void writeHead(ValueWriter out, Object value) {
     Pattern pattern = (Pattern) value;
-    if (hasLateFlags(pattern)) {
+    if (LATE_FLAGS.matcher(pattern.pattern()).lookingAt()) {
       out.refuse(pattern, "pattern that changes its flags after its start");
     }
     out.writeParsedText(pattern.pattern());
-    out.writeInt(pattern.flags());
+    out.writeInt(hasSpacedLateFlags(pattern) ? initialFlags(pattern) : pattern.flags());
   }
 
   /** With comments, white space may stand even inside a group of flags. */
-  private static boolean hasLateFlags(Pattern pattern) {
+  private static boolean hasSpacedLateFlags(Pattern pattern) {
     String text = pattern.pattern();
-    if (LATE_FLAGS.matcher(text).lookingAt()) {
-      return true;
-    }
     return (pattern.flags() & Pattern.COMMENTS) != 0
         && Stream.of(SPACE, SPACE_OR_COMMENT)
             .anyMatch(gap -> LATE_FLAGS.matcher(gap.matcher(text).replaceAll("")).lookingAt());
+  }
+
+  /** Only its serialised form tells them. That ends with the flags, and then the text. */
+  private static int initialFlags(Pattern pattern) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream out = new WithoutText(bytes)) {
+      out.writeObject(pattern);
+    } catch (IOException inMemory) {
+      throw new UncheckedIOException(inMemory);
+    }
+    return ByteBuffer.wrap(bytes.toByteArray()).getInt(bytes.size() - 1 - Integer.BYTES);
+  }
+
+  /** Writes a null, which takes one byte, for each string. */
+  private static final class WithoutText extends ObjectOutputStream {
+    WithoutText(OutputStream out) throws IOException {
+      super(out);
+      enableReplaceObject(true);
+    }
+
+    @Override
+    protected Object replaceObject(Object value) {
+      return value instanceof String ? null : value;
+    }
   }
 
   @Override

@@ -27,8 +27,9 @@ final class SerialisedThrowables {
       out.writeObject(thrown);
       out.flush();
       // One that refers to a class of the application's cannot be read back. One that keeps its
-      // cause in a field of its own reads back as its own cause, which cannot be set again.
-      if (read(bytes.toByteArray()).getCause() != null) {
+      // cause in a field of its own reads back as its own cause, which cannot be set again. Those
+      // that 0.2.0 stored are so already, and must still be written.
+      if (read(bytes.toByteArray()).getCause() != null && thrown.getCause() != thrown) {
         throw new Unencodable(thrown.getClass().getName(), false);
       }
     } catch (IOException | MalformedBytes e) {

@@ -1,5 +1,6 @@
 package baton.abi.jdk;
 
+import baton.Abort;
 import baton.abi.MethodTest;
 import baton.abi.Replaces;
 import baton.abi.codec.EncodableThrowable;
@@ -42,6 +43,25 @@ public final class Exceptions {
         NullCauses.causeGiven(exception);
       }
     }
+  }
+
+  /**
+   * Wraps what is given to a stream's {@code onClose}. The JDK adds such a handler's exception to
+   * whichever came before it, and that may be a stored one.
+   */
+  public static Runnable closeHandler(Runnable handler) {
+    if (handler == null) {
+      return null;
+    }
+    return () -> {
+      try {
+        handler.run();
+      } catch (Abort | StackOverflowError | OutOfMemoryError endsTheVisit) {
+        throw endsTheVisit;
+      } catch (Throwable failure) {
+        throw Context.current().meter.unsupported("an exception from a stream's onClose handler");
+      }
+    };
   }
 
   public static Throwable requireOwn(Throwable exception) {
