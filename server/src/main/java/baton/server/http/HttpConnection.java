@@ -90,7 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private long reportedBytes;
   private boolean hasProgressed;
-  private volatile long progressNanos = System.nanoTime();
+  private volatile long progressNanos;
   private volatile boolean awaitsWorker;
 
   /** When to give up on the client, if we are waiting for it to send or to read. */
@@ -99,7 +99,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private long writeDeadlineNanos;
 
   /** {@code tls} is null for plain HTTP. */
-  HttpConnection(Shared shared, Channel channel, MeteredTls tls) {
+  HttpConnection(Shared shared, Channel channel, MeteredTls tls, long acceptedNanos) {
+    progressNanos = acceptedNanos;
     this.tls = tls;
     this.shared = shared;
     this.channel = channel;

@@ -60,6 +60,7 @@ public final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .handler(new AcceptTimes())
             .childHandler(pipeline)
             .bind(settings.address())
             .awaitUninterruptibly();
@@ -123,7 +124,8 @@ public final class HttpServer implements AutoCloseable {
     @Override
     protected void initChannel(Channel channel) {
       MeteredTls encryption = tls == null ? null : new MeteredTls(tls.newEngine(channel.alloc()));
-      HttpConnection connection = new HttpConnection(shared, channel, encryption);
+      HttpConnection connection =
+          new HttpConnection(shared, channel, encryption, AcceptTimes.nanosOf(channel));
       if (!shared.table().add(connection)) {
         channel.close();
         return;
