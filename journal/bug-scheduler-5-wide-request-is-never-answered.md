@@ -13,7 +13,7 @@
 - If another worker has a budget that is over a quarter larger, the answer is still a 503, since a retry there may commit.
 - The console's tracer, which runs an aborted request again, now counts entities as decoded too.
 
-**Test.** `OversizedRequestsTest`, and `BatchPartTest.andItsImposedErrors`.
+**Test.** `OversizedRequestsTest`, `AbortTracerTest`, and `BatchPartTest.andItsImposedErrors`.
 
 **Cost.** A new form of logged call, which 0.2.0 cannot read, and a byte or two in each worker's header of a batch. More memory does not help an ID that has aborted.
 

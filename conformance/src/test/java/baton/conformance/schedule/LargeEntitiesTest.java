@@ -1,15 +1,21 @@
 package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
+import baton.engine.batch.Batch;
+import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.Tuning;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
+import baton.steps.Limits;
 import baton.testkit.Call;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -112,6 +118,29 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
 
     assertThat(rehearsalsOf(Call.of("Shelf", "labels", 1_000))).isZero();
+  }
+
+  /**
+   * The rest of hostile-9, which is in the README's known issues. A request that stores an array in
+   * each call searches for longer than a batch allows, and no limit counts that.
+   */
+  @Test
+  void knownIssueSearchesAreFreeWhileArraysJoinAState() {
+    start(1);
+    cluster.serve(new Batch(0, 0, 11, 13, Limits.DEFAULT.withLoopTurns(100_000)));
+    run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
+    run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
+    Call call = Call.of("Shelf", "relabels", 500);
+    cluster.submit(0, serial.submissionOf(new Scenario.Request("many", call)));
+    List<BatchSimulator.Answer> answers = new ArrayList<>();
+    while (answers.isEmpty()) {
+      answers.addAll(cluster.runBatch(0).answers());
+    }
+    boolean isAborted = answers.getFirst().reply().status() == SubmissionReply.Status.ABORTED;
+    boolean isCheap = cluster.acrossWorkers(SchedulerCounter.REHEARSALS).getSum() == 0;
+
+    assertThatThrownBy(() -> assertThat(isAborted || isCheap).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.EntityType;
 import baton.engine.batch.Submission;
@@ -48,13 +49,7 @@ class QuarantineTermsTest {
 
   @Test
   void aRequestThatTwoKillsFoundRunningIsOnlyDelayed() {
-    for (SimulatedMachine machine : cluster.machines.subList(0, 2)) {
-      long generation = machine.process().orElseThrow().worker.status().generation();
-      machine.stop();
-      machine.markers.noteOf(0, generation).set("innocent", "Post.relay");
-      machine.start();
-      awaitAll();
-    }
+    killTwoWorkersThatRun("innocent");
     keepSending(() -> "innocent", HARMLESS);
 
     eventLoop.runFor(TERM / 2);
@@ -63,6 +58,18 @@ class QuarantineTermsTest {
     assertThat(replies).contains(SubmissionReply.Status.COMMITTED);
     eventLoop.runFor(Quarantine.MEMORY_MILLIS * MILLI);
     assertThat(held()).isEmpty();
+  }
+
+  /** hostile-18, which is in the README's known issues: a kill cannot be told from a crash. */
+  @Test
+  void knownIssueItIsDelayedForLongerThanAnyOtherFaultAllows() {
+    killTwoWorkersThatRun("innocent");
+    keepSending(() -> "innocent", HARMLESS);
+
+    eventLoop.runFor(45 * SECOND);
+
+    assertThatThrownBy(() -> assertThat(replies).contains(SubmissionReply.Status.COMMITTED))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -101,6 +108,16 @@ class QuarantineTermsTest {
     stays.post(worker -> worker.submit(0, List.of(call), _ -> {}));
     eventLoop.runFor(SECOND);
     assertThat(deathCount).as("heavy requests that were let run").isEqualTo(1);
+  }
+
+  private void killTwoWorkersThatRun(String requestId) {
+    for (SimulatedMachine machine : cluster.machines.subList(0, 2)) {
+      long generation = machine.process().orElseThrow().worker.status().generation();
+      machine.stop();
+      machine.markers.noteOf(0, generation).set(requestId, "Post.relay");
+      machine.start();
+      awaitAll();
+    }
   }
 
   private void awaitAll() {
