@@ -10,6 +10,8 @@ Appends raise that end, and so does `Log.confirmEnd`, which `LogReader` calls be
 
 To confirm, `ReplicaClient` asks the replicas who leads until all but one have answered, and asks the leader of the latest epoch for its end in that epoch.
 An acknowledged record is on two replicas that both know its epoch, so one of them is among those that answered. A new leader gives no end until it has committed all that it inherited.
+But Kafka reads that end before it makes the check, and a follower's fetch can come in between. In a hundred kills of the controller on busy cores, one worker so got an end
+that was one too low, took it for a loss, and stopped. So the leader is asked twice, and the second answer counts (`ReplicaClientTest`).
 
 That is Kafka's `Partition.fetchOffsetForTimestamp`, which refuses another epoch, and a high watermark below the start of its own. A restarted broker takes any epoch for a new one,
 so a stale checkpoint of the high watermark is refused too. A confirmed end therefore goes back only if records were lost.
@@ -18,4 +20,4 @@ We did not confirm by an append, since readers would then need the right to writ
 
 **Test.** `UntrustedBrokerTest.aDeposedLeadersEndIsNotTakenForThePresent` on real nodes, `LogReaderTest` and `ReplicaQuorumTest`.
 
-**Cost.** Two round trips for each look at the log by a backup, export, list or feed. These now fail where only one log node can be reached.
+**Cost.** Three round trips for each look at the log by a backup, export, list or feed. These now fail where only one log node can be reached.

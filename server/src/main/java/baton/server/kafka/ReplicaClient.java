@@ -71,7 +71,14 @@ final class ReplicaClient implements AutoCloseable {
 
   /** An offset beyond every record that had been acknowledged when this was called. */
   long trueEnd(int stream) {
-    return inTurn(() -> endAtLeader(latestView(stream)));
+    return inTurn(
+        () -> {
+          PartitionMetadata view = latestView(stream);
+          // A new leader reads its end before it checks that it has caught up, so its first answer
+          // may be too low. But that answer shows that the check has passed before the second.
+          var _ = endAtLeader(view);
+          return endAtLeader(view);
+        });
   }
 
   /** The committed records from that offset on, at least one, from any replica that has them. */
