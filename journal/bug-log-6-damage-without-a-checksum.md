@@ -12,6 +12,10 @@ position, which locked a restarting peer out (log-16).
 aside and copied again. If it may have the only copy of the stream's end, the node stops and says which files to copy. A trim is now recorded before Kafka deletes its files.
 While it runs, the scrubber compares each file's length with the broker's, checks each index against its records, and reads the controller's log too. The position comes from memory.
 
-**Test.** `LostDiskTest.damageThatNoChecksumShowsIsFoundAndMended`, and `ReplicaCheckTest`.
+The first form of this had two holes. A starting broker emptied the record of trims until it had opened its replicas, so after a second blackout a trim looked like a loss.
+And two copies without their start could each give up its end, trusting the other to have it, while the third lagged. The record now keeps what the broker has not opened,
+and a longest copy is given up only if the next longest has the start.
+
+**Test.** `LostDiskTest.damageThatNoChecksumShowsIsFoundAndMended`, `ReplicaCheckTest`, `MetadataFileChecksTest`, and for log-16 also `ScrubberTest.thePassReadsTheControllersLogToo`.
 
 **Cost.** One more small synced write whenever a trim frees a file.

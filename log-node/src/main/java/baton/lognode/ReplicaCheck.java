@@ -52,15 +52,19 @@ record ReplicaCheck(List<Holdings> nodes) {
 
   /**
    * Whether the others can replace a copy that has lost its start. If it is the longest, its last
-   * records may be acknowledged ones, unless every other node has its own copy and one of those
-   * reaches what this node knew to be committed.
+   * records may be acknowledged ones, unless every other node has its own copy, and the longest of
+   * those has the start and reaches what this node knew to be committed.
    */
   boolean canBeReplaced(int node, StreamId stream, long committedOffset) {
     Replica own = nodes.get(node).of(stream);
     Replica best = beginningEarlier(node, stream).stream().max(order(stream)).orElseThrow();
     long copyCount = copies(stream).stream().filter(copy -> copy.endOffset() > 0).count();
+    long longerCount =
+        copies(stream).stream().filter(copy -> order(stream).compare(copy, best) > 0).count();
     return order(stream).compare(best, own) >= 0
-        || (copyCount >= 3 && best.endOffset() >= Math.min(committedOffset, own.endOffset()));
+        || (copyCount >= 3
+            && longerCount == 1
+            && best.endOffset() >= Math.min(committedOffset, own.endOffset()));
   }
 
   private List<Replica> beginningEarlier(int node, StreamId stream) {

@@ -62,4 +62,11 @@ class ReplicaCheckTest {
     assertThat(check(late, whole(3, 150), whole(3, 9)).canBeReplaced(0, STREAM, 190)).isFalse();
     assertThat(check(late, whole(3, 199), Replica.NONE).canBeReplaced(0, STREAM, 190)).isFalse();
   }
+
+  @Test
+  void twoCopiesWithoutTheirStartDoNotEachRelyOnTheOtherForTheEnd() {
+    Replica late = new Replica(10, 100, 3, 200);
+    assertThat(check(late, late, whole(3, 195)).canBeReplaced(0, STREAM, 190)).isFalse();
+    assertThat(check(late, late, whole(3, 200)).canBeReplaced(0, STREAM, 190)).isTrue();
+  }
 }

@@ -135,6 +135,15 @@ class MetadataFileChecksTest {
     assertThat(starts.read().values()).containsExactly(0L, 0L);
   }
 
+  @Test
+  void aTrimIsRememberedWhileTheBrokerHasYetToOpenItsReplica() throws IOException {
+    LogStartOffsets trims = new LogStartOffsets(folder);
+    Files.createDirectories(root.resolve("baton-7"));
+    trims.copy(Map.of("baton-7", 4351L, "deleted-0", 9L));
+    trims.copy(Map.of());
+    assertThat(trims.read()).isEqualTo(Map.of("baton-7", 4351L));
+  }
+
   private Path spoil(String name, String good, String bad) throws IOException {
     Path file = root.resolve(name);
     return Files.writeString(file, Files.readString(file, ISO_8859_1).replace(good, bad));

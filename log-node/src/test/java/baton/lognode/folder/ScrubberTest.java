@@ -115,6 +115,15 @@ class ScrubberTest {
     assertThat(folder.position()).isEqualTo(new RaftPosition(5, 2));
   }
 
+  @Test
+  void thePassReadsTheControllersLogToo() throws Exception {
+    replica = Files.createDirectory(folder.controllerLog());
+    byte[] bytes = twoBatchesFrom(0);
+    bytes[bytes.length - 1] ^= 1;
+    Segment damaged = write(0, bytes);
+    assertThat(new Scrubber(folder).pass(Set::of)).isEqualTo(damaged.file());
+  }
+
   private boolean isTrustedAfterRepair() throws Exception {
     new Scrubber(folder).repair();
     return Files.exists(root.resolve("baton-broker-epoch"));
