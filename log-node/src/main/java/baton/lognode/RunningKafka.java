@@ -63,8 +63,7 @@ final class RunningKafka {
 
   /** Returns once the broker takes requests. */
   void startBroker(Salvage salvage) {
-    TruncationGuard.installSoon(broker, salvage);
-    server.startup();
+    TruncationGuard.installDuring(server::startup, broker, salvage);
   }
 
   /** What this node's controller knows to be committed. */

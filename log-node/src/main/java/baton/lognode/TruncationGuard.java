@@ -3,12 +3,16 @@ package baton.lognode;
 import baton.lognode.folder.Salvage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import kafka.server.BrokerServer;
 import kafka.server.OffsetTruncationState;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.metrics.KafkaMetric;
+import org.apache.kafka.common.metrics.MetricsReporter;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -22,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class TruncationGuard extends ReplicaFetcherManager {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationGuard.class);
-  private static final int POLL_MILLIS = 2;
 
   private final BrokerServer broker;
   private final Salvage salvage;
@@ -41,22 +44,52 @@ final class TruncationGuard extends ReplicaFetcherManager {
   }
 
   /**
-   * Kafka makes its replica manager half-way through the broker's start, which has no hook. It then
-   * registers and loads every replica before it follows a leader, which leaves ample time.
+   * Starts the broker with the guard in place, or fails. Kafka makes its replica manager half-way
+   * through the start, which has no hook. But the same thread then adds metrics, before the broker
+   * registers and can learn of a leader, and each of those is reported to us on the spot.
    */
-  static void installSoon(BrokerServer broker, Salvage salvage) {
-    Runnable install =
-        () -> {
-          try {
-            while (broker.replicaManager() == null) {
-              Thread.sleep(POLL_MILLIS);
-            }
-            install(broker, salvage);
-          } catch (ReflectiveOperationException | InterruptedException | RuntimeException failure) {
-            LOG.error("This node will keep no copy of records that a leader has it drop", failure);
-          }
-        };
-    Thread.ofPlatform().name("truncation-guard").daemon().start(install);
+  static void installDuring(Runnable start, BrokerServer broker, Salvage salvage) {
+    Installer installer = new Installer(Thread.currentThread(), broker, salvage);
+    broker.metrics().addReporter(installer);
+    start.run();
+    broker.metrics().removeReporter(installer);
+    if (!isInstalled(broker)) {
+      throw new IllegalStateException("The broker would drop committed records without a copy.");
+    }
+  }
+
+  private record Installer(Thread starter, BrokerServer broker, Salvage salvage)
+      implements MetricsReporter {
+    @Override
+    public void metricChange(KafkaMetric metric) {
+      if (Thread.currentThread().equals(starter)
+          && broker.replicaManager() != null
+          && !isInstalled(broker)) {
+        try {
+          install(broker, salvage);
+        } catch (ReflectiveOperationException | RuntimeException failure) {
+          // Kafka would only log an exception from here, and go on.
+          LOG.error("This node stops, because it cannot guard its records", failure);
+          Runtime.getRuntime().halt(1);
+        }
+      }
+    }
+
+    @Override
+    public void init(List<KafkaMetric> metrics) {}
+
+    @Override
+    public void metricRemoval(KafkaMetric metric) {}
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private static boolean isInstalled(BrokerServer broker) {
+    return broker.replicaManager().replicaFetcherManager() instanceof TruncationGuard;
   }
 
   private static void install(BrokerServer broker, Salvage salvage)
@@ -64,8 +97,8 @@ final class TruncationGuard extends ReplicaFetcherManager {
     ReplicaManager replicas = broker.replicaManager();
     synchronized (
         RunningKafka.opened(ReplicaManager.class, "replicaStateChangeLock").get(replicas)) {
-      if (replicas.replicaFetcherManager().fetcherThreadMap().nonEmpty()) {
-        throw new IllegalStateException("The broker already follows a leader.");
+      if (broker.brokerMetadataPublisher() != null) {
+        throw new IllegalStateException("The broker may already follow a leader.");
       }
       RunningKafka.opened(ReplicaManager.class, "replicaFetcherManager")
           .set(replicas, new TruncationGuard(broker, salvage));
