@@ -66,7 +66,10 @@ final class LeaderElector {
             .map(BrokerRegistration::id)
             .collect(Collectors.toSet());
     if (streams.values().stream()
-        .noneMatch(stream -> stream.isOrphaned() || !active.containsAll(stream.candidates()))) {
+        .allMatch(
+            stream ->
+                stream.leader() != Leadership.NO_LEADER
+                    && active.containsAll(stream.candidates()))) {
       return;
     }
     List<Holdings> heard = nodes.get();
@@ -97,7 +100,7 @@ final class LeaderElector {
     for (PartitionChangeRecord record : records) {
       if (record.isr() != null) {
         LOG.info(
-            "Log node {} leads stream {}, of which it has the most",
+            "Log node {} leads stream {}, which had no leader",
             record.leader(),
             record.partitionId());
       }

@@ -37,7 +37,8 @@ record Leadership(
 
   /**
    * Drops the nodes that say they are behind. If that leaves nobody, it elects a longest replica,
-   * once every replica has been heard and that one's broker runs.
+   * once every replica has been heard and that one's broker runs. It also makes an election that
+   * Kafka's own rules call for, if Kafka has not.
    *
    * @param nodes what each node said after this was read; unknown if it did not answer
    * @param active the brokers that are not fenced
@@ -54,11 +55,19 @@ record Leadership(
     // Kafka itself takes a broker out of the lead and the in-sync replicas, by fencing it.
     Predicate<Integer> stays =
         node -> !replicas.contains(node) || !nodes.get(node).behind().contains(stream);
+    List<Integer> stillEligible = eligible.stream().filter(stays).toList();
+    // Kafka passes over a broker whose folder has a new ID, and tries again only a minute later.
+    for (int node : inSync.isEmpty() ? stillEligible : inSync) {
+      if (leader == NO_LEADER && active.contains(node) && stays.test(node)) {
+        return new Leadership(
+            replicas,
+            node,
+            inSync.isEmpty() ? List.of(node) : inSync,
+            stillEligible.stream().filter(other -> other != node).toList(),
+            List.of());
+      }
+    }
     return new Leadership(
-        replicas,
-        leader,
-        inSync,
-        eligible.stream().filter(stays).toList(),
-        lastKnown.stream().filter(stays).toList());
+        replicas, leader, inSync, stillEligible, lastKnown.stream().filter(stays).toList());
   }
 }

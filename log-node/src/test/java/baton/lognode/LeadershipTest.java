@@ -105,6 +105,18 @@ class LeadershipTest {
     assertThat(orphaned.corrected(STREAM, heard, Set.of(0, 1))).isEqualTo(orphaned);
   }
 
+  @Test
+  void aCompleteReplicaThatKafkaHasPassedOverIsElected() {
+    List<Holdings> heard = List.of(holdings("1"), holdings("11"), holdings("11"));
+    Leadership inSync = new Leadership(NODES, NO_LEADER, List.of(1), List.of(2), List.of(1));
+    Leadership eligible = new Leadership(NODES, NO_LEADER, List.of(), List.of(1, 2), List.of(2));
+    for (Leadership stream : List.of(inSync, eligible)) {
+      assertThat(stream.corrected(STREAM, heard, Set.of(0))).isEqualTo(stream);
+      assertThat(stream.corrected(STREAM, heard, Set.of(0, 1)))
+          .isEqualTo(new Leadership(NODES, 1, List.of(1), List.of(2), List.of()));
+    }
+  }
+
   private static boolean leadsWithoutARecord(World world) {
     return NODES.stream()
         .anyMatch(id -> world.leads(id) && !world.nodes.get(id).log.startsWith(world.acknowledged));
