@@ -30,7 +30,9 @@ record IdentityCheck(List<NodeStatus> nodes) {
   Verdict verdictOn(int node) {
     NodeStatus own = nodes.get(node);
     for (NodeStatus other : nodes) {
-      if (differ(own, other) && isMajority(each -> isSameLog(each, other))) {
+      if (differ(own, other)
+          && isMajority(each -> isSameLog(each, other))
+          && !mayHaveReplaced(own, other)) {
         return shareATopic(own, other) ? Verdict.WRONG_CLUSTER_ID : Verdict.OTHER_LOG;
       }
       Election named = other.election();
@@ -64,6 +66,13 @@ record IdentityCheck(List<NodeStatus> nodes) {
 
   private boolean isMajority(Predicate<NodeStatus> member) {
     return 2 * nodes.stream().filter(member).count() > nodes.size();
+  }
+
+  /** Then it is the majority that may be on the wrong disks, and would serve without this one. */
+  private static boolean mayHaveReplaced(NodeStatus one, NodeStatus other) {
+    return !topics(one).isEmpty()
+        && !shareATopic(one, other)
+        && ClusterIds.isLater(one.clusterId(), other.clusterId());
   }
 
   private static boolean isSameLog(NodeStatus one, NodeStatus other) {

@@ -22,8 +22,8 @@ record StorageFormatter(LogNodeSettings settings, KafkaFolder folder) {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
 
   /**
-   * The ID of the log that the nodes hold. That of a new log is drawn at random by the first node,
-   * so that no disk of an earlier log can pass for one of its own. Empty until then.
+   * The ID of the log that the nodes hold. That of a new log is drawn by the first node. Empty
+   * until then.
    */
   Optional<String> agreedClusterId(List<NodeStatus> nodes) {
     return nodes.stream()
@@ -33,7 +33,7 @@ record StorageFormatter(LogNodeSettings settings, KafkaFolder folder) {
         .or(
             () ->
                 settings.self() == 0
-                    ? Optional.of(Uuid.randomUuid().toString())
+                    ? Optional.of(ClusterIds.draw(System.currentTimeMillis()))
                     : Optional.empty());
   }
 

@@ -60,6 +60,19 @@ class IdentityCheckTest {
   }
 
   @Test
+  void twoDisksOfAnEarlierLogDoNotOutvoteOneOfTheLatest() {
+    NodeStatus latest = node(ClusterIds.draw(1_800_000_000_001L), "topic", 2);
+    String ofVersion020 = "AAC6cEutGeEAAAAAAAAAAQ";
+    for (String id : List.of(ClusterIds.draw(1_800_000_000_000L), ofVersion020)) {
+      NodeStatus earlier = node(id, "other", 1);
+      assertThat(new IdentityCheck(List.of(earlier, latest, earlier)).isUndecided()).isTrue();
+      IdentityCheck outvoted = new IdentityCheck(List.of(latest, earlier, latest));
+      assertThat(outvoted.verdictOn(1)).isEqualTo(OTHER_LOG);
+      assertThat(outvoted.isUndecided()).isFalse();
+    }
+  }
+
+  @Test
   void twoNodesOutvoteADamagedFile() {
     assertOutvoted(node("clustep", "topic", 2), WRONG_CLUSTER_ID);
     assertOutvoted(node("cluster", "topic", 0), WRONG_LEADER);
