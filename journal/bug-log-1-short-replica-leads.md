@@ -15,8 +15,10 @@ short ones as clean. Once no replica is in sync or eligible, Kafka elects the la
    replicas and last known leader. The broker starts once it sees that this is committed. From then on it becomes a candidate only by catching up.
 2. If a stream is left with no candidate, the controller hears all of its replicas, and elects a longest one. Kafka has no request for either step,
    so `ControllerRecords` appends the records. Fencing whole brokers would not do: after a blackout under load, each is behind in some stream.
+   It also elects a complete replica that Kafka has passed over. Kafka deposes a leader that reports a folder with a new ID, as after a damaged `meta.properties`, and left such streams idle for a minute.
 3. A missing or wrong `partition.metadata` is written again from the other replicas in the folder. A node that has to start afresh keeps its replicas.
-4. As a second guard, a follower copies committed records to `damaged-*` before it drops them (`TruncationGuard`).
+4. As a second guard, a follower copies committed records to `damaged-*` before it drops them (`TruncationGuard`). The thread that starts the broker
+   installs it, before the broker registers, and the node stops if that fails.
 5. A replica that is cut off at damage says how far its records were committed. If no copy reaches that far, nobody leads, and the node says why.
 6. With two empty disks no controller can be elected. `--trust-disk` on the third makes it the only voter, if it hears that both others are empty.
 
@@ -25,6 +27,7 @@ of that leader's log, so it has all that was acknowledged before *e*. The longes
 
 **Test.** `LeadershipTest` walks through every state of a model of one stream, with any order of lagging, deaths, harm to disks and restarts. The same model
 without the check loses records. `LostDiskTest` runs a seeded sample on real nodes, two old disks, two empty ones, and the second guard.
+That sample passes on 0.2.0 too, because a stream loses its last candidate only if the laggard's controller runs. `theLastLeaderComesBackEmpty` arranges that, and fails there.
 
 **Cost.** A node that is behind starts its broker only once its old session has ended, and no longer meanwhile. If the node with the longest copy dies again
 before the others have caught up, that stream waits for it, even if what they lack was never acknowledged. We depend on more of Kafka's internals.

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -68,6 +69,22 @@ final class LogNodes implements AutoCloseable {
     }
   }
 
+  /** The node votes and serves, but each of its fetches waits an hour for more records. */
+  void startWithoutCopying(int node) throws IOException {
+    String properties =
+        """
+        replica.fetch.min.bytes=2000000000
+        replica.fetch.wait.max.ms=3600000
+        replica.lag.time.max.ms=3600000
+        replica.socket.timeout.ms=3600000
+        """;
+    Path file = Files.writeString(folder.resolve("slow.properties"), properties);
+    List<String> more = List.of("--kafka-config", file.toString());
+    flags.addAll(more);
+    start(node);
+    flags.removeAll(more);
+  }
+
   /** What the three nodes have written since they last started. */
   String output() throws IOException {
     StringBuilder all = new StringBuilder();
@@ -95,11 +112,15 @@ final class LogNodes implements AutoCloseable {
   /** Waits until the node's process is up, which is before it starts Kafka. */
   NodeStatus status(int node) throws InterruptedException {
     for (; ; Thread.sleep(50)) {
-      var status = StatusServer.ask(addresses.get(node).plusPorts(2));
+      var status = ask(node);
       if (status.isPresent()) {
         return status.get();
       }
     }
+  }
+
+  Optional<NodeStatus> ask(int node) {
+    return StatusServer.ask(LogNodePorts.status(addresses.get(node)));
   }
 
   void kill(int... nodes) {
@@ -236,7 +257,7 @@ final class LogNodes implements AutoCloseable {
   }
 
   /** The first of a run of free ports, below the range from which the system picks its own. */
-  private static int freePorts(int count) {
+  static int freePorts(int count) {
     int from = Integer.getInteger("baton.ports.from", 10_000);
     int to = Integer.getInteger("baton.ports.to", 32_000);
     while (true) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Segment;
+import baton.server.kafka.status.RaftPosition;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(900)
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class LostDiskTest {
+  private static final int CHECKSUM_AT = 17;
+
   private enum Harm {
     EMPTY,
     OLD,
@@ -87,6 +90,24 @@ class LostDiskTest {
     assertThat(nodes.output()).doesNotContain("lacks the committed records");
   }
 
+  /** Kafka by itself elects the last known leader here, and cuts the other two to match. */
+  @Test
+  void theLastLeaderComesBackEmpty() throws Exception {
+    nodes.awaitInSync(0, 1, 2);
+    nodes.kill(0);
+    writers.awaitProgress();
+    nodes.startWithoutCopying(0);
+    nodes.awaitServing(0);
+    nodes.kill(1);
+    nodes.awaitInSync(2);
+    nodes.kill(0, 2);
+    nodes.wipeDisk(2);
+    nodes.startAll();
+    nodes.awaitInSync(0, 1, 2);
+    assertThat(nodes.output()).doesNotContain("below high watermark");
+    writers.assertNothingLost();
+  }
+
   @Test
   void oneWholeDiskIsEnough() throws Exception {
     nodes.awaitInSync(0, 1, 2);
@@ -139,6 +160,21 @@ class LostDiskTest {
     assertThat(nodes.awaitExit(1)).isEqualTo(1);
     nodes.start(1);
     nodes.awaitServing(1);
+    nodes.awaitInSync(0, 1, 2);
+
+    RaftPosition before = nodes.status(0).position();
+    Path votes = folder.resolve("log-0/__cluster_metadata-0/%020d.log".formatted(0));
+    try (RandomAccessFile file = new RandomAccessFile(votes.toFile(), "rw")) {
+      file.seek(CHECKSUM_AT);
+      int checksum = file.readInt();
+      file.seek(CHECKSUM_AT);
+      file.writeInt(checksum ^ 1);
+    }
+    // A running node that claimed less would keep a restarting one from voting.
+    nodes.ask(0).ifPresent(now -> assertThat(now.position()).isGreaterThanOrEqualTo(before));
+    assertThat(nodes.awaitExit(0)).isEqualTo(1);
+    nodes.start(0);
+    nodes.awaitServing(0);
     nodes.awaitInSync(0, 1, 2);
 
     writers.pause();
