@@ -140,9 +140,10 @@ final class RunningKafka {
         .append(() -> readyToUnfence.setBoolean(lifecycle, !fenced)); // The next heartbeat says so.
   }
 
-  /** Empty during an election. */
+  /** Empty during an election, and once stopped. */
   OptionalInt leadingController() {
-    return broker.sharedServer().raftManager().client().leaderAndEpoch().leaderId();
+    var raft = broker.sharedServer().raftManager();
+    return raft == null ? OptionalInt.empty() : raft.client().leaderAndEpoch().leaderId();
   }
 
   boolean isActiveController() {
