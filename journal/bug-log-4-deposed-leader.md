@@ -18,6 +18,8 @@ so a stale checkpoint of the high watermark is refused too. A confirmed end ther
 
 We did not confirm by an append, since readers would then need the right to write, and would make an idle control stream grow without end.
 
+At first a wrong password then showed only as too few answers. `SecureLogTest` now checks that a reader is told of it.
+
 **Test.** `UntrustedBrokerTest.aDeposedLeadersEndIsNotTakenForThePresent` on real nodes, `LogReaderTest` and `ReplicaQuorumTest`.
 
 **Cost.** Three round trips for each look at the log by a backup, export, list or feed. These now fail where only one log node can be reached.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.command.TopicOptions;
 import baton.engine.cluster.port.FatalException;
+import baton.server.archive.LogReader;
+import baton.server.kafka.KafkaLog;
 import baton.server.kafka.Topic;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.LogNodePorts;
@@ -18,6 +20,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -56,6 +59,10 @@ class SecureLogTest {
             .isInstanceOf(FatalException.class)
             .hasMessageStartingWith("Cannot use")
             .hasMessageNotContaining(SECRET);
+      }
+      try (KafkaLog log = new KafkaLog(nodes.settings("baton", client("password=wrong")))) {
+        assertThatThrownBy(new LogReader(log, Duration.ofSeconds(5))::head)
+            .hasMessageContaining("Invalid username or password");
       }
     }
     assertThat(folder.resolve("0.out")).content().doesNotContain(SECRET);

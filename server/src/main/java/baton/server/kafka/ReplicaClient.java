@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -128,7 +129,7 @@ final class ReplicaClient implements AutoCloseable {
         poll("too few log nodes answer to confirm where the log ends");
       } catch (LogUnavailable late) {
         brokers.clear(); // They may have moved, so the next call begins with the listed addresses.
-        throw late;
+        throw refusedLogin(nodes).orElse(late);
       }
       answers.values().removeIf(answer -> answer.isOver && answer.response == null);
       answers.forEach(
@@ -143,6 +144,15 @@ final class ReplicaClient implements AutoCloseable {
         return latest.get();
       }
     }
+  }
+
+  /** One node's refusal is only that node's trouble, so it counts once too few have answered. */
+  private Optional<LogUnavailable> refusedLogin(Set<Node> nodes) {
+    return nodes.stream()
+        .map(client::authenticationException)
+        .filter(Objects::nonNull)
+        .findAny()
+        .map(refusal -> new LogUnavailable(refusal.getMessage(), refusal));
   }
 
   private Optional<PartitionMetadata> learn(MetadataResponse metadata, int stream) {
