@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.util.Map;
@@ -29,6 +30,10 @@ class StorableStateTest {
           class DiskFull extends UncheckedIOException { DiskFull() { super(new IOException("full")); } }
           class BadDay extends java.time.format.DateTimeParseException { BadDay() { super("bad", "32", 0); } }
           class Holding extends RuntimeException { Object cursor = List.of(1).iterator(); }
+          class Broken extends AssertionError { Broken() {} public Broken(String why) { super(why); } }
+          class Reworded extends AssertionError {
+            public Reworded(String why) { super(why.length() > 5 ? why : why + "!"); }
+          }
           class Link { Object next; }
           class Shelf extends Entity {
             Link history = new Link();
@@ -71,6 +76,8 @@ class StorableStateTest {
                 case "locale" -> Locale.of("ja", "JP", "JP").stripExtensions();
                 case "class" -> java.util.function.Function.identity().getClass();
                 case "disk full" -> new DiskFull();
+                case "no message" -> new Broken();
+                case "reworded" -> new Reworded("a");
                 case "bad day" -> new BadDay();
                 case "target" -> new java.lang.reflect.InvocationTargetException(new IOException());
                 case "spaced flags" -> java.util.regex.Pattern.compile("(?x)a( ?i )b");
@@ -90,6 +97,7 @@ class StorableStateTest {
             String describe() {
               return switch (kept) {
                 case URI link -> link + " " + link.getScheme() + " " + link.getPath() + " " + link.getQuery();
+                case Reworded error -> error.getMessage();
                 case Throwable outer -> "" + (outer.getCause().getSuppressed()[0] == outer);
                 case java.util.regex.Pattern pattern -> "" + pattern.matcher("Ab").matches();
                 default -> "" + kept;
@@ -132,6 +140,17 @@ class StorableStateTest {
     worker.store();
   }
 
+  /** Expected to fail: this is in the README's known issues. */
+  @Test
+  void knownIssueAnOwnAssertionErrorIsMadeAgainByItsConstructor() {
+    String reply = worker.run("keep", "[\"reworded\"]");
+    worker.store();
+    String described = worker.run("describe", "[]");
+    assertThatThrownBy(
+            () -> assertThat(reply + described).containsAnyOf("cannot be stored", "\"a!\""))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aStreamThatClosesAddsNothingToAStoredException() {
     worker.run("keep", "[\"cycle\"]");
@@ -149,7 +168,7 @@ class StorableStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target"})
+  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target", "no message"})
   void aValueThatWouldReadBackAsAnotherIsRefused(String what) {
     assertThat(worker.run("keep", "[\"" + what + "\"]")).contains("cannot be stored");
   }

@@ -128,7 +128,17 @@ final class ThrowableCodec extends TypeCodec {
   private static boolean canRemakeFromMessage(Throwable thrown) {
     Class<? extends Throwable> type = thrown.getClass();
     return (FROM_MESSAGE.get(type).isPresent() || type == MatchException.class)
+        && (thrown.getMessage() != null || type.getModule().isNamed() || takesNoMessage(type))
         && (thrown.getCause() == null || takesCause(make(type, ""), thrown.getCause()));
+  }
+
+  /** One that hands its message to {@code AssertionError} turns a null into "null". */
+  private static boolean takesNoMessage(Class<?> type) {
+    try {
+      return make(type, null).getMessage() == null;
+    } catch (MalformedBytes refusedByItsConstructor) {
+      return false;
+    }
   }
 
   /** A few of the JDK's constructors rule out a cause for good. */
