@@ -10,6 +10,9 @@ clients' turns before its last call would take longer than that. It goes on so u
 the whole of that time, so one still cannot shut out the others. A call that has been queued for a second is dropped if its connection has closed. That is as
 safe as any 503: it had not begun, and its client cannot know whether it ran.
 
+At first many small posts together could: they took each place as it came free, so a single call was refused nearly every time. Now all posts together count for at most three
+quarters of that time against a single call, and single calls likewise against a post.
+
 **Test.** `AdmissionQueueTest`.
 
 **Cost.** Under overload, patient clients also get 503s where they used to wait for up to 8 s.

@@ -335,20 +335,30 @@ public final class AdmissionQueue {
   /**
    * Whether the others' turns would take more than {@code maxAhead} submissions before a newcomer's
    * last. A group that is half done counts in full, since another will take its place. No client
-   * counts for all of {@code maxAhead}, so that none can have the others refused by itself.
+   * counts for all of {@code maxAhead}, so that none can have the others refused by itself. Nor do
+   * all posts together against a single call, or all single calls against a post.
    */
   private boolean hasMoreAhead(int count, long maxAhead) {
     int turnCount = Math.min(TURN_COUNT, drainRate.subBatchLimit());
-    long most = Math.min(Math.max(count, turnCount), maxAhead - maxAhead / 4);
+    long mostOfIt = maxAhead - maxAhead / 4;
+    long most = Math.min(Math.max(count, turnCount), mostOfIt);
+    long sameKind = countAhead(count == 1, most);
+    return sameKind + Math.min(countAhead(count != 1, most), mostOfIt) > maxAhead;
+  }
+
+  /** Estimates the queues that begin with a single call, or else the others. */
+  private long countAhead(boolean ofSingleCalls, long mostOfAQueue) {
     long sampled =
         queues.entrySet().stream()
             .limit(SAMPLED_QUEUES)
             .filter(entry -> !isInternal(entry.getKey()))
             .map(Map.Entry::getValue)
+            .filter(queue -> (queue.getFirst().group().size() == 1) == ofSingleCalls)
             .mapToLong(
-                queue -> Math.min(most, Math.max(queue.size(), queue.getFirst().group().size())))
+                queue ->
+                    Math.min(mostOfAQueue, Math.max(queue.size(), queue.getFirst().group().size())))
             .sum();
-    return sampled * Math.max(SAMPLED_QUEUES, queues.size()) / SAMPLED_QUEUES > maxAhead;
+    return sampled * Math.max(SAMPLED_QUEUES, queues.size()) / SAMPLED_QUEUES;
   }
 
   private static boolean isInternal(long client) {

@@ -21,6 +21,8 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionQueueTest {
   private static final int WORKERS = 128;
@@ -141,6 +143,27 @@ class AdmissionQueueTest {
       drainSlowly(1);
     }
     assertThat(admission.queuedCount()).as("two seconds' worth").isBetween(1, 500);
+  }
+
+  /** The flood takes each place as soon as it is free. */
+  @ParameterizedTest
+  @CsvSource({"10, 1", "40, 1", "50, 1", "250, 1", "1, 10", "1, 250"})
+  void neitherPostsNorSingleCallsShutTheOthersOut(int floodSize, int otherSize) {
+    for (int queued = 0; queued < 1_500; queued += floodSize) {
+      admit(floodSize);
+    }
+    drainSlowly(40);
+
+    for (int batch = 0; batch < 100; batch++) {
+      for (int tries = 0; tries < 100; tries++) {
+        if (!admission.shedsLoad(floodSize)) {
+          admit(floodSize);
+        }
+      }
+      assertThat(admission.shedsLoad(otherSize)).as("in batch %d", batch).isFalse();
+      drainSlowly(1);
+    }
+    assertThat(admission.queuedCount()).as("about two seconds' worth").isLessThan(800);
   }
 
   @Test
