@@ -18,3 +18,6 @@ A worker that is started by hand notes in its folder which kinds of protection i
 that `cluster up` prints. A folder of 0.2.0 has no record of variables, so its first `cluster up` still needs them.
 
 A log node's folder remembers `--peer-cert` in the same way as a worker's: `OwnFilesTest.aLogNodeThatHadACertificateDoesNotStartWithout`.
+
+**A bug of this fix.** The check of the promises flipped bits in a worker's files. The damaged lines of `baton-protections` were read as protections that were now missing, so every start was refused.
+Each line now has a checksum. Whole lines are still demanded, a damaged one demands only that there is some protection, and the file is written again. `ProtectionsTest` flips each bit in turn.

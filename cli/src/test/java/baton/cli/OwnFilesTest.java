@@ -3,6 +3,7 @@ package baton.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.cli.compile.CompiledApplication;
+import baton.command.Protections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +90,9 @@ class OwnFilesTest {
 
   @Test
   void aLogNodeThatHadACertificateDoesNotStartWithout() throws Exception {
-    Files.writeString(write("data/baton-protections"), "--peer-cert\n");
+    new Protections()
+        .with("--peer-cert", true)
+        .keepIn(Files.createDirectories(folder.resolve("data")));
     int port = FreePorts.run(9);
     String log = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3, port + 6);
 
