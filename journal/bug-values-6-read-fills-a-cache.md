@@ -6,6 +6,6 @@
 
 **Fix.** The compiler marks the write to a cache, and the journal makes its entry invisible to the guard. It is still undone with the rest of the read.
 For a library this covers every private field that is filled in that way, transient or not, as Kotlin's `buildMap` needs. `Testkit.plain` gives the same reply.
-If the workflow is run with a request ID, compiled code keeps such a field and the plain testkit does not, which `differ` reports as another state.
+`Testkit.compiled` now runs a read as a worker does, with no ID, and undoes it, so the two also keep the same state.
 
 **Test.** `values/caches` in the construct suite, and `LibrariesTest`.

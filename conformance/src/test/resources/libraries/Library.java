@@ -206,6 +206,36 @@ public class Library {
     return new AbstractMap.SimpleEntry<>(name.get(), System.nanoTime());
   }
 
+  /** Each of its quotes stays as it was first given. */
+  public static final class Price {
+    private final List<Integer> extras = new ArrayList<>();
+    private int cents;
+    private transient String quote;
+    private transient String quoteOfExtras;
+
+    public void raise() {
+      cents++;
+    }
+
+    public void addExtra() {
+      extras.add(1);
+    }
+
+    public String quote() {
+      if (quote == null) {
+        quote = "" + cents;
+      }
+      return quote;
+    }
+
+    public String quoteOfExtras() {
+      if (quoteOfExtras == null) {
+        quoteOfExtras = "" + extras;
+      }
+      return quoteOfExtras;
+    }
+  }
+
   public static final class Order {
     private List<String> lines;
 

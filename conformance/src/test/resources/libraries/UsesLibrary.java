@@ -10,6 +10,7 @@ public class UsesLibrary {
   static class Shelf extends Entity {
     int reads;
     final Order order = new Order();
+    final Price price = new Price();
     final Text own = new Text(() -> "own");
     final Text counting = new Text(() -> "" + ++reads);
 
@@ -19,6 +20,13 @@ public class UsesLibrary {
 
     int countLines() {
       return order.lines().size();
+    }
+
+    @Workflow
+    public String changeThenQuote(String change) {
+      price.raise();
+      price.addExtra();
+      return quote(price, change);
     }
   }
 
@@ -43,6 +51,15 @@ public class UsesLibrary {
   @Workflow(readOnly = true)
   public static int countLines(Shelf shelf) {
     return shelf.countLines();
+  }
+
+  static String quote(Price price, String change) {
+    return change.equals("raise") ? price.quote() : price.quoteOfExtras();
+  }
+
+  @Workflow
+  public static String quoteACopy(Shelf shelf, String change) {
+    return quote(shelf.price, change);
   }
 
   @Workflow

@@ -16,7 +16,6 @@ import baton.steps.LogLine;
 import baton.testkit.Call;
 import baton.testkit.CompiledTestkit;
 import baton.testkit.Mode;
-import baton.testkit.PlainApplication;
 import baton.testkit.Testkit;
 import com.google.common.collect.ImmutableList;
 import java.io.File;
@@ -103,14 +102,31 @@ class LibrariesTest {
 
   @Test
   void aReadMayFillAFieldThatALibraryFillsOnFirstUse() {
-    Application application = read("UsesLibrary.java", library);
-    for (Testkit testkit :
+    compare(
+        read("UsesLibrary.java", library),
         List.of(
-            new PlainApplication(application).newTestkit(),
-            new CompiledTestkit(Testkit.compile(application), Mode.LOCAL))) {
-      testkit.run(Call.parse("UsesLibrary.open []")).result();
-      assertThat(testkit.run(Call.of("UsesLibrary", "countLines", "s"))).hasToString("committed 0");
-    }
+            request("UsesLibrary.open []", Expectation.COMMITS),
+            request("UsesLibrary.countLines [\"s\"]", Expectation.COMMITS)));
+  }
+
+  @Test
+  void aCacheThatASetterDoesNotClearKeepsItsFirstValue() {
+    requireFirstValueKept("raise");
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueACacheForgetsItsFirstValueIfALibraryChangesItsInputIndirectly() {
+    assertThatThrownBy(() -> requireFirstValueKept("add")).isInstanceOf(AssertionError.class);
+  }
+
+  private static void requireFirstValueKept(String change) {
+    compare(
+        read("UsesLibrary.java", library),
+        List.of(
+            request("UsesLibrary.open []", Expectation.COMMITS),
+            request("UsesLibrary.quoteACopy [\"s\", \"" + change + "\"]", Expectation.SHARES),
+            request("Shelf/s.changeThenQuote [\"" + change + "\"]", Expectation.COMMITS)));
   }
 
   @Test

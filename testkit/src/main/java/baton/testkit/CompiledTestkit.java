@@ -44,12 +44,15 @@ public final class CompiledTestkit extends Testkit {
         program
             .catalogue()
             .encode(call.className(), call.key(), call.method(), call.argumentsJson());
-    return onDeepStack(() -> run(new EncodedRequest(requestId, facts, callBytes)));
+    // As on a worker, a read has no ID, and is undone along with any cache that it has filled.
+    boolean isRead = program.catalogue().isRead(callBytes);
+    return onDeepStack(
+        () -> run(new EncodedRequest(isRead ? "" : requestId, facts, callBytes), isRead));
   }
 
   @Override
   public Reply run(String requestId, Facts facts, InternalCall call) {
-    return onDeepStack(() -> run(new EncodedRequest(requestId, facts, call.toBytes())));
+    return onDeepStack(() -> run(new EncodedRequest(requestId, facts, call.toBytes()), false));
   }
 
   @Override
@@ -87,7 +90,7 @@ public final class CompiledTestkit extends Testkit {
         catalogue.encode(call.className(), call.key(), call.method(), call.argumentsJson()));
   }
 
-  private Reply run(EncodedRequest transaction) {
+  private Reply run(EncodedRequest transaction, boolean isRead) {
     messageBytes = new IntSummaryStatistics();
     Outcome outcome =
         mode.rewinds ? new Rewinder(cluster, transaction).run() : runStraight(transaction);
@@ -98,7 +101,7 @@ public final class CompiledTestkit extends Testkit {
           default -> throw new AssertionError("a true answer found no frame waiting for it");
         };
     logLines = outcome.log().lines();
-    cluster.finish(reply.committed());
+    cluster.finish(reply.committed() && !isRead);
     return reply;
   }
 
