@@ -8,9 +8,16 @@ It also pinned a copy that was stored and removed again in one request.
 **Fix.** When the set passes its bound, or the entity removes something or is deleted, `Pins` drops the set, and finds the exact one by searching those entities
 before the commit. The whole set then travels only on those last hops.
 
-Nor is an original pinned if only its own entity holds the copy, as after `best = judge.pick(offers)`. That entity's state is encoded and decoded once before the
-commit, which makes the two one object again (`ReturnedCopies`). A copy still stays frozen if its original was only a temporary object, or if it lies beneath one that stays so.
+An object stays frozen only if two entities hold it at the commit. So a copy thaws if its original was a temporary object, has left its entity, or is in the
+same entity, as after `best = judge.pick(offers)`. `Pins` counts the holders of copies, then asks each owner whether it still has the original, and then goes back to
+thaw the rest. Where an entity may have one object twice, or a hash table goes by the frozen name, its state is encoded and decoded instead. The copy of a map's entry
+stays frozen, as does whatever lies beneath it or beneath a cache that was computed on a copy.
 
-**Test.** `values/only-what-is-stored-is-pinned` in the construct suite, with 1,000 separate copies, and `values/returned-to-its-owner`.
+That decoding could fail in reconnaissance, and with it the worker: two attempts with one request ID give the same names to different objects. It now aborts that
+run, which had a conflict and would not have stood.
 
-**Cost.** That search, as in [values-1](bug-values-1-may-be-in-state.md). An entity that stores a returned copy is walked three times more, and decoded.
+**Test.** `values/only-what-is-stored-is-pinned` in the construct suite, with 1,000 separate copies, `values/returned-to-its-owner` and `values/held-by-one-entity`.
+`MovedObjectsTest` runs such requests side by side, with crashes and replays.
+
+**Cost.** That search, as in [values-1](bug-values-1-may-be-in-state.md). A hop to each worker that has a copy to thaw. A walk of an owner that may have let go of
+the original, and a decoding of a holder that had to be searched.

@@ -1,5 +1,6 @@
 package baton.abi.run;
 
+import baton.Abort;
 import baton.NotFound;
 import baton.abi.values.Borrows;
 import baton.abi.values.Pins;
@@ -10,8 +11,8 @@ import baton.steps.UnreadableState;
 /**
  * The last part of a transaction, after its workflow has ended. It runs none of the application's
  * code, but may need more hops. It checks that the entities among the arguments exist, if the
- * workflow never called them ({@link UnverifiedArguments}), and pins the borrowed objects whose
- * copies were stored ({@link Pins}).
+ * workflow never called them ({@link UnverifiedArguments}), and pins or thaws the borrowed objects
+ * whose copies were stored ({@link Pins}).
  */
 record Completion(Execution execution, Messages messages) {
   /** Returns the transaction's outcome, or the message that takes this one to the next worker. */
@@ -49,9 +50,14 @@ record Completion(Execution execution, Messages messages) {
 
   private Outcome pin(Outcome committed) {
     Pins pins = execution.values.borrows.pins;
-    if (!pins.settleHere(execution::reenter)) {
-      return new Outcome.Stranded();
-    } else if (pins.foundOutdatedCopy()) {
+    try {
+      if (!pins.settleHere(execution::reenter)) {
+        return new Outcome.Stranded();
+      }
+    } catch (Abort abort) {
+      return OutcomeFrame.aborted(execution, abort);
+    }
+    if (pins.foundOutdatedCopy()) {
       return OutcomeFrame.aborted(
           execution,
           execution.meter.unsupported(

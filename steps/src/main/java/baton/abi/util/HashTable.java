@@ -121,7 +121,7 @@ final class HashTable<K, V> implements ObjectPart {
       journal.record(this, UNLINK, changes, placeOf(link));
     }
     if (MarkWord.isInState(owner.batonMark())) {
-      journal.removals().add(owner, link);
+      journal.removals().add(link);
     }
     unlink(link);
     changes++;

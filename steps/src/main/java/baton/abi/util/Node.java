@@ -68,7 +68,7 @@ public class Node<K, V> extends MapEntry
     }
     value = next;
     if (owner != null && MarkWord.isInState(owner.batonMark())) {
-      journal.removals().add(owner, old);
+      journal.removals().add(old);
       journal.additions().add(batonWhole(), next);
     }
     return old;

@@ -201,7 +201,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   private void removing(Journal journal, int from, int to) {
     for (int index = from; index < to && MarkWord.isInState(mark); index++) {
-      journal.removals().add(this, slots[slotOf(index)]);
+      journal.removals().add(slots[slotOf(index)]);
     }
   }
 

@@ -127,7 +127,7 @@ public final class Barriers {
       journal.recordField(object, mark, slot, 0, old);
     }
     if (MarkWord.isInState(mark)) {
-      journal.removals().add(object, old);
+      journal.removals().add(old);
       journal.additions().add(object, next);
     } else if (object instanceof CompiledEntity unborn) {
       // A constructor may set fields before the entity exists. It is measured once it does.
@@ -145,7 +145,7 @@ public final class Barriers {
     Journal journal = journal();
     journal.arrays().beforeElement(array, array.length, index, old != value, 0, old);
     array[index] = value;
-    journal.removals().add(array, old);
+    journal.removals().add(old);
     journal.additions().addUncertain(value);
   }
 
@@ -219,7 +219,7 @@ public final class Barriers {
     if (array instanceof Object[] references) {
       RemovedValues removals = journal().removals();
       for (int i = Math.max(from, 0); i < Math.min(to, references.length); i++) {
-        removals.add(array, references[i]);
+        removals.add(references[i]);
       }
     }
   }

@@ -20,6 +20,10 @@ final class RangeSet {
         && number < run.getValue();
   }
 
+  boolean hasSameNumbers(RangeSet other) {
+    return ends.equals(other.ends);
+  }
+
   void add(long number) {
     if (!contains(number)) {
       Long end = ends.remove(number + 1);
