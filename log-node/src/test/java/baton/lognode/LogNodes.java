@@ -37,6 +37,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class LogNodes implements AutoCloseable {
   private final Path folder;
   private final List<Address> addresses;
+  private final Address spare;
   private final Process[] processes = new Process[3];
 
   /** More flags for each node that starts from now on. */
@@ -44,7 +45,8 @@ final class LogNodes implements AutoCloseable {
 
   LogNodes(Path folder) {
     this.folder = folder;
-    int first = freePorts(3 * LogNodePorts.COUNT);
+    int first = freePorts(3 * LogNodePorts.COUNT + 1);
+    spare = Address.loopback(first + 3 * LogNodePorts.COUNT);
     addresses =
         IntStream.range(0, 3)
             .mapToObj(node -> Address.loopback(first + node * LogNodePorts.COUNT))
@@ -69,16 +71,18 @@ final class LogNodes implements AutoCloseable {
     }
   }
 
-  /** The node votes and serves, but each of its fetches waits an hour for more records. */
+  /** The node votes and serves, but looks for its leaders at a listener that they do not have. */
   void startWithoutCopying(int node) throws IOException {
+    Address address = addresses.get(node);
     String properties =
         """
-        replica.fetch.min.bytes=2000000000
-        replica.fetch.wait.max.ms=3600000
-        replica.lag.time.max.ms=3600000
-        replica.socket.timeout.ms=3600000
-        """;
-    Path file = Files.writeString(folder.resolve("slow.properties"), properties);
+        listeners=BROKER://%s,CONTROLLER://%s,ALONE://%s
+        advertised.listeners=BROKER://%1$s,CONTROLLER://%2$s,ALONE://%3$s
+        listener.security.protocol.map=BROKER:PLAINTEXT,CONTROLLER:PLAINTEXT,ALONE:PLAINTEXT
+        inter.broker.listener.name=ALONE
+        """
+            .formatted(address, LogNodePorts.controller(address), spare);
+    Path file = Files.writeString(folder.resolve("alone.properties"), properties);
     List<String> more = List.of("--kafka-config", file.toString());
     flags.addAll(more);
     start(node);
