@@ -23,7 +23,7 @@ after snapshots within batches. Every seed of `simulate schedule` now also repla
 - A batch that does not fit is replayed by one worker, and so takes as long as all workers' shares together. Entities that do not fit one slice are decoded again in each.
   On five shared cores, answers resumed 3 s after the kill in the case of recovery-1, 4 s in that of scheduler-2, and within a second in that of hostile-1. 0.2.0 finishes none of these.
   `benchmarks/storm.py` passes, and had run everything 13 s after the kill. We did not time a large cluster.
-- Caches hold fewer entities of the kinds that grow more than fourfold when decoded. A request is refused if its entities, the largest apart, take over four budgets when decoded, by default a quarter of the heap.
+- Caches hold fewer entities of the kinds that grow more than fourfold when decoded. A request [aborts](bug-scheduler-5-wide-request-is-never-answered.md) if its entities, the largest apart, take over four budgets when decoded, by default a quarter of the heap.
 - A snapshot may lie within a batch, which 0.2.0 cannot read. Only a whole batch has a digest, so a replay that differs is noticed only after such a snapshot is committed.
   The snapshot has the digest so far, so every later start notices it too. The feed, `export --allow-incomplete` and a restore into that batch at first gave out its state unchecked. Now they wait or refuse
   (`LogHead.isSnapshotChecked`), which `FeedAndBackupTest.aSnapshotWithinABatchThatDiffersIsNeverServed` shows.
