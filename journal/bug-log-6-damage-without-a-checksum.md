@@ -11,6 +11,7 @@ position, which locked a restarting peer out (log-16).
 **Fix.** A starting node compares where each replica begins with the last trim that any node has recorded. If it begins later, and a peer has the missing records, it is set
 aside and copied again. If it may have the only copy of the stream's end, the node stops and says which files to copy. A trim is now recorded before Kafka deletes its files.
 While it runs, the scrubber compares each file's length with the broker's, checks each index against its records, and reads the controller's log too. The position comes from memory.
+For damage to the controller's log a node stops only once the others are up, or it would turn one node's absence into an outage.
 
 The first form of this had two holes. A starting broker emptied the record of trims until it had opened its replicas, so after a second blackout a trim looked like a loss.
 And two copies without their start could each give up its end, trusting the other to have it, while the third lagged. The record now keeps what the broker has not opened,

@@ -123,7 +123,7 @@ final class LogNodes implements AutoCloseable {
     }
   }
 
-  Optional<NodeStatus> ask(int node) {
+  private Optional<NodeStatus> ask(int node) {
     return StatusServer.ask(LogNodePorts.status(addresses.get(node)));
   }
 

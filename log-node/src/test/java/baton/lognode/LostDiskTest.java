@@ -162,6 +162,7 @@ class LostDiskTest {
     nodes.awaitServing(1);
     nodes.awaitInSync(0, 1, 2);
 
+    nodes.kill(1);
     RaftPosition before = nodes.status(0).position();
     Path votes = folder.resolve("log-0/__cluster_metadata-0/%020d.log".formatted(0));
     try (RandomAccessFile file = new RandomAccessFile(votes.toFile(), "rw")) {
@@ -170,11 +171,16 @@ class LostDiskTest {
       file.seek(CHECKSUM_AT);
       file.writeInt(checksum ^ 1);
     }
+    while (!nodes.output().contains(votes + " is damaged")) {
+      Thread.sleep(50);
+    }
+    writers.awaitProgress(); // It stays for as long as the log cannot do without it.
     // A running node that claimed less would keep a restarting one from voting.
-    nodes.ask(0).ifPresent(now -> assertThat(now.position()).isGreaterThanOrEqualTo(before));
+    assertThat(nodes.status(0).position()).isGreaterThanOrEqualTo(before);
+    nodes.start(1);
     assertThat(nodes.awaitExit(0)).isEqualTo(1);
     nodes.start(0);
-    nodes.awaitServing(0);
+    nodes.awaitServing(0, 1);
     nodes.awaitInSync(0, 1, 2);
 
     writers.pause();

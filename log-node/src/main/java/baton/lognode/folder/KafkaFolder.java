@@ -60,7 +60,7 @@ public final class KafkaFolder {
     return folder.resolve("meta.properties");
   }
 
-  Path controllerLog() {
+  public Path controllerLog() {
     return folder.resolve(METADATA);
   }
 
