@@ -113,6 +113,23 @@ class ClientJsonTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail, and in the README's known issues: a reply has only the fields. */
+  @Test
+  void knownIssueASubclassWithNoNewFieldsIsReadAsItsBaseClass() {
+    Object read;
+    try {
+      read = resultOf("{}", Tariff.class); // What a worker sends for a HalfPrice.
+    } catch (Exception refusal) {
+      read = refusal;
+    }
+    Object outcome = read;
+
+    assertThatThrownBy(
+            () -> assertThat(outcome).isInstanceOfAny(HalfPrice.class, UnreadableResult.class))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("$Tariff");
+  }
+
   private static <T> T resultOf(String json, Class<T> type) throws Exception {
     Reply reply =
         new Reply(ClientJson.MAPPER.readTree("{\"id\": \"r\", \"result\": " + json + "}"));

@@ -1,6 +1,7 @@
 package baton.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.Application;
@@ -197,6 +198,48 @@ class PlainArgumentsTest {
       assertThatThrownBy(() -> testkit.run(Call.parse("Shop.transfer [{\"fee\": 1}]")))
           .hasMessageContaining("'cents' is missing");
     }
+  }
+
+  /** Expected to fail, and in the README's known issues. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Shop.amount [{\"cents\": 7, \"euros\": 1}]",
+        "Shop.deep [{\"amounts\": {\"a\": [], \"a\": []}}]"
+      })
+  void knownIssueThePlainTestkitAcceptsUnknownFieldsAndDuplicateKeys(String call) {
+    assertThatThrownBy(() -> new CompiledTestkit(PROGRAM, Mode.LOCAL).run(Call.parse(call)))
+        .hasMessageMatching(".*(is not one of|is given twice).*");
+
+    assertThatThrownBy(() -> assertThatThrownBy(() -> PLAIN.newTestkit().run(Call.parse(call))))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail, and in the README's known issues: 0.2.0 accepted both. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "private long cents; public Money cents(long cents) { this.cents = cents; return this; }",
+        """
+        private final long cents;
+        private Money(Builder builder) { cents = builder.cents; }
+        public static Builder builder() { return new Builder(); }
+        public static class Builder {
+          private long cents;
+          public Builder cents(long cents) { this.cents = cents; return this; }
+          public Money build() { return new Money(this); }
+        }
+        """
+      })
+  void knownIssueAClassWithOnlyFluentSettersOrABuilderIsACompileError(String members) {
+    Application shop =
+        ApplicationReader.fromSources(
+            "public class Shop { @baton.Workflow public static void pay(Money money) {} }"
+                + "class Money { %s }".formatted(members));
+
+    assertThatThrownBy(() -> assertThatCode(() -> Testkit.compile(shop)).doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("B014");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -26,6 +27,20 @@ class LongRequestsTest {
               import baton.*;
               public class Payroll extends Entity implements Timed {
                 public static class Slip extends Entity { Slip(String key) { super(key); } }
+                public static class Audit extends Entity implements Timed {
+                  private long sum;
+                  Audit(String key) { super(key); wakeAt(Request.time()); }
+                  @Workflow public void sample() {
+                    sum = work(sum);
+                    var random = new java.util.Random(Request.id().hashCode());
+                    for (int n = 0; n < 20; n++) find(Slip.class, "s" + random.nextInt(1_000)).orElseThrow();
+                  }
+                  @Override public void wake() { sample(); }
+                }
+                @Workflow public static void openAudit() {
+                  for (int n = 0; n < 1_000; n++) new Slip("s" + n);
+                  new Audit("a");
+                }
                 private long count;
                 Payroll(String key) { super(key); wakeAt(Request.time()); }
                 static long work(long sum) { for (int n = 0; n < 300_000; n++) sum += n; return sum; }
@@ -95,6 +110,33 @@ class LongRequestsTest {
     assertThat(runAll())
         .singleElement()
         .matches(reply -> reply != null && reply.status() == SubmissionReply.Status.COMMITTED);
+  }
+
+  /** Expected to fail: the rest of scheduler-8 is in the README's known issues. */
+  @Test
+  void knownIssueALongWakeThatChoosesExistingKeysByItsIdDoesNotCommit() {
+    submit(Call.of("Payroll", "openAudit"));
+    runAll();
+    submit(Call.on("Audit", "a", "sample"));
+    assertThat(runAll()).as("the same work in a call").anyMatch(LongRequestsTest::isCommitted);
+
+    List<SubmissionReply> replies = new ArrayList<>();
+    for (int batch = 0;
+        batch < 100 && replies.stream().noneMatch(LongRequestsTest::isCommitted);
+        batch++) {
+      if (cluster.unansweredCount() == 0) { // A wake that is given up is due again.
+        byte[] wake = new InternalCall.Wake("Audit", "a").toBytes();
+        cluster.submit(0, new Submission.Call("internal-" + batch, wake));
+      }
+      runBatch().forEach(answer -> replies.add(answer.reply()));
+    }
+
+    assertThatThrownBy(() -> assertThat(replies).anyMatch(LongRequestsTest::isCommitted))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static boolean isCommitted(SubmissionReply reply) {
+    return reply != null && reply.status() == SubmissionReply.Status.COMMITTED;
   }
 
   private void submit(Call call) {

@@ -2,11 +2,16 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
+import baton.engine.state.Change;
+import baton.engine.state.Partitions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,12 +39,49 @@ class EmptyDiskTest extends ClusterFixture {
     DiskAudit.checkDisks(cluster, oracle);
   }
 
+  /**
+   * Expected to fail: the rest of recovery-4 is in the README's known issues. Everybody waits for
+   * partitions that no disk has, so the survivors should share the fetching.
+   */
+  @Test
+  void knownIssueAFailoverLeavesAStandbyWithoutItsCopyToFetchAlone() {
+    form(3);
+    serveFor(5 * SECOND);
+    eventLoop.runFor(5 * SECOND);
+    SimulatedMachine standby = cluster.machines.get(0);
+    SimulatedMachine owner = cluster.machines.get(1);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    standby.disk.goBack(Integer.MAX_VALUE);
+    restartAll();
+    Roster before = oracle.roster().orElseThrow();
+    BitSet uncopied = (BitSet) assignmentOf(before, owner).owned().clone();
+    uncopied.and(assignmentOf(before, standby).standby());
+
+    standby.diskLagMicros = 30 * SECOND;
+    owner.stop();
+    assertThat(eventLoop.runUntil(() -> memberNames().size() == 2, 20 * SECOND)).isTrue();
+    assertThat(keyCount(standby, uncopied)).isLessThan(keyCount(owner, uncopied));
+
+    BitSet fetched = (BitSet) assignmentOf(oracle.roster().orElseThrow(), standby).owned().clone();
+    fetched.and(uncopied);
+    assertThatThrownBy(() -> assertThat(fetched.cardinality()).isLessThan(uncopied.cardinality()))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static long keyCount(SimulatedMachine machine, BitSet partitions) {
+    List<Change> changes = new ArrayList<>();
+    machine.disk.scan(0, Partitions.COUNT, changes::add);
+    return changes.stream().filter(change -> partitions.get(change.partition())).count();
+  }
+
   private static int ownedCount(Roster roster, SimulatedMachine machine) {
-    PartitionAssignment assignment =
-        roster.assignments().stream()
-            .filter(each -> each.member().name().equals(machine.name()))
-            .findFirst()
-            .orElseThrow();
-    return assignment.owned().cardinality();
+    return assignmentOf(roster, machine).owned().cardinality();
+  }
+
+  private static PartitionAssignment assignmentOf(Roster roster, SimulatedMachine machine) {
+    return roster.assignments().stream()
+        .filter(each -> each.member().name().equals(machine.name()))
+        .findFirst()
+        .orElseThrow();
   }
 }
