@@ -9,6 +9,86 @@ a later decision has replaced says so at its top, and older ones use [older name
 Each page begins with the command that repeats it, or says that there is none. A command measures the code that is checked out, so an old figure
 needs the commit that its page names. Many figures come from a busy machine. Run `source bin/jdk.sh` before `mvn`.
 
+## Bugs
+
+A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it. Reproductions of one bug share a page.
+Those that are still open are in [the known issues](../README.md#known-issues).
+
+- [An empty, old or damaged replica led, and the good ones were cut to match](bug-log-1-short-replica-leads.md)
+- [The successor of a killed controller halted](bug-log-3-successor-halts.md)
+- [log-4, log-20, log-21 and promises-2: a deposed broker's end was taken for the present](bug-log-4-deposed-leader.md)
+- [log-5: one bit in an index made a worker skip records](bug-log-5-gap-in-a-read.md)
+- [Damage that no checksum shows](bug-log-6-damage-without-a-checksum.md)
+- [One disk that disagreed about the log stopped the other two](bug-log-9-a-disk-that-disagrees.md)
+- [log-11 and log-12: a worker erased the last copy, or mixed two histories](bug-log-11-12-workers-are-witnesses.md)
+- [log-14: with one log node down, a slow disk answered nothing](bug-log-14-slow-disk.md)
+- [log-19: `baton dev` took a damaged last record for a torn one](bug-log-19-damaged-last-record.md)
+- [scheduler-1, scheduler-1b: a collection is changed while a transaction waits inside it](bug-scheduler-1-collection-changed-under-a-fiber.md)
+- [scheduler-3: after a deploy, a replay writes what the first run only read](bug-scheduler-3-replay-rewrites-old-layouts.md)
+- [scheduler-4: an abort's trace makes `baton dev` refuse its own log](bug-scheduler-4-trace-of-a-split-run.md)
+- [scheduler-5, hostile-5: a request over many entities got a 503 for ever](bug-scheduler-5-wide-request-is-never-answered.md)
+- [scheduler-6, scheduler-7: a queue of long requests holds the clock, or a hot object](bug-scheduler-6-long-turns-of-reservations.md)
+- [scheduler-8: a long wake that looks up keys made from its ID never commits](bug-scheduler-8-long-wake-and-its-id.md)
+- [values-1, values-3, values-3b, values-3c, values-5: a guess was taken for a fact](bug-values-1-may-be-in-state.md)
+- [values-2: a stored `subList` changed its class](bug-values-2-stored-sublist.md)
+- [values-4: storing over 256 values froze others](bug-values-4-pins-between-stored-copies.md)
+- [values-6: a read could not loop over a synchronized map](bug-values-6-read-fills-a-cache.md)
+- [values-7: a read marked an entry of a static map](bug-values-7-entry-of-a-constant.md)
+- [compiler-1, compiler-3, compiler-7, compiler-8: identity hashes reached replies](bug-compiler-1-identity-hashes-in-replies.md)
+- [compiler-2: a cached view froze an entity's own map](bug-compiler-2-cache-freezes-state.md)
+- [compiler-4, compiler-6: an argument could skip its constructor](bug-compiler-4-arguments-skip-constructors.md)
+- [compiler-5: a lambda in a static `Collector` could use mutable statics](bug-compiler-5-kept-lambdas.md)
+- [compiler-9, hostile-3: state that could not be encoded was committed](bug-compiler-9-state-that-cannot-be-encoded.md)
+- [compiler-10, hostile-4: a stored value read back as another, or not at all](bug-compiler-10-state-that-cannot-be-decoded.md)
+- [compiler-11: a cache that was filled through a copy forgot its first value](bug-compiler-11-cache-forgets-first-value.md)
+- [recovery-1, scheduler-2, hostile-1: a replay filled the heap of one worker after another](bug-recovery-1-replay-fills-the-heap.md)
+- [recovery-2, scheduler-9: a long replay lost its connections, and got its hosts dismissed](bug-recovery-2-long-replay-is-silent.md)
+- [recovery-3: a restore never ended on a slow link](bug-recovery-3-restore-on-a-slow-link.md)
+- [recovery-4, recovery-7: the cluster waited for a restore that it did not need](bug-recovery-4-paced-restore.md)
+- [recovery-5: abandoned calls crowd out all answers](bug-recovery-5-abandoned-calls.md)
+- [recovery-6: a base overran a slow log, and ended one generation after another](bug-recovery-6-base-overruns-a-slow-log.md)
+- [recovery-8: a store that had lost its bounds took an old file for a new one](bug-recovery-8-store-reuses-a-stray-file.md)
+- [recovery-9: workers of 256 MB ran out of memory with no fault](bug-recovery-9-small-workers-run-out-of-memory.md)
+- [data-1, data-5, data-17, data-20: the review of a deploy followed declared types](bug-data-1-review-follows-types.md)
+- [data-2, data-3, data-4, record-2: a stored name came to mean something else](bug-data-2-names-change-meaning.md)
+- [data-6 and hostile-7: a dead receiver stalled every call](bug-data-6-dead-receiver-stalls-calls.md)
+- [data-7: a backup mixed two histories](bug-data-7-backup-of-two-histories.md)
+- [data-8 and promises-3: an export left out acknowledged writes, and succeeded](bug-data-8-old-export.md)
+- [data-10, data-11: a queued call outlived the code that had read it](bug-data-10-queued-calls.md)
+- [data-13: one wrong clock moved the cluster's time](bug-data-13-one-wrong-clock.md)
+- [data-14: commands succeeded although their output was lost](bug-data-14-lost-output.md)
+- [data-15: a retry lost its first reply once its workflow was read-only](bug-data-15-retry-becomes-a-read.md)
+- [data-16: a purge kept the values of dropped fields](bug-data-16-purge-keeps-dropped-fields.md)
+- [data-18: a deploy left out the code of pending effects](bug-data-18-code-of-stored-objects.md)
+- [operations-1, hostile-11, hostile-12: a cluster forgot its log, topic and tokens](bug-operations-1-cluster-forgets-its-settings.md)
+- [operations-2, operations-6: a folder reached another cluster](bug-operations-2-folder-reaches-another-cluster.md)
+- [operations-3: a batch ran, and was told that it never had](bug-operations-3-batch-runs-and-gets-a-413.md)
+- [operations-4: a start deleted files that were not Baton's](bug-operations-4-deletes-the-users-files.md)
+- [operations-5, operations-7, operations-9: text depended on the shell or the JVM](bug-operations-5-commands-change-text.md)
+- [operations-8: the feed went on across a restore](bug-operations-8-feed-across-a-restore.md)
+- [operations-10, data-12, data-19: the Java client changed values, and hid a commit](bug-operations-10-client-changes-values.md)
+- [operations-11: a fast first clock expired every new call](bug-operations-11-fast-first-clock.md)
+- [operations-12, data-9: an export lost the class of a value, and the contents of a subclass](bug-operations-12-export-loses-classes.md)
+- [operations-13: `dev` kept code under the fingerprint of other sources](bug-operations-13-code-under-other-sources.md)
+- [operations-14: the testkits used the machine's locale and zone](bug-operations-14-testkit-follows-the-machine.md)
+- [hostile-2: changing the case of a text took quadratic time, for free](bug-hostile-2-prices-of-text.md)
+- [hostile-2, hostile-5: the quarantine never learns of a request that sticks, or of a read that fills a heap](bug-hostile-2-stuck-requests-are-not-blamed.md)
+- [hostile-6: timers under colliding keys killed workers](bug-hostile-6-colliding-timers.md)
+- [hostile-8: writing the digits of a result was free](bug-hostile-8-digits-of-a-result-are-free.md)
+- [hostile-9: a request searched two large entities a thousand times, and its replay stopped everybody](bug-hostile-9-repeated-searches.md)
+- [hostile-10: calls into the JDK allocated gigabytes before they were charged](bug-hostile-10-jdk-calls-allocate-for-free.md)
+- [hostile-13: the message of an abort had no limit](bug-hostile-13-abort-message-has-no-limit.md)
+- [hostile-14: readers of the feed filled the heap](bug-hostile-14-feed-readers-fill-the-heap.md)
+- [hostile-15: silent strangers used up a worker's files](bug-hostile-15-silent-strangers.md)
+- [A stranger spoke for a log node that was down](bug-hostile-16-a-stranger-speaks-for-a-log-node.md)
+- [hostile-17: an orderly leave refused heavy requests](bug-hostile-17-leave-refuses-large-requests.md)
+- [record-1: a comment hid part of a regular expression from its estimate](bug-record-1-regex-with-a-comment.md)
+- [record-3: locks gave other answers than the JDK's](bug-record-3-locks.md)
+- [record-4: the judge let a 410 excuse a lost reply](bug-record-4-expiry-excuses-a-lost-reply.md)
+- [A claim gave up while Kafka was still failing over](bug-claim-gives-up-too-soon.md)
+- [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)
+- [Smaller bugs in values, with no ID](bug-values-smaller-things.md)
+
 ## The compiler
 
 | | |
