@@ -9,10 +9,12 @@ import baton.client.FakeWorker.Scripted;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
@@ -104,6 +106,23 @@ class BatonClientTest {
         .hasCauseInstanceOf(Aborted.class);
     assertThatThrownBy(() -> client.submit(Call.of(Shop::count, 1)).join())
         .hasCauseInstanceOf(Aborted.class);
+  }
+
+  /** The rest of operations-11 is in the README's known issues. */
+  @Test
+  void knownIssueANewIdIsDatedBeforeAHorizonThatTheClientHasSeen() {
+    long horizonMillis = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
+    worker.script.add(
+        new Scripted(
+            200, "[{\"id\":$ID,\"status\":\"expired\",\"horizon\":" + horizonMillis + "}]"));
+    assertThatThrownBy(() -> client.call(Call.of(Shop::count, 1))).isInstanceOf(Expired.class);
+
+    client.call(Call.of(Shop::count, 2));
+
+    UUID sent = UUID.fromString(worker.batches.get(1).at("/0/id").asText());
+    boolean hasExpired =
+        sent.version() == 7 && sent.getMostSignificantBits() >>> 16 < horizonMillis;
+    assertThatThrownBy(() -> assertThat(hasExpired).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static baton.lognode.IdentityCheck.Verdict.OTHER_LOG;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_CLUSTER_ID;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
@@ -70,6 +71,20 @@ class IdentityCheckTest {
       assertThat(outvoted.verdictOn(1)).isEqualTo(OTHER_LOG);
       assertThat(outvoted.isUndecided()).isFalse();
     }
+  }
+
+  /** In the README's known issues. Nothing in their status says which log is the later. */
+  @Test
+  void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfVersion020FoundedBoth() {
+    String ofVersion020 = "AAC6cEutGeEAAAAAAAAAAQ";
+    NodeStatus earlier = node(ofVersion020, "other", 1);
+    NodeStatus latest = node(ofVersion020, "topic", 2);
+
+    IdentityCheck.Verdict verdict =
+        new IdentityCheck(List.of(earlier, latest, earlier)).verdictOn(1);
+
+    assertThatThrownBy(() -> assertThat(verdict).isNotEqualTo(OTHER_LOG))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -309,6 +309,26 @@ class StoredValuesTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueSwappedLocalsGoUnseenInALambdaThatVersion020Compiled() {
+    String source =
+        holding(
+            "",
+            "LongUnaryOperator",
+            "n -> { long a = n + 1; long b = n * 3; return a - b; }",
+            "held.applyAsLong(10)");
+    String swapped = edited(source, "a - b => b - a");
+    Deploys deploys = opened(source);
+    assertThat(deploys.deploy(swapped)).as("over this version's jar").isNotEmpty();
+    deploys.forgetDigests();
+
+    List<String> obstacles = deploys.deploy(swapped);
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(deploys.read("show", "[]")).as("it was -19").isEqualTo("19");
+  }
+
   @Test
   void aDroppedComparatorGivesItsPlaceToNoOtherLambda() {
     Deploys deploys = opened(withFields("", "Set<Long> old = new TreeSet<>((a, b) -> 0);", "1"));

@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -11,12 +12,14 @@ import baton.engine.schedule.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
+import baton.steps.calls.InternalCall;
 import baton.testkit.Call;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,13 @@ class OversizedRequestsTest {
                 }
 
                 public String notes() { return notes; }
+
+                public static class Sweep extends Entity implements Timed {
+                  private final int shows;
+                  Sweep(String key, int shows) { super(key); this.shows = shows; wakeAt(Request.time()); }
+                  @Workflow public static void schedule(String key, int shows) { new Sweep(key, shows); }
+                  @Override public void wake() { sellAll(shows); }
+                }
               }
               """));
 
@@ -135,6 +145,28 @@ class OversizedRequestsTest {
     assertThat(textOf(reply)).isEqualTo("0");
   }
 
+  /** The rest of scheduler-5 is in the README's known issues. */
+  @Test
+  void knownIssueAWakeIsHandedBackEveryTime() {
+    start(3, 0, 30_000);
+    run(0, "few", Call.of("Sweep", "schedule", "few", 20));
+    run(0, "all", Call.of("Sweep", "schedule", "all", SHOW_COUNT));
+    assertThat(wake(0, "few").status()).isEqualTo(Status.COMMITTED);
+
+    List<SubmissionReply> replies = new ArrayList<>();
+    for (int attempt = 0; attempt < 6; attempt++) {
+      replies.add(wake(attempt % 3, "all"));
+    }
+
+    assertThatThrownBy(() -> assertThat(replies).anyMatch(Objects::nonNull))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private SubmissionReply wake(int worker, String key) {
+    byte[] wake = new InternalCall.Wake("Sweep", key).toBytes();
+    return run(worker, new Submission.Call("internal-" + log.size(), wake));
+  }
+
   private void start(int workerCount, int seats, int noteLength) {
     cluster = newCluster(workerCount, SMALL);
     cluster.serve(SerialRun.FIRST_BATCH);
@@ -155,7 +187,10 @@ class OversizedRequestsTest {
 
   /** Null if it was handed back. */
   private SubmissionReply run(int worker, String id, Call call) {
-    Submission submission = SHOWS.submission(id, call);
+    return run(worker, SHOWS.submission(id, call));
+  }
+
+  private SubmissionReply run(int worker, Submission submission) {
     cluster.submit(worker, submission);
     List<BatchSimulator.Answer> answers = new ArrayList<>();
     while (cluster.unansweredCount() > 0) {

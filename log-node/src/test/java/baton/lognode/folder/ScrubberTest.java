@@ -1,6 +1,7 @@
 package baton.lognode.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
@@ -103,6 +104,25 @@ class ScrubberTest {
       new Scrubber(folder).repair();
       assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 2, 4));
     }
+  }
+
+  /** In the README's known issues. Kafka notes what is committed only every five seconds. */
+  @Test
+  void knownIssueAReplicaDoesNotSayThatDamageHidesItsLatestRecords() throws Exception {
+    write(0, twoBatchesFrom(0));
+    byte[] latest = twoBatchesFrom(4);
+    latest[latest.length / 2 - 1] ^= 1; // A whole batch follows, so this is no torn append.
+    write(4, latest);
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 4\n");
+
+    new Scrubber(folder).repair();
+
+    Replica cut = folder.survey().values().iterator().next();
+    assertThat(cut.endOffset()).isEqualTo(4);
+    // Only that would keep another copy that ends at 4 from leading.
+    assertThatThrownBy(() -> assertThat(cut.committedOffset()).isGreaterThan(4))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

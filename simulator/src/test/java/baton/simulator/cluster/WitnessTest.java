@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
@@ -103,6 +107,21 @@ class WitnessTest {
     cluster.addMachine().start();
     boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
     assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  /** In the README's known issues. Nothing tells it whether the restore was meant for it. */
+  @Test
+  void knownIssueItErasesItsDiskForAStagingCopyOfItsCluster() {
+    List<String> before = state();
+    putTheLogBack.run();
+    markTheLogAsRestored();
+
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+
+    List<String> after = state();
+    assertThatThrownBy(() -> assertThat(after).containsAll(before))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -207,6 +226,38 @@ class WitnessTest {
         .hasMessageContainingAll(why, "baton restore");
     witness.stop();
     assertThat(state()).isNotEmpty().isEqualTo(before);
+  }
+
+  /** Gives the cluster a new ID and no leader, as a restore does. */
+  private void markTheLogAsRestored() {
+    ControlLogState old = logState();
+    Snapshot last = latest();
+    long generation = old.nextOffset(); // That of the claim below.
+    Snapshot restored =
+        new Snapshot(
+            last.idOfRestoreAt(1),
+            last.fingerprintKey(),
+            last.number(),
+            generation,
+            last.position(),
+            last.timeMillis(),
+            last.horizonMillis(),
+            last.digest(),
+            last.recentIndexes(),
+            last.streamOffsets(),
+            last.base(),
+            last.spare(),
+            last.bytesSinceBase(),
+            last.storedKinds(),
+            List.of());
+    Log log = cluster.log.connect(() -> false, () -> {});
+    long claim =
+        new ControlRecord.Claim(old.generation(), new ClusterMember("restore", "restore:1", "", 0))
+            .appendTo(log);
+    new ControlRecord.LeaderAppend(
+            generation, claim, List.of(new Restored(old.code().orElseThrow()), restored))
+        .appendTo(log);
+    assertThat(latest().isOfRestoredCluster()).isTrue();
   }
 
   private List<String> state() {
