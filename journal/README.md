@@ -86,6 +86,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [record-3: locks gave other answers than the JDK's](bug-record-3-locks.md)
 - [record-4: the judge let a 410 excuse a lost reply](bug-record-4-expiry-excuses-a-lost-reply.md)
 - [A claim gave up while Kafka was still failing over](bug-claim-gives-up-too-soon.md)
+- [Open: a log node stays out of sync after its clock has jumped](bug-controller-clock-jump.md)
 - [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)
 - [Smaller bugs in values, with no ID](bug-values-smaller-things.md)
 
