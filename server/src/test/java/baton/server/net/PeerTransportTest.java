@@ -7,6 +7,7 @@ import baton.server.tls.HandshakeFlood;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class PeerTransportTest {
+  private static final AtomicInteger NEXT_PORT = new AtomicInteger(15_000);
+
   private final List<Party> parties = new ArrayList<>();
 
   private final class Party implements PeerTransport.Listener {
@@ -202,9 +206,17 @@ class PeerTransportTest {
     assertThat(strangers).allMatch(stranger -> stranger.heard.isEmpty());
   }
 
+  /**
+   * A port is probed before it is bound. So none is given out twice, and all lie below those that
+   * the system hands to outgoing connections.
+   */
   private static Address freeAddress() throws IOException {
-    try (ServerSocket probe = new ServerSocket(0)) {
-      return Address.loopback(probe.getLocalPort());
+    while (true) {
+      try (ServerSocket probe = new ServerSocket(NEXT_PORT.getAndIncrement())) {
+        return Address.loopback(probe.getLocalPort());
+      } catch (BindException taken) {
+        // The next may be free.
+      }
     }
   }
 }
