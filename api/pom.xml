@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>baton-api</artifactId>
   <description>What applications import, and its plain sequential meaning</description>

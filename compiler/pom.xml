@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>baton-compiler</artifactId>
   <description>Splits ordinary Java into steps</description>

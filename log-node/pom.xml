@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>baton-log-node</artifactId>
   <description>One node of the replicated log: a Kafka broker and controller</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>baton-simulator</artifactId>
   <description>The real engine on a seeded, faulty network, log, disk and clock</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>baton-steps</artifactId>
   <description>What generated code and the engine share: frames, codecs, undo and meters</description>
