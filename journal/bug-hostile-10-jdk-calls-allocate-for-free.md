@@ -10,9 +10,15 @@
 A search for more found these, which now abort too: a format that repeats a list or an object of the application's, `String.join` of its own `Iterable`, a printed list of
 exceptions or URIs, a pattern with a literal of over 100 KB, a locale whose name has over 2,000 characters, and a `DecimalFormat` that parses millions of digits.
 
-**Still open.** Printing a JDK list of thousands of the application's objects whose `toString` returns one long text, a `DateTimeFormatter` that is doubled over and over,
-and a long currency symbol that a pattern repeats can each fill a heap. Only the quarantine stops those.
+Three more needed other rules:
 
-**Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2).
+- The JDK printed a list of the application's objects whose `toString` returns one long text. Once a request has asked the JDK to print two such objects at once, each `toString` pays for what it returns.
+  Asking one object for its text stays free.
+- A `DateTimeFormatter` could be doubled over and over, since a builder shares what is appended. Appending one now pays for the most text that it can give.
+- A pattern could repeat a long currency symbol or name of a month. Those may now have 100 characters.
+
+No list of such calls can be known to be complete. A request that fills a heap in some other way is stopped by the quarantine.
+
+**Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2), and `LateChargesTest`.
 
 **Cost.** A jar keeps the prices that it was compiled with until it is deployed again.

@@ -1,5 +1,6 @@
 package baton.compiler.meter;
 
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GOTO;
 
@@ -8,6 +9,7 @@ import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -24,6 +26,14 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
  */
 public final class Meters {
   private static final int LONG_INITIALISER = 2_000;
+  private static final Charge RETURNED_TEXT = Charge.named("Text.returned", 1);
+
+  /** The methods that the JDK calls to print an object. */
+  private static final Set<String> DESCRIBES_ITS_OBJECT =
+      Set.of(
+          "toString()Ljava/lang/String;",
+          "getMessage()Ljava/lang/String;",
+          "getLocalizedMessage()Ljava/lang/String;");
 
   private final Application application;
   private final AllocationMeter allocations;
@@ -66,11 +76,23 @@ public final class Meters {
         }
       }
     }
+    if (!method.isStatic() && DESCRIBES_ITS_OBJECT.contains(code.name + code.desc)) {
+      chargeReturnedText(code);
+    }
     guardHandlers(code);
     if (paysOnEntry) {
       code.instructions.insert(Charge.FLOW_ENTER_METHOD.call());
     }
     code.maxStack += Charge.MOST_STACK_SLOTS;
+  }
+
+  private static void chargeReturnedText(MethodNode code) {
+    for (AbstractInsnNode instruction : code.instructions.toArray()) {
+      if (instruction.getOpcode() == ARETURN) {
+        code.instructions.insertBefore(instruction, new InsnNode(DUP));
+        code.instructions.insertBefore(instruction, RETURNED_TEXT.call());
+      }
+    }
   }
 
   /**

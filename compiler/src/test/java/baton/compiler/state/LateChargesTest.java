@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -41,6 +40,53 @@ class LateChargesTest {
               }
               return format.format(LocalDate.EPOCH).length();
             }
+            @Workflow public static int arrayOfLabels() {
+              return Arrays.toString(Collections.nCopies(1_000, new Label()).toArray()).length();
+            }
+            static class Failure extends RuntimeException {
+              Failure(String message) { super(message); }
+            }
+            @Workflow public static int ownErrors() {
+              return Collections.nCopies(1_000, new Failure(new Label().text)).toString().length();
+            }
+            static class Worded extends RuntimeException {
+              final String text = new Label().text;
+              @Override public String getMessage() { return text; }
+            }
+            @Workflow public static int wordedErrors() {
+              return Collections.nCopies(1_000, new Worded()).toString().length();
+            }
+            @Workflow public static int doubledPadding() {
+              var format = new DateTimeFormatterBuilder().padNext(100_000).appendLiteral('x').toFormatter(Locale.ROOT);
+              for (int i = 0; i < 7; i++) {
+                format = new DateTimeFormatterBuilder().append(format).append(format).toFormatter(Locale.ROOT);
+              }
+              return format.format(LocalDate.EPOCH).length();
+            }
+            @Workflow public static int longMonth() {
+              var builder = new DateTimeFormatterBuilder();
+              var names = Map.of(1L, new Label().text);
+              for (int i = 0; i < 1_000; i++) {
+                builder.appendText(java.time.temporal.ChronoField.MONTH_OF_YEAR, names);
+              }
+              return builder.toFormatter(Locale.ROOT).format(LocalDate.EPOCH).length();
+            }
+            @Workflow public static int oneLabel() {
+              Label label = new Label();
+              int length = 0;
+              for (int i = 0; i < 1_000; i++) {
+                length += label.toString().length();
+              }
+              return length;
+            }
+            @Workflow public static String ordinary() {
+              var symbols = new java.text.DecimalFormatSymbols(Locale.ROOT);
+              symbols.setCurrencySymbol("EUR");
+              return new DateTimeFormatterBuilder().appendLiteral("on ").append(DateTimeFormatter.ISO_LOCAL_DATE)
+                  .appendLiteral(' ').appendText(java.time.temporal.ChronoField.MONTH_OF_YEAR, Map.of(1L, "Jan"))
+                  .toFormatter(Locale.ROOT).format(LocalDate.EPOCH)
+                  + ", " + new java.text.DecimalFormat("\\u00a4 0", symbols).format(1);
+            }
             @Workflow public static int currencySymbol() {
               var symbols = new java.text.DecimalFormatSymbols(Locale.ROOT);
               symbols.setCurrencySymbol("x".repeat(16_000));
@@ -49,27 +95,44 @@ class LateChargesTest {
           }
           """);
 
-  @Test
-  void aListOfLongStringsIsChargedBeforeItIsPrinted() {
-    assertThat(bytesAllocatedBy("strings")).isLessThan(TOLERATED_BYTES);
-  }
-
-  /** Expected to fail: the rest of hostile-10 is in the README's known issues. */
   @ParameterizedTest
-  @ValueSource(strings = {"labels", "doubledFormatter", "currencySymbol"})
-  void knownIssueALongTextIsMadeBeforeItIsCharged(String workflow) {
-    long bytes = bytesAllocatedBy(workflow);
-
-    assertThatThrownBy(() -> assertThat(bytes).isLessThan(TOLERATED_BYTES))
-        .isInstanceOf(AssertionError.class);
+  @ValueSource(
+      strings = {
+        "strings",
+        "labels",
+        "arrayOfLabels",
+        "ownErrors",
+        "wordedErrors",
+        "doubledFormatter",
+        "doubledPadding",
+        "longMonth",
+        "currencySymbol"
+      })
+  void aLongTextIsChargedBeforeItIsMade(String workflow) {
+    assertThat(bytesAllocatedBy(workflow)).isLessThan(TOLERATED_BYTES);
   }
 
-  private static long bytesAllocatedBy(String workflow) {
+  @Test
+  void askingOneObjectForItsTextCostsNoMemory() {
+    assertThat(limitedWorker().run("oneLabel", "[]")).isEqualTo("16000000");
+  }
+
+  @Test
+  void ordinaryFormatsWork() {
+    assertThat(limitedWorker().run("ordinary", "[]")).isEqualTo("\"on 1970-01-01 Jan, EUR 1\"");
+  }
+
+  private static OneWorker limitedWorker() {
     Limits usual = Limits.DEFAULT;
     OneWorker worker = new OneWorker(TEXTS, Map.of());
     worker.limits =
         new Limits(
             usual.calls(), usual.depth(), usual.loopTurns(), LIMIT_BYTES, usual.valueBytes());
+    return worker;
+  }
+
+  private static long bytesAllocatedBy(String workflow) {
+    OneWorker worker = limitedWorker();
     worker.run(workflow, "[]"); // The first run also loads classes.
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -13,8 +13,11 @@ import java.nio.ByteBuffer;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.text.ParsePosition;
+import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Encodings and parsers whose result or work can be many times their input. Each pays or needs room
@@ -25,6 +28,15 @@ public final class Expansions {
   private static final int ESCAPE_CHARACTERS = 3;
 
   private static final int BYTES_PER_PAIR_IN_A_LOCALE = 16;
+
+  /** A pattern may repeat a symbol, or the name of a month, any number of times. */
+  private static final int LONGEST_SYMBOL = 100;
+
+  /** How a formatter's {@code toString} shows the width of a padded part. */
+  private static final Pattern WIDTH = Pattern.compile(",(\\d{1,10})(?:,'.')?\\)", Pattern.DOTALL);
+
+  /** The shortest description of a part, "Text(Era)", may stand for a whole symbol. */
+  private static final int PRINTED_PER_DESCRIBED = 12;
 
   private Expansions() {}
 
@@ -82,6 +94,36 @@ public final class Expansions {
   /** Each use of a locale may list every prefix of its variants. */
   public static void locale(Object name, Meter meter) {
     meter.requireRoom(times(count(name), count(name) * BYTES_PER_PAIR_IN_A_LOCALE));
+  }
+
+  public static void symbol(Object text, Meter meter) {
+    if (count(text) > LONGEST_SYMBOL) {
+      throw meter.limitExceeded("a format's symbol of over " + LONGEST_SYMBOL + " characters");
+    }
+  }
+
+  public static void symbols(Object texts, Meter meter) {
+    if (texts instanceof Map<?, ?> byValue && LibrarySizes.isLibrary(texts)) {
+      byValue.values().forEach(text -> symbol(text, meter));
+    }
+  }
+
+  public static void currencySigns(Object pattern, Meter meter) {
+    if (pattern instanceof String signs) {
+      meter.requireRoom(signs.chars().filter(c -> c == '\u00a4').count() * LONGEST_SYMBOL);
+    }
+  }
+
+  /**
+   * A builder shares a formatter that is appended to it, and so can double in size for nothing. It
+   * pays instead for the most text that the formatter can give.
+   */
+  public static void appended(Object formatter, Meter meter) {
+    if (formatter instanceof DateTimeFormatter) {
+      String parts = formatter.toString();
+      long widths = WIDTH.matcher(parts).results().mapToLong(w -> Long.parseLong(w.group(1))).sum();
+      meter.allocate(widths + times(parts.length(), PRINTED_PER_DESCRIBED));
+    }
   }
 
   public static void parsed(Object format, Object text, Meter meter) {

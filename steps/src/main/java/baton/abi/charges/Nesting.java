@@ -41,6 +41,8 @@ public final class Nesting {
   private static final MethodTest HASHES_IDENTITY =
       new MethodTest("hashCode", MethodTest::isDefault);
   private static final MethodTest PRINTS_HASH = new MethodTest("toString", MethodTest::isDefault);
+  private static final MethodTest KEEPS_MESSAGE =
+      new MethodTest("getMessage", method -> method.getDeclaringClass() == Throwable.class);
 
   private final Meter meter;
   private final Purpose purpose;
@@ -48,6 +50,7 @@ public final class Nesting {
   private long characters;
   private long ticks;
   private boolean hasMetIdentity;
+  private int ownObjects;
 
   private Nesting(Meter meter, Purpose purpose, boolean entersArrays) {
     this.meter = meter;
@@ -132,6 +135,9 @@ public final class Nesting {
       Numbers.converted(value instanceof Number ? value : null, meter);
       characters += leastCharacters(value);
       meter.requireRoom(characters);
+      if (value != null && !LibrarySizes.isLibrary(value) && ++ownObjects > 1) {
+        meter.notePrintingOfObjects();
+      }
     }
     // The JDK prints "(this Collection)" for an element that is its own container.
     if (isFlat(value) || (value == parent && purpose != Purpose.HASH)) {
@@ -153,7 +159,8 @@ public final class Nesting {
     return switch (value) {
       case CharSequence _ -> LibrarySizes.count(value) + 1;
       case URI _, Pattern _ -> value.toString().length();
-      case Throwable error when LibrarySizes.isLibrary(error) ->
+      case Throwable error
+          when LibrarySizes.isLibrary(error) || KEEPS_MESSAGE.get(error.getClass()) ->
           LibrarySizes.count(error.getMessage());
       case null, default -> 2;
     };

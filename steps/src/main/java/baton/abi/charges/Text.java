@@ -42,6 +42,13 @@ public final class Text {
     meter.allocate(count(text));
   }
 
+  /** Called as the application returns the text of one of its objects. */
+  public static void returned(Object text, Meter meter) {
+    if (meter.printsObjects()) {
+      characters(text, meter);
+    }
+  }
+
   public static void character(Meter meter) {
     meter.allocate(1);
   }
