@@ -19,7 +19,7 @@ short ones as clean. Once no replica is in sync or eligible, Kafka elects the la
 3. A missing or wrong `partition.metadata` is written again from the other replicas in the folder. A node that has to start afresh keeps its replicas.
 4. As a second guard, a follower copies committed records to `damaged-*` before it drops them (`TruncationGuard`). The thread that starts the broker
    installs it, before the broker registers, and the node stops if that fails.
-5. A replica that is cut off at damage says how far its records were committed. If no copy reaches that far, nobody leads, and the node says why.
+5. A replica that is cut off at damage says how far its records went. If [some may be acknowledged](bug-log-1-records-behind-damage.md) and on no other disk, nobody leads, and the node says why.
 6. With two empty disks no controller can be elected. `--trust-disk` on the third makes it the only voter, if it hears that both others are empty.
 
 Why the longest is enough: suppose that every leader so far had all acknowledged records when it was elected. A copy that ends in epoch *e* is a beginning

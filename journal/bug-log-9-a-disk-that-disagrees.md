@@ -9,7 +9,18 @@ made all three refuse to start (log-17). One in `quorum-state` made two wait for
 
 **Fix.** The first node draws the ID of a new log at random. Topic IDs, which always were random, tell the logs of 0.2.0 apart. Two nodes that agree outvote the third (`IdentityCheck`).
 If its topics are theirs, its file is damaged, and it starts afresh with its replicas. If not, it stays out, touches nothing and says so, and the others count it as an empty disk.
-With no majority, none starts. Nor does any if the odd disk's log was founded later than the majority's, which the ID tells: two old volumes must not outvote the one
-that has the current records. The clock is only ever a reason to refuse. Two logs that 0.2.0 founded cannot be put in order this way.
+With no majority, none starts.
+
+Two old volumes must not outvote the one that has the current records, though. If one of the two runs, they were the log before the odd disk came, and win. If the odd one runs, they never do.
+If all three are starting, there are two dates: a new log's ID says when it was founded, and each node says when its controller's log was last written, which also orders the logs of 0.2.0.
+The two win only if the odd log was not founded later, and was last written before theirs. Otherwise none starts, and the operator takes the wrong disks away.
 
 **Test.** `IdentityCheckTest`, and a round of `LostDiskTest`.
+
+**Cost.** After a blackout, one disk of a log that is newer than the cluster's keeps the other two waiting until it is taken away.
+
+## What cannot be seen
+
+Logs X and Y are each founded on empty disks, so neither has a trace of the other. Stop every node, and start two disks of X with one of Y. If X came second, that is one stray
+disk, and must serve. If Y came second, it must not. Let the clocks be set back between the two, so that they show the same dates in either order: the disks are then the same, bit for bit.
+So only dates can tell, and only while one of them is right. Beyond that it takes a worker that kept its disk.

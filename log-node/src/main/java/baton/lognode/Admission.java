@@ -3,6 +3,7 @@ package baton.lognode;
 import baton.command.UsageException;
 import baton.lognode.folder.KafkaFolder;
 import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.RaftPosition;
@@ -36,6 +37,7 @@ final class Admission {
   private final Peers peers;
   private volatile Map<StreamId, Replica> replicas = Map.of();
   private volatile Set<StreamId> behind = Set.of();
+  private volatile long writtenMillis;
 
   /** The latest from each node. It stays empty under {@code --trust-disk}. */
   private List<NodeStatus> nodes = List.of();
@@ -51,11 +53,12 @@ final class Admission {
   /** Call it once the folder has been repaired, and before the node answers anybody. */
   void survey() throws IOException {
     replicas = folder.survey();
+    writtenMillis = folder.writtenMillis();
   }
 
   /** What the disk held before the broker started. */
   Holdings holdings() {
-    return new Holdings(replicas, behind);
+    return new Holdings(replicas, behind, writtenMillis);
   }
 
   /** Returns once this node's controller can be started. It formats an empty folder. */
@@ -114,7 +117,7 @@ final class Admission {
 
   private Map<StreamId, Replica> withoutCuts() {
     Map<StreamId, Replica> plain = new HashMap<>(replicas);
-    plain.replaceAll((_, replica) -> replica.cutBackFrom(0));
+    plain.replaceAll((_, replica) -> replica.with(Cut.NONE));
     return plain;
   }
 
@@ -123,12 +126,12 @@ final class Admission {
     return behind.stream()
         .anyMatch(
             stream ->
-                holdings().of(stream).committedOffset() > 0 && check().longest(stream).isEmpty());
+                !holdings().of(stream).cut().equals(Cut.NONE) && check().longest(stream).isEmpty());
   }
 
   private String whyNoBroker() {
     return hasTheOnlyCutRecords()
-        ? "Committed records that no other log node has are in this node's damaged-* files, so the log does not serve. Bring back a disk that has them, or to go on without them, delete %s and start this node again."
+        ? "Records that may have been acknowledged, and that no other log node has, are in this node's damaged-* files, so the log does not serve. Bring back a disk that has them, or to go on without them, delete %s and start this node again."
             .formatted(folder.cutsFile())
         : "Waiting for a controller to keep this node from leading with what it lacks";
   }

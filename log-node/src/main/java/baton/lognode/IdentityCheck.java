@@ -68,11 +68,23 @@ record IdentityCheck(List<NodeStatus> nodes) {
     return 2 * nodes.stream().filter(member).count() > nodes.size();
   }
 
-  /** Then it is the majority that may be on the wrong disks, and would serve without this one. */
-  private static boolean mayHaveReplaced(NodeStatus one, NodeStatus other) {
-    return !topics(one).isEmpty()
-        && !shareATopic(one, other)
-        && ClusterIds.isLater(one.clusterId(), other.clusterId());
+  /**
+   * Then it is the majority that may be on the wrong disks, and would serve without this one. If
+   * one of them runs, they were the log before that disk came. Otherwise only dates can tell, and
+   * as clocks may have been set back, every date must be against the odd disk.
+   */
+  private boolean mayHaveReplaced(NodeStatus odd, NodeStatus other) {
+    List<NodeStatus> majority = nodes.stream().filter(each -> isSameLog(each, other)).toList();
+    if (topics(odd).isEmpty()
+        || shareATopic(odd, other)
+        || majority.stream().anyMatch(NodeStatus::running)) {
+      return false;
+    }
+    long writtenMillis = odd.holdings().writtenMillis();
+    return odd.running()
+        || ClusterIds.isLater(odd.clusterId(), other.clusterId())
+        || writtenMillis == 0
+        || majority.stream().allMatch(each -> each.holdings().writtenMillis() <= writtenMillis);
   }
 
   private static boolean isSameLog(NodeStatus one, NodeStatus other) {

@@ -95,6 +95,9 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("min.insync.replicas", "2");
     kafka.put("unclean.leader.election.enable", "false");
     kafka.put("auto.create.topics.enable", "false");
+    // Only this note tells a damaged copy's committed records from the rest, if a peer's disk is
+    // old.
+    kafka.put("replica.high.watermark.checkpoint.interval.ms", "250");
     // An idle controller still appends this often, which is what makes an old disk recognisable.
     kafka.put("metadata.max.idle.interval.ms", "200");
     kafka.put("metadata.log.segment.bytes", Integer.toString(8 << 20));

@@ -6,6 +6,7 @@ import baton.server.kafka.status.StreamId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,17 +29,42 @@ record ReplicaCheck(List<Holdings> nodes) {
         .collect(Collectors.toSet());
   }
 
-  /** The nodes whose copy no other exceeds. None, if even that lacks records that damage hides. */
+  /** The nodes whose copy no other exceeds. None, if that may lack records that damage hides. */
   List<Integer> longest(StreamId stream) {
     Comparator<Replica> order = order(stream);
     Replica best = copies(stream).stream().max(order).orElseThrow();
-    if (copies(stream).stream().anyMatch(copy -> copy.committedOffset() > best.endOffset())) {
+    if (mayDamageHideAcknowledged(stream, best)) {
       return List.of();
     }
     return IntStream.range(0, nodes.size())
         .filter(node -> order.compare(nodes.get(node).of(stream), best) == 0)
         .boxed()
         .toList();
+  }
+
+  /**
+   * Kafka's note of what is committed is a moment old, so a damaged copy may have held acknowledged
+   * records beyond it. But a leader that dies under load holds unacknowledged ones, and one damaged
+   * disk must not stop the log. An acknowledged record was on two of the three copies, so it takes
+   * two that never came so far to tell these apart. An empty copy may have come any distance.
+   */
+  private boolean mayDamageHideAcknowledged(StreamId stream, Replica best) {
+    List<Replica> copies = copies(stream);
+    if (copies.stream().anyMatch(copy -> copy.cut().committedOffset() > best.endOffset())) {
+      return true;
+    }
+    Predicate<Replica> heldMore =
+        copy ->
+            copy.cut().heldOffset() > trimmedOffset(stream)
+                && (copy.cut().heldEpoch() == best.epoch()
+                    ? copy.cut().heldOffset() > best.endOffset()
+                    : copy.cut().heldEpoch() > best.epoch());
+    long shorterCount =
+        copies.stream()
+            .filter(copy -> copy.endOffset() > 0 || copy.cut().heldOffset() > 0)
+            .filter(heldMore.negate())
+            .count();
+    return copies.stream().anyMatch(heldMore) && shorterCount < 2;
   }
 
   /**

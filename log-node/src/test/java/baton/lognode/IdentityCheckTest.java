@@ -5,7 +5,6 @@ import static baton.lognode.IdentityCheck.Verdict.OTHER_LOG;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_CLUSTER_ID;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
@@ -23,19 +22,26 @@ import org.junit.jupiter.api.Test;
 class IdentityCheckTest {
   private static final NodeStatus GOOD = node("cluster", "topic", 2);
   private static final NodeStatus EMPTY = node("", "", -1);
+  private static final String OF_VERSION_020 = "AAC6cEutGeEAAAAAAAAAAQ";
 
+  /** The log with the topic "topic" is the one that was written last. */
   private static NodeStatus node(String clusterId, String topicId, int leader) {
+    return node(clusterId, topicId, leader, topicId.equals("topic") ? 2_000 : 1_000, false);
+  }
+
+  private static NodeStatus node(
+      String clusterId, String topicId, int leader, long writtenMillis, boolean running) {
     Map<StreamId, Replica> replicas =
         topicId.isEmpty() ? Map.of() : Map.of(new StreamId(topicId, 0), Replica.NONE);
     return new NodeStatus(
         clusterId,
         new RaftPosition(4, 90),
         new Election(4, leader),
-        false,
+        running,
         !clusterId.isEmpty(),
         false,
         LogNodeHealth.ABSENT,
-        new Holdings(replicas, Set.of()));
+        new Holdings(replicas, Set.of(), writtenMillis));
   }
 
   private static void assertOutvoted(NodeStatus odd, IdentityCheck.Verdict verdict) {
@@ -63,8 +69,7 @@ class IdentityCheckTest {
   @Test
   void twoDisksOfAnEarlierLogDoNotOutvoteOneOfTheLatest() {
     NodeStatus latest = node(ClusterIds.draw(1_800_000_000_001L), "topic", 2);
-    String ofVersion020 = "AAC6cEutGeEAAAAAAAAAAQ";
-    for (String id : List.of(ClusterIds.draw(1_800_000_000_000L), ofVersion020)) {
+    for (String id : List.of(ClusterIds.draw(1_800_000_000_000L), OF_VERSION_020)) {
       NodeStatus earlier = node(id, "other", 1);
       assertThat(new IdentityCheck(List.of(earlier, latest, earlier)).isUndecided()).isTrue();
       IdentityCheck outvoted = new IdentityCheck(List.of(latest, earlier, latest));
@@ -73,18 +78,49 @@ class IdentityCheckTest {
     }
   }
 
-  /** In the README's known issues. Nothing in their status says which log is the later. */
   @Test
-  void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfVersion020FoundedBoth() {
-    String ofVersion020 = "AAC6cEutGeEAAAAAAAAAAQ";
-    NodeStatus earlier = node(ofVersion020, "other", 1);
-    NodeStatus latest = node(ofVersion020, "topic", 2);
+  void twoDisksOfAnEarlierLogDoNotOutvoteTheThirdIfVersion020FoundedBoth() {
+    NodeStatus earlier = node(OF_VERSION_020, "other", 1);
+    assertNoneStarts(earlier, node(OF_VERSION_020, "topic", 2));
+    assertNoneStarts(earlier, node(OF_VERSION_020, "topic", 2, 1_000, false));
+    assertNoneStarts(earlier, node(OF_VERSION_020, "topic", 2, 0, false));
+  }
 
-    IdentityCheck.Verdict verdict =
-        new IdentityCheck(List.of(earlier, latest, earlier)).verdictOn(1);
+  @Test
+  void oneDateInFavourOfTheThirdIsEnoughIfTheClockWentBack() {
+    NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
+    assertNoneStarts(earlier, node(ClusterIds.draw(500), "topic", 2, 2_001, false));
+    assertNoneStarts(earlier, node(ClusterIds.draw(1_001), "topic", 2, 1_500, false));
+  }
 
-    assertThatThrownBy(() -> assertThat(verdict).isNotEqualTo(OTHER_LOG))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void aRunningNodeIsNotOutvotedWhateverTheDatesSay() {
+    assertNoneStarts(
+        node(ClusterIds.draw(1_000), "other", 1, 2_000, false),
+        node(ClusterIds.draw(500), "topic", 2, 600, true));
+  }
+
+  @Test
+  void noStrangerKeepsANodeFromRejoiningOneThatRuns() {
+    String id = ClusterIds.draw(500);
+    IdentityCheck check =
+        new IdentityCheck(
+            List.of(
+                node(id, "topic", 2, 600, true),
+                node(id, "topic", 2, 700, false),
+                node(ClusterIds.draw(1_000), "other", 1, 2_000, false)));
+    assertThat(check.verdictOn(2)).isEqualTo(OTHER_LOG);
+    assertThat(check.isUndecided()).isFalse();
+  }
+
+  private static void assertNoneStarts(NodeStatus twice, NodeStatus once) {
+    for (int place = 0; place < 3; place++) {
+      List<NodeStatus> nodes = new ArrayList<>(List.of(twice, twice));
+      nodes.add(place, once);
+      IdentityCheck check = new IdentityCheck(nodes);
+      assertThat(check.verdictOn(place)).isNotEqualTo(OTHER_LOG);
+      assertThat(check.isUndecided()).isTrue();
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,9 @@ final class LogNodes implements AutoCloseable {
 
   /** More flags for each node that starts from now on. */
   final List<String> flags = new ArrayList<>();
+
+  /** More variables for each node that starts from now on. */
+  final Map<String, String> environment = new HashMap<>();
 
   LogNodes(Path folder) {
     this.folder = folder;
@@ -120,6 +124,23 @@ final class LogNodes implements AutoCloseable {
       if (status.isPresent()) {
         return status.get();
       }
+    }
+  }
+
+  /** Waits until one of these says that it leads the controllers, and returns it. */
+  int awaitController(int... nodes) throws InterruptedException {
+    for (; ; Thread.sleep(50)) {
+      for (int node : nodes) {
+        if (status(node).election().leader() == node) {
+          return node;
+        }
+      }
+    }
+  }
+
+  void awaitOutput(String text) throws IOException, InterruptedException {
+    while (!output().contains(text)) {
+      Thread.sleep(50);
     }
   }
 
@@ -244,7 +265,7 @@ final class LogNodes implements AutoCloseable {
     return processes[node].waitFor();
   }
 
-  private static Process launch(Path output, List<?> arguments) throws IOException {
+  private Process launch(Path output, List<?> arguments) throws IOException {
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -254,7 +275,9 @@ final class LogNodes implements AutoCloseable {
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), LogNodeMain.class.getName()));
     arguments.forEach(argument -> command.add(argument.toString()));
-    return new ProcessBuilder(command)
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
+    return builder
         .redirectErrorStream(true)
         .redirectOutput(Redirect.appendTo(output.toFile()))
         .start();

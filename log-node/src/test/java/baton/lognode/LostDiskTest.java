@@ -142,6 +142,29 @@ class LostDiskTest {
   }
 
   @Test
+  void theLogWaitsWhileItsLastRecordsAreOnlyInADamagedFile() throws Exception {
+    nodes.awaitInSync(0, 1, 2);
+    nodes.kill(2);
+    writers.awaitProgress();
+    nodes.kill(0, 1);
+    nodes.wipeDisk(1);
+    Files.deleteIfExists(folder.resolve("log-0/replication-offset-checkpoint")); // It may be old.
+    Path damaged = segments(0).getFirst().file();
+    byte[] whole = Files.readAllBytes(damaged);
+    byte[] bytes = whole.clone();
+    bytes[CHECKSUM_AT] ^= 1;
+    Files.write(damaged, bytes);
+    nodes.start(0, 1, 2);
+    nodes.awaitOutput("Records that may have been acknowledged");
+
+    nodes.kill(0);
+    Files.write(damaged, whole);
+    nodes.start(0);
+    nodes.awaitServing(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
+  @Test
   void damageThatNoChecksumShowsIsFoundAndMended() throws Exception {
     nodes.rollSegments();
     writers.awaitProgress();

@@ -3,6 +3,7 @@ package baton.lognode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.StreamId;
 import java.util.Map;
@@ -38,9 +39,29 @@ class ReplicaCheckTest {
 
   @Test
   void nobodyLeadsWhileCommittedRecordsAreOnlyBehindDamage() {
-    Replica cut = whole(3, 40).cutBackFrom(90);
+    Replica cut = whole(3, 40).with(new Cut(90, 3, 90));
     assertThat(check(cut, whole(3, 90), Replica.NONE).longest(STREAM)).containsExactly(1);
     assertThat(check(cut, whole(3, 89), Replica.NONE).behind(1)).containsExactly(STREAM);
+  }
+
+  @Test
+  void recordsBehindDamageCountAsAcknowledgedUnlessTwoCopiesNeverCameSoFar() {
+    Replica cut = whole(3, 40).with(new Cut(50, 3, 90));
+    Replica lagging = whole(3, 89);
+    assertThat(check(cut, lagging, Replica.NONE).longest(STREAM)).isEmpty();
+    assertThat(check(cut, lagging, cut).longest(STREAM)).isEmpty();
+    // One damaged disk, of a leader that died under load.
+    assertThat(check(cut, lagging, whole(3, 60)).longest(STREAM)).containsExactly(1);
+    Replica shorter = Replica.NONE.with(new Cut(0, 3, 89));
+    assertThat(check(cut, lagging, shorter).longest(STREAM)).containsExactly(1);
+    assertThat(check(cut, whole(3, 90), cut).longest(STREAM)).containsExactly(1);
+  }
+
+  @Test
+  void recordsBehindDamageAreComparedByEpochFirst() {
+    Replica cut = whole(2, 40).with(new Cut(0, 3, 90));
+    assertThat(check(cut, whole(4, 80), Replica.NONE).longest(STREAM)).containsExactly(1);
+    assertThat(check(cut, whole(2, 95), Replica.NONE).longest(STREAM)).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
  */
 public final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
+  private static final String HELD = "held.";
   private static final int RECOVERED_SEGMENTS = 2;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -118,6 +121,19 @@ public final class KafkaFolder {
     return position;
   }
 
+  /** The date of the last record in the controller's log, or 0. An idle one still appends. */
+  public long writtenMillis() throws IOException {
+    for (String suffix : List.of(".log", ".checkpoint")) {
+      for (Path file : newestFirst(controllerLog(), suffix)) {
+        Optional<RecordBatch> last = lastBatchOf(file);
+        if (last.isPresent()) {
+          return Math.max(0, last.get().maxTimestamp());
+        }
+      }
+    }
+    return 0;
+  }
+
   public Election election() throws IOException {
     Path file = electionFile();
     if (!Files.exists(file)) {
@@ -180,7 +196,15 @@ public final class KafkaFolder {
     for (Map.Entry<StreamId, Path> entry : replicasByStream().entrySet()) {
       String name = entry.getValue().getFileName().toString();
       Replica replica = new ReplicaFolder(entry.getValue()).survey(trims.getOrDefault(name, 0L));
-      found.put(entry.getKey(), replica.cutBackFrom(cuts.getOrDefault(name, 0L)));
+      long heldOffset = cuts.getOrDefault(HELD + name, 0L);
+      // Kafka shortens its list of epochs only as the broker starts, and then the cut is forgotten.
+      int heldEpoch =
+          heldOffset == 0
+              ? 0
+              : Math.max(replica.epoch(), new LeaderEpochs(entry.getValue()).before(heldOffset));
+      found.put(
+          entry.getKey(),
+          replica.with(new Cut(cuts.getOrDefault(name, 0L), heldEpoch, heldOffset)));
     }
     return found;
   }
@@ -190,10 +214,11 @@ public final class KafkaFolder {
     return folder.resolve("baton-cuts");
   }
 
-  void rememberCut(Path replica, long committedOffset) throws IOException {
+  void rememberCut(Path replica, long committedOffset, long heldOffset) throws IOException {
     OffsetFile file = new OffsetFile(cutsFile());
     Map<String, Long> cuts = new TreeMap<>(file.readSealed());
     cuts.merge(replica.getFileName().toString(), committedOffset, Math::max);
+    cuts.merge(HELD + replica.getFileName(), heldOffset, Math::max);
     file.writeSealed(cuts);
   }
 
@@ -210,7 +235,7 @@ public final class KafkaFolder {
     return Stream.concat(replicas().stream(), Stream.of(controllerLog())).toList();
   }
 
-  /** Each replica, even a missing one, with an offset that it reached a few seconds ago. */
+  /** Each replica, even a missing one, with an offset that it reached a moment ago. */
   public Map<Path, Long> replicasWithCommittedOffsets() throws IOException {
     Map<Path, Long> offsets = new TreeMap<>();
     replicas().forEach(replica -> offsets.put(replica, 0L));
@@ -244,16 +269,23 @@ public final class KafkaFolder {
   }
 
   private static RaftPosition endOf(Path segment) throws IOException {
-    RaftPosition end = RaftPosition.NONE;
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
+    return lastBatchOf(segment)
+        .map(batch -> new RaftPosition(batch.partitionLeaderEpoch(), batch.nextOffset()))
+        .orElse(RaftPosition.NONE);
+  }
+
+  /** The last one before any damage. */
+  private static Optional<RecordBatch> lastBatchOf(Path file) throws IOException {
+    Optional<RecordBatch> last = Optional.empty();
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     try {
       for (RecordBatch batch : MemoryRecords.readableRecords(bytes).batches()) {
         batch.ensureValid();
-        end = new RaftPosition(batch.partitionLeaderEpoch(), batch.nextOffset());
+        last = Optional.of(batch);
       }
-      return end;
+      return last;
     } catch (KafkaException torn) {
-      return end;
+      return last;
     }
   }
 

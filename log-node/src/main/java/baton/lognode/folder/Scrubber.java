@@ -77,7 +77,8 @@ public final class Scrubber {
         endOffset = verdict.endOffset();
         if (isBad(segments, index, verdict)) {
           distrust(segment.file() + " is damaged at offset " + endOffset);
-          folder.rememberCut(replica.getKey(), replica.getValue());
+          long heldOffset = Math.max(replica.getValue(), segments.getLast().heldOffset());
+          folder.rememberCut(replica.getKey(), replica.getValue(), heldOffset);
           folder.salvage().cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
           endOffset = Long.MAX_VALUE;
           break;
@@ -85,6 +86,8 @@ public final class Scrubber {
       }
       if (Math.max(0, endOffset) < replica.getValue()) {
         distrust(replica.getKey() + " has lost records before offset " + replica.getValue());
+        // The note has no checksum, so by itself it is no reason to refuse.
+        folder.rememberCut(replica.getKey(), 0, replica.getValue());
       }
     }
     folder.clearSuspicion();

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** One file of a replica: record batches, in the format of Kafka's protocol guide. */
@@ -22,6 +23,7 @@ public record Segment(Path file) {
   private static final int LAST_OFFSET_DELTA_AT = 23;
   private static final int HEADER_BYTES = 27;
   private static final int MAGIC = 2;
+  private static final int SECTOR_BYTES = 512;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /**
@@ -69,6 +71,58 @@ public record Segment(Path file) {
         position += HEADER_BYTES + restBytes;
       }
     }
+  }
+
+  /**
+   * How far the file's records went, those at and behind any damage too. A bad batch at the end
+   * counts as one record, since another copy has all of it or none. It does not count if a power
+   * loss explains it, because such an append was never acknowledged.
+   */
+  long heldOffset() throws IOException {
+    Verdict verdict = check();
+    if (!verdict.damaged()) {
+      return verdict.endOffset();
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    long offset = verdict.endOffset();
+    int rest = Math.toIntExact(verdict.goodBytes());
+    // A damaged length says nothing of where the next batch begins, so every position is tried.
+    for (int position = rest + 1; position + HEADER_BYTES <= bytes.limit(); ) {
+      if (isWholeBatch(bytes, position)) {
+        long last = bytes.getLong(position) + bytes.getInt(position + LAST_OFFSET_DELTA_AT);
+        offset = Math.clamp(last + 1, offset + 1, offset + Integer.MAX_VALUE);
+        position += bytes.getInt(position + LENGTH_AT) + LENGTH_COUNTS_FROM;
+        rest = position;
+      } else {
+        position++;
+      }
+    }
+    return rest == bytes.limit() || hasUnwrittenSector(bytes, rest) ? offset : offset + 1;
+  }
+
+  private static boolean isWholeBatch(ByteBuffer bytes, int position) {
+    long batchBytes = (long) bytes.getInt(position + LENGTH_AT) + LENGTH_COUNTS_FROM;
+    if (bytes.get(position + MAGIC_AT) != MAGIC
+        || batchBytes < HEADER_BYTES
+        || batchBytes > bytes.limit() - position) {
+      return false;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        bytes.array(), position + CHECKSUM_COVERS_FROM, (int) batchBytes - CHECKSUM_COVERS_FROM);
+    return matches(checksum, bytes.slice(position, HEADER_BYTES));
+  }
+
+  /** Such a sector reads as zeros. A few of them at either end may as well be the batch's own. */
+  private static boolean hasUnwrittenSector(ByteBuffer bytes, int from) {
+    for (int start = from, end; start < bytes.limit(); start = end) {
+      end = Math.min(bytes.limit(), (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
+      if (end - start >= LENGTH_COUNTS_FROM
+          && IntStream.range(start, end).allMatch(position -> bytes.get(position) == 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The last whole batch's leader epoch, and the offset that follows it. */

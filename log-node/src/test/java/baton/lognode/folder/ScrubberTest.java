@@ -1,12 +1,13 @@
 package baton.lognode.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,13 +103,14 @@ class ScrubberTest {
     Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 4\n");
     for (int start = 0; start < 2; start++) {
       new Scrubber(folder).repair();
-      assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 2, 4));
+      assertThat(folder.survey().values())
+          .containsExactly(new Replica(0, 0, 5, 2, new Cut(4, 5, 4)));
     }
   }
 
-  /** In the README's known issues. Kafka notes what is committed only every five seconds. */
+  /** Kafka's note of what is committed is always a moment old. */
   @Test
-  void knownIssueAReplicaDoesNotSayThatDamageHidesItsLatestRecords() throws Exception {
+  void aReplicaSaysThatDamageHidesItsLatestRecords() throws Exception {
     write(0, twoBatchesFrom(0));
     byte[] latest = twoBatchesFrom(4);
     latest[latest.length / 2 - 1] ^= 1; // A whole batch follows, so this is no torn append.
@@ -118,11 +120,52 @@ class ScrubberTest {
 
     new Scrubber(folder).repair();
 
-    Replica cut = folder.survey().values().iterator().next();
-    assertThat(cut.endOffset()).isEqualTo(4);
-    // Only that would keep another copy that ends at 4 from leading.
-    assertThatThrownBy(() -> assertThat(cut.committedOffset()).isGreaterThan(4))
-        .isInstanceOf(AssertionError.class);
+    assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 4, new Cut(4, 5, 8)));
+  }
+
+  @Test
+  void noFlippedBitHidesThatABatchWasThere() throws IOException {
+    byte[] whole = twoBatchesFrom(8);
+    for (int bit = 0; bit < whole.length * 8; bit++) {
+      byte[] bytes = whole.clone();
+      bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertThat(write(8, bytes).heldOffset())
+          .as("bit %d", bit)
+          .isEqualTo(bit / 8 < whole.length / 2 ? 12 : 11);
+    }
+  }
+
+  /** Or a blackout that tears the end of every copy would stop the log. */
+  @Test
+  void anAppendThatAPowerLossToreWasNeverHeld() throws IOException {
+    byte[] whole = twoBatchesFrom(0);
+    assertThat(write(0, Arrays.copyOf(whole, 4096)).heldOffset()).isEqualTo(4);
+    assertThat(write(0, Arrays.copyOf(whole, whole.length - 9)).heldOffset()).isEqualTo(2);
+    byte[] value = new byte[2_000];
+    Arrays.fill(value, (byte) 1);
+    ByteBuffer batch =
+        MemoryRecords.withRecords(0L, Compression.NONE, 5, new SimpleRecord(1, value)).buffer();
+    byte[] torn = Arrays.copyOf(batch.array(), batch.limit());
+    Arrays.fill(torn, 512, 1024, (byte) 0);
+    assertThat(write(0, torn).heldOffset()).isZero();
+  }
+
+  @Test
+  void aReplicaThatIsShorterThanItOnceWasSaysSo() throws Exception {
+    write(0, twoBatchesFrom(0));
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 9\n");
+    new Scrubber(folder).repair();
+    assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 4, new Cut(0, 5, 9)));
+  }
+
+  @Test
+  void aFolderSaysWhenItsControllerLastWrote() throws IOException {
+    assertThat(folder.writtenMillis()).isZero();
+    replica = Files.createDirectory(folder.controllerLog());
+    write(0, twoBatchesFrom(0));
+    write(4, new byte[0]);
+    assertThat(folder.writtenMillis()).isEqualTo(1);
   }
 
   @Test

@@ -9,9 +9,23 @@ import java.util.Set;
  * @param known false for a node of 0.2.0, which does not say
  * @param behind the streams that it must not lead until it has caught up; empty once its broker has
  *     been started
+ * @param writtenMillis the date of the last record in its controller's log when the node started,
+ *     or 0
  */
-public record Holdings(boolean known, Map<StreamId, Replica> replicas, Set<StreamId> behind) {
-  public static final Holdings UNKNOWN = new Holdings(false, Map.of(), Set.of());
+public record Holdings(
+    boolean known, Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis) {
+  public static final Holdings UNKNOWN = new Holdings(false, Map.of(), Set.of(), 0);
+
+  /**
+   * How far a copy had come before it was cut off at damage.
+   *
+   * @param committedOffset Kafka had noted that the records below it were committed
+   * @param heldEpoch the leader epoch of the last record that it held, committed or not
+   * @param heldOffset follows that record
+   */
+  public record Cut(long committedOffset, int heldEpoch, long heldOffset) {
+    public static final Cut NONE = new Cut(0, 0, 0);
+  }
 
   /**
    * One copy of a stream.
@@ -19,24 +33,25 @@ public record Holdings(boolean known, Map<StreamId, Replica> replicas, Set<Strea
    * @param trimmedOffset as far as the node knows, nobody needs the records below it
    * @param firstOffset where its oldest file begins
    * @param epoch the leader epoch at its end
-   * @param committedOffset if the copy was cut off at damage, the offset below which it had
-   *     committed records; else 0
    */
-  public record Replica(
-      long trimmedOffset, long firstOffset, int epoch, long endOffset, long committedOffset) {
+  public record Replica(long trimmedOffset, long firstOffset, int epoch, long endOffset, Cut cut) {
     public static final Replica NONE = new Replica(0, 0, 0, 0);
 
     public Replica(long trimmedOffset, long firstOffset, int epoch, long endOffset) {
-      this(trimmedOffset, firstOffset, epoch, endOffset, 0);
+      this(trimmedOffset, firstOffset, epoch, endOffset, Cut.NONE);
     }
 
-    public Replica cutBackFrom(long offset) {
-      return new Replica(trimmedOffset, firstOffset, epoch, endOffset, offset);
+    public Replica with(Cut cut) {
+      return new Replica(trimmedOffset, firstOffset, epoch, endOffset, cut);
     }
   }
 
   public Holdings(Map<StreamId, Replica> replicas, Set<StreamId> behind) {
-    this(true, Map.copyOf(replicas), Set.copyOf(behind));
+    this(replicas, behind, 0);
+  }
+
+  public Holdings(Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis) {
+    this(true, Map.copyOf(replicas), Set.copyOf(behind), writtenMillis);
   }
 
   public Replica of(StreamId stream) {

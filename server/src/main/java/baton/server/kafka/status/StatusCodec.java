@@ -1,5 +1,6 @@
 package baton.server.kafka.status;
 
+import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
 import java.io.ByteArrayOutputStream;
@@ -65,12 +66,15 @@ final class StatusCodec {
       out.writeLong(replica.getValue().firstOffset());
       out.writeInt(replica.getValue().epoch());
       out.writeLong(replica.getValue().endOffset());
-      out.writeLong(replica.getValue().committedOffset());
+      out.writeLong(replica.getValue().cut().committedOffset());
+      out.writeInt(replica.getValue().cut().heldEpoch());
+      out.writeLong(replica.getValue().cut().heldOffset());
     }
     out.writeInt(holdings.behind().size());
     for (StreamId stream : holdings.behind()) {
       write(stream, out);
     }
+    out.writeLong(holdings.writtenMillis());
   }
 
   private static Holdings readHoldings(DataInputStream in) throws IOException {
@@ -78,13 +82,18 @@ final class StatusCodec {
     for (int left = readCount(in); left > 0; left--) {
       replicas.put(
           readStream(in),
-          new Replica(in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong()));
+          new Replica(
+              in.readLong(),
+              in.readLong(),
+              in.readInt(),
+              in.readLong(),
+              new Cut(in.readLong(), in.readInt(), in.readLong())));
     }
     Set<StreamId> behind = new HashSet<>();
     for (int left = readCount(in); left > 0; left--) {
       behind.add(readStream(in));
     }
-    return new Holdings(replicas, behind);
+    return new Holdings(replicas, behind, in.readLong());
   }
 
   private static void write(StreamId stream, DataOutputStream out) throws IOException {

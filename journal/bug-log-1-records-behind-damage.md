@@ -1,0 +1,24 @@
+# The log served without records that were only behind damage
+
+This is the rest of log-1, for two bad disks.
+
+**How it showed.** By reading. One node lags, a second loses its disk, and the third has a damaged file. It set the file aside from the damage on, and the laggard led without the last five seconds.
+
+**Cause.** The damaged node claimed only what Kafka's checkpoint said was committed, and Kafka wrote that every five seconds.
+
+**Fix.** The node also reads on behind the damage, and says in which epoch and at which offset its records ended (`Segment.heldOffset`). So does one whose replica is shorter than the checkpoint.
+That alone cannot be a reason to refuse: a leader that dies under load has unacknowledged records, and one damaged disk must not stop the log.
+But an acknowledged record was on two of three copies. So the hidden records are given up only if both other copies are there and never came so far. If one of them is empty,
+or has hidden records too, nobody leads (`ReplicaCheck`). A last batch with a sector of zeros counts as torn by a power loss and not as held, or a blackout could stop the log by itself.
+
+An old disk looks like a sound one, so there only the checkpoint helps. Kafka now writes it four times a second.
+
+**Test.** `ScrubberTest`, `ReplicaCheckTest`, and on real nodes `LostDiskTest.theLogWaitsWhileItsLastRecordsAreOnlyInADamagedFile`.
+
+**Cost.** Four small synced writes a second on each node. With two bad disks the log may wait for records that were never acknowledged, until [the operator's word](../docs/operations.md#when-the-only-copy-is-damaged).
+
+## What cannot be seen
+
+Let A lead, and append a record while C lags. B copies it, it is acknowledged, and A dies before its next checkpoint. Now damage A's file, and put B back to the moment before.
+The disks are, bit for bit, those of a cluster in which B never copied the record. That cluster has one bad disk, and must serve. Likewise a last batch whose sector was zeroed
+after its sync is the same as one that was never synced. To tell either apart, a node would have to sync a second note before each acknowledgment.
