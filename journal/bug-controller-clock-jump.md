@@ -1,11 +1,16 @@
-# Open: a log node stays out of sync after its clock has jumped
+# A log node stayed out of sync after its clock had jumped
 
 **How it showed.** In [the check of the promises](../docs/results/promise-checks/README.md), the clock of the log node that was the controller went a day ahead for 3 s, and back.
 The node recovered. When it later became the controller again, it left the in-sync replicas, said nothing, and had not returned after 120 s. No answer was wrong, but the log was one fault from an outage.
-It showed in two of four runs, and in one of two runs of 0.2.0.
+The plan `table` showed it with the seeds 1013 and 1019, and 0.2.0 has it too. It comes at once if the controllers are frozen in turn after the jump, until that node leads again.
 
-**Cause.** Not confirmed. Kafka's timers use the wall clock. We suspect that a back-off from before the clock went back keeps the broker from connecting to its own controller for a day.
+**Cause.** Kafka times its back-offs by the date. The jump makes the broker's heartbeats time out, so it drops its connection to its own controller and notes when. `ClusterConnectionStates.canConnect`
+then refuses another until the date has passed that moment, a day later. Meanwhile the broker talks to the next controller, and all seems well.
 
-**Fix.** None yet. To try: give Kafka a time that goes on from its start by the monotonic clock, or stop a node whose clock steps back.
+**Fix.** Kafka gets a time that begins at the date and goes on by the monotonic clock (`MonotonicTime`), so a jump is not even noticed. Workers date their own records, and none is deleted for its age.
+A follower's pause after a failed fetch reads the system's date directly, so `FetchBackoffs` ends one that began in the future.
 
-**Test.** None yet. The plan `table` showed it with the seeds 1013 and 1019.
+**Test.** `ClockJumpTest`, which also moves the clocks of real nodes if there is a `gcc`.
+
+**Cost.** A node keeps the date with which it started. Kafka refuses a record that is dated over an hour ahead of that, as only a purge's can be, so a node that started
+far behind must be started again before a purge.

@@ -51,7 +51,7 @@ final class RunningKafka {
   RunningKafka(KafkaConfig config) throws ReflectiveOperationException {
     self = config.nodeId();
     readyToUnfence = opened(BrokerLifecycleManager.class, "readyToUnfence");
-    server = new KafkaRaftServer(config, Time.SYSTEM);
+    server = new KafkaRaftServer(config, new MonotonicTime(Time.SYSTEM));
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
     Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "kafka-shutdown"));

@@ -13,16 +13,15 @@ import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.KafkaMetric;
 import org.apache.kafka.common.metrics.MetricsReporter;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Kafka's followers, with one change: before one drops records that it knows to be committed, it
- * keeps a copy of them for the operator. That takes a leader which lacks them, as after {@code
- * --trust-disk} on an old disk, or an unclean election by hand.
+ * Kafka's followers, but before one drops records that it knows to be committed, it keeps a copy of
+ * them for the operator. That takes a leader which lacks them, as after {@code --trust-disk} on an
+ * old disk, or an unclean election by hand. They also use {@link FetchBackoffs}.
  */
 final class TruncationGuard extends ReplicaFetcherManager {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationGuard.class);
@@ -35,7 +34,7 @@ final class TruncationGuard extends ReplicaFetcherManager {
         broker.config(),
         broker.replicaManager(),
         broker.metrics(),
-        Time.SYSTEM,
+        broker.time(),
         broker.quotaManagers().follower(),
         () -> broker.metadataCache().metadataVersion(),
         () -> broker.lifecycleManager().brokerEpoch());
@@ -117,6 +116,14 @@ final class TruncationGuard extends ReplicaFetcherManager {
         replicaManager(),
         broker.quotaManagers().follower(),
         plain.logIdent()) {
+      private final FetchBackoffs backoffs = new FetchBackoffs(this);
+
+      @Override
+      public void doWork() {
+        backoffs.endThoseFromTheFuture();
+        super.doWork();
+      }
+
       @Override
       public void truncate(TopicPartition partition, OffsetTruncationState state) {
         keepIfCommitted(replicaManager().localLogOrException(partition), state.offset());

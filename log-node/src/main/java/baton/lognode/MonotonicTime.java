@@ -1,0 +1,37 @@
+package baton.lognode;
+
+import org.apache.kafka.common.utils.Time;
+
+/**
+ * Kafka's clock: the date at the start, and from there on the monotonic clock. Kafka measures its
+ * back-offs and timeouts by the date. One that began while the date was a day ahead would last for
+ * a day, and keep a broker from its controller or its leaders for that long.
+ *
+ * <p>No record depends on it. The workers date theirs, and nothing is deleted for its age.
+ */
+final class MonotonicTime implements Time {
+  private final Time system;
+  private final long startMillis;
+  private final long startNanos;
+
+  MonotonicTime(Time system) {
+    this.system = system;
+    startMillis = system.milliseconds();
+    startNanos = system.nanoseconds();
+  }
+
+  @Override
+  public long milliseconds() {
+    return startMillis + (system.nanoseconds() - startNanos) / 1_000_000;
+  }
+
+  @Override
+  public long nanoseconds() {
+    return system.nanoseconds();
+  }
+
+  @Override
+  public void sleep(long millis) {
+    system.sleep(millis);
+  }
+}
