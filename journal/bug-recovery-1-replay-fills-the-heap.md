@@ -28,5 +28,4 @@ after snapshots within batches. Every seed of `simulate schedule` now also repla
   The snapshot has the digest so far, so every later start notices it too. The feed, `export --allow-incomplete` and a restore into that batch at first gave out its state unchecked. Now they wait or refuse
   (`LogHead.isSnapshotChecked`), which `FeedAndBackupTest.aSnapshotWithinABatchThatDiffersIsNeverServed` shows.
 
-**scheduler-2's reproduction can no longer judge.** Before its kill it waits for 40 rounds of orders in a row that each take under 0.5 s. They now take 0.1 to 0.9 s, where they took about 0.05 s,
-probably because the price lists no longer fit the caches. With 1.5 s in its place, 0.2.0 still runs out of memory, and the four workers that are left now serve again 4 s after the kill.
+The first form of this fix made the cache [thrash](bug-cache-thrashes.md).

@@ -172,6 +172,50 @@ class LargeEntitiesTest {
     assertThat(shelvesRead).isBetween(1, SHELF_COUNT / 4);
   }
 
+  @Test
+  void requestsThatTakeTurnsOverAFewMoreThanFitTheCacheMostlyFindThemThere() {
+    tuning = tuning.with("cacheBytes", (SHELF_COUNT - 4) * SHELF_BYTES / 2);
+    storeShelves();
+    askEachShelf();
+
+    shelvesRead = 0;
+    askEachShelf();
+
+    assertThat(shelvesRead).isBetween(4, SHELF_COUNT / 4);
+  }
+
+  @Test
+  void theyStayCachedThroughAFewSnapshotsButNotForEver() {
+    storeShelves();
+    askEachShelf();
+
+    for (int snapshots : new int[] {3, 10}) {
+      for (int i = 0; i < snapshots; i++) {
+        cluster.snapshot();
+      }
+      shelvesRead = 0;
+      askEachShelf();
+      assertThat(shelvesRead).isEqualTo(snapshots == 3 ? 0 : SHELF_COUNT);
+    }
+  }
+
+  /** Leaves a lone worker with nothing in its cache. */
+  private void storeShelves() {
+    start(1);
+    for (int shelf = 0; shelf < SHELF_COUNT; shelf++) {
+      run(Call.of("Shelf", "open", "s" + shelf, SHELF_BYTES));
+    }
+    for (int i = 0; i < 10; i++) {
+      cluster.snapshot();
+    }
+  }
+
+  private void askEachShelf() {
+    for (int shelf = 0; shelf < SHELF_COUNT; shelf++) {
+      run(Call.of("Shelf", "sizeOf", "s" + shelf));
+    }
+  }
+
   private void start(int workerCount) {
     cluster =
         new BatchSimulator(

@@ -31,6 +31,7 @@ import baton.engine.schedule.objects.CrashMarker;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.VisitFailure;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -211,6 +212,15 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
       case WireFrame.Deploy request -> asLeader(leader -> leader.reconfigurator().deploy(request));
       case WireFrame.WarmedUp report -> asLeader(leader -> leader.warmed(report));
       case WireFrame.Handover(_, Roster plan) -> failover.takeOver(plan);
+      case WireFrame.DiskQuery(long generation, int from) -> {
+        if (!services.localStore().isOpening()) {
+          BitSet onDisk = services.localStore().recoverable();
+          services
+              .frameSender()
+              .send(roster.member(from), new WireFrame.OnDisk(generation, self, onDisk));
+        }
+      }
+      case WireFrame.OnDisk onDisk -> failover.told(onDisk);
     }
   }
 

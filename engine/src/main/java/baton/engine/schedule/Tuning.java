@@ -44,7 +44,7 @@ import java.util.Map;
  *     or has much more memory.
  * @param firstSubBatchSize a worker's first sub-batch in a generation. Cold code is slow, so it
  *     starts small.
- * @param cacheBytes the encoded size of its own entities that a worker keeps decoded between
+ * @param cacheBytes half the encoded size of its own entities that a worker keeps decoded between
  *     batches. Here and in the budgets, an entity counts as at least a quarter of its decoded size.
  * @param loanCacheBytes likewise for the copies that it keeps of other workers' entities. Zero
  *     keeps none.

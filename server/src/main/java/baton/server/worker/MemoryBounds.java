@@ -7,6 +7,7 @@ import baton.engine.cluster.settings.Settings;
 /** The default limits on a worker's queues, caches and budgets, in proportion to its heap. */
 public final class MemoryBounds {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long SMALL_HEAP_BYTES = 256 << 20;
 
   private MemoryBounds() {}
 
@@ -23,7 +24,9 @@ public final class MemoryBounds {
         // The smallest budget bounds everybody's batches, so a small heap gives it a larger share.
         .with("budgetBytes", Math.max(HEAP_BYTES / 16, Math.min(HEAP_BYTES / 8, 16 << 20)))
         .with("loanCacheBytes", HEAP_BYTES / 64)
-        .with("cacheBytes", HEAP_BYTES / 32);
+        // Decoded, a full cache takes up to eight times this: a third of the heap, or a quarter of
+        // a small one.
+        .with("cacheBytes", HEAP_BYTES / (HEAP_BYTES < SMALL_HEAP_BYTES ? 32 : 24));
   }
 
   /** The memory that the disk may keep for itself. */

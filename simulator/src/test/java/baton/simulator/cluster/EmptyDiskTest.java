@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
@@ -11,8 +10,8 @@ import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EmptyDiskTest extends ClusterFixture {
@@ -40,16 +39,17 @@ class EmptyDiskTest extends ClusterFixture {
   }
 
   /**
-   * Expected to fail: the rest of recovery-4 is in the README's known issues. Everybody waits for
-   * partitions that no disk has, so the survivors should share the fetching.
+   * Everybody waits for partitions that no disk has, so the survivors share the fetching. The
+   * standby is sometimes the worker that claims the generation, and sometimes is asked by it.
    */
-  @Test
-  void knownIssueAFailoverLeavesAStandbyWithoutItsCopyToFetchAlone() {
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void aFailoverDoesNotLeaveAStandbyWithoutItsCopyToFetchAlone(int emptied, int killed) {
     form(3);
     serveFor(5 * SECOND);
     eventLoop.runFor(5 * SECOND);
-    SimulatedMachine standby = cluster.machines.get(0);
-    SimulatedMachine owner = cluster.machines.get(1);
+    SimulatedMachine standby = cluster.machines.get(emptied);
+    SimulatedMachine owner = cluster.machines.get(killed);
     cluster.machines.forEach(SimulatedMachine::stop);
     standby.disk.goBack(Integer.MAX_VALUE);
     restartAll();
@@ -64,8 +64,7 @@ class EmptyDiskTest extends ClusterFixture {
 
     BitSet fetched = (BitSet) assignmentOf(oracle.roster().orElseThrow(), standby).owned().clone();
     fetched.and(uncopied);
-    assertThatThrownBy(() -> assertThat(fetched.cardinality()).isLessThan(uncopied.cardinality()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(fetched.cardinality()).isLessThan(uncopied.cardinality());
   }
 
   private static long keyCount(SimulatedMachine machine, BitSet partitions) {

@@ -4,6 +4,7 @@ import static baton.engine.cluster.support.WorkerClock.NEVER;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.ClusterMember;
@@ -20,8 +21,11 @@ import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.WireFrame;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -64,6 +68,7 @@ public final class FailoverHandler implements Links.Trouble {
   private final Periodic reminder;
   private final Set<Integer> accused = new TreeSet<>();
   private final Accusations accusations = new Accusations();
+  private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
   private Links links;
   private List<Integer> neighbours;
   private long troubledSince = NEVER;
@@ -156,6 +161,10 @@ public final class FailoverHandler implements Links.Trouble {
     report.accused().forEach(worker -> accusations.add(report.from(), worker));
     hasHeardSilence |= report.hasHeardSilence();
     alarm();
+  }
+
+  public void told(WireFrame.OnDisk answer) {
+    onDisks.put(roster.member(answer.from()), answer.partitions());
   }
 
   /** The leader's verdict, which every member hears. */
@@ -360,10 +369,22 @@ public final class FailoverHandler implements Links.Trouble {
   private void claim() {
     claimed = true;
     claiming = true;
+    askStandbys();
     ControlRecord claim = new ControlRecord.Claim(roster.generation(), ownMember);
     // A log node often fails together with a worker, and Kafka takes longer to replace it.
     jobs.insist(
         _ -> claim.appendTo(log), _ -> jobs.insist(_ -> ControlLogState.read(log), this::judge));
+  }
+
+  /** The answers that come while the claim goes through the log are used. None is waited for. */
+  private void askStandbys() {
+    BitSet lost = new BitSet();
+    accusations.culprits(self).forEach(worker -> lost.or(roster.assignments().get(worker).owned()));
+    for (PartitionAssignment each : roster.assignments()) {
+      if (each.standby().intersects(lost) && !each.member().equals(ownMember)) {
+        frameSender.send(each.member(), new WireFrame.DiskQuery(roster.generation(), self));
+      }
+    }
   }
 
   private void judge(ControlLogState logState) {
@@ -376,7 +397,7 @@ public final class FailoverHandler implements Links.Trouble {
     } else if (unopposedSince != NEVER && neighbours.size() + 1 < roster.size()) {
       outcomes.won(new WonClaim.Cold(logState, true)); // It has not asked everyone on its side yet.
     } else {
-      outcomes.won(new WonClaim.Failover(logState, survivors()));
+      outcomes.won(new WonClaim.Failover(logState, survivors(), Map.copyOf(onDisks)));
     }
   }
 

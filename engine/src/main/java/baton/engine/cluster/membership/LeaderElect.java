@@ -108,8 +108,13 @@ public final class LeaderElect {
     switch (wonClaim) {
       case WonClaim.Cold(_, boolean hasServed) ->
           gather(hasServed ? timeouts.silenceMillis() : timeouts.timeoutMillis());
-      case WonClaim.Failover(_, List<ClusterMember> survivors) ->
-          record(PlacementPlanner.afterFailure(logState.roster(), survivors));
+      case WonClaim.Failover failover -> {
+        onDisks.putAll(failover.onDisks());
+        if (!localStore.isOpening()) {
+          onDisks.put(self, localStore.recoverable());
+        }
+        record(PlacementPlanner.afterFailover(logState.roster(), failover.survivors(), onDisks));
+      }
       case WonClaim.Planned(_, Roster plan) -> {
         // Replay must use the code that first ran, so code changes only right at a snapshot.
         // If that holds a kind which the review did not know of, the deploy is reviewed again.

@@ -121,4 +121,10 @@ public sealed interface WireFrame {
 
   record WarmedUp(long generation, int plan, ClusterMember member, long snapshotNumber)
       implements InGeneration {}
+
+  /** From a worker that claims the next generation, to a standby that it may have to promote. */
+  record DiskQuery(long generation, int from) implements InGeneration {}
+
+  /** The answer: {@link JoinCandidate#onDisk}. */
+  record OnDisk(long generation, int from, BitSet partitions) implements InGeneration {}
 }

@@ -40,14 +40,6 @@ public final class ObjectSlot extends Cell {
     AGAIN
   }
 
-  /** Whether its owner keeps it between batches. */
-  enum Caching {
-    NONE,
-    /** A batch has touched it since the last eviction. */
-    RECENT,
-    IDLE
-  }
-
   /** Decoding an object of this size costs more than keeping it for the next batch. */
   private static final int LARGE_BYTES = 1024;
 
@@ -64,7 +56,8 @@ public final class ObjectSlot extends Cell {
   /** Its encoded and hashed key, once its owner has read it. */
   private HashedKey storedKey;
 
-  private Caching caching = Caching.NONE;
+  private boolean isCached;
+  private byte cutsSinceUse;
   private boolean isDirty;
 
   /** What it counts as in its owner's cache. */
@@ -153,12 +146,23 @@ public final class ObjectSlot extends Cell {
     return storedKey;
   }
 
-  Caching caching() {
-    return caching;
+  /** Whether its owner keeps it between batches. */
+  boolean isCached() {
+    return isCached;
   }
 
-  void setCaching(Caching now) {
-    caching = now;
+  void noteCachedUse() {
+    isCached = true;
+    cutsSinceUse = 0;
+  }
+
+  /** How many snapshots have been cut since a batch touched it. */
+  int cutsSinceUse() {
+    return cutsSinceUse;
+  }
+
+  void noteCut() {
+    cutsSinceUse = (byte) Math.min(cutsSinceUse + 1, Byte.MAX_VALUE);
   }
 
   /** Brings what it counts as in its owner's cache up to date, and returns the difference. */

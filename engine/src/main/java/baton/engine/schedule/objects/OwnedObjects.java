@@ -28,6 +28,11 @@ public final class OwnedObjects {
   /** One read takes no more keys than could come to this, going by the largest of their classes. */
   private static final int BYTES_IN_A_READ = 2 << 20;
 
+  /** An entity of this size takes so long to decode that it stays cached through a few cuts. */
+  private static final int COSTLY_BYTES = 64 << 10;
+
+  private static final int CUTS_FOR_A_COSTLY_ENTITY = 4;
+
   private static final int HOTTEST_KEY_COUNT = 5;
 
   private final Overlay overlay;
@@ -216,7 +221,7 @@ public final class OwnedObjects {
       if (slot.isChanged() && (slot.type.hasPending() || slot.type.isDeletable())) {
         writeAtOnce(slot);
       }
-      if (slot.caching() != ObjectSlot.Caching.NONE
+      if (slot.isCached()
           || slot.isWorthKeeping()
           || slot.keeper() != ObjectSlot.NOBODY) {
         keep(slot);
@@ -232,35 +237,78 @@ public final class OwnedObjects {
             .map(slot -> new SchedulerCounters.HotKey(slot.toString(), slot.visitorCount()))
             .toList());
     cached.forEach(ObjectSlot::endBatch);
-    inBatch.clear();
     loadedBytes = 0;
     largestHitBytes = 0;
     executor.undo().clear();
-    // An eviction spares what was used since the last, so the cache has room for two such spans.
-    if (dirtyBytes > maxCachedBytes || cachedBytes / 2 > maxCachedBytes) {
-      flushAndEvictIdle();
+    if (dirtyBytes > maxCachedBytes) {
+      flush();
     }
+    // The cache has room for as much again as may be dirty.
+    if (cachedBytes / 2 > maxCachedBytes) {
+      makeRoom();
+    }
+    inBatch.clear();
   }
 
-  /** Between batches: gives the overlay every change, and forgets what was not used lately. */
+  /** At a cut: gives the overlay every change, and forgets what was not used lately. */
   public void flushAndEvictIdle() {
-    writeAll(cache.inOrder().stream().filter(ObjectSlot::isDirty).toList());
+    flush();
+    List<ObjectSlot> idle = new ArrayList<>();
+    for (ObjectSlot slot : cache.inOrder()) {
+      slot.noteCut();
+      boolean isCostly = slot.memoryBytes() >= COSTLY_BYTES;
+      if (!slot.hasValue() || slot.cutsSinceUse() > (isCostly ? CUTS_FOR_A_COSTLY_ENTITY : 1)) {
+        idle.add(slot);
+      }
+    }
+    evict(idle);
+  }
+
+  private void flush() {
+    writeDirty(cache.inOrder());
+    dirtyBytes = 0;
+  }
+
+  /**
+   * Evicts a little more than it must, and nothing that the last batch used. Those that have been
+   * idle from one cut to the next go first, and then the newest. If the oldest went, requests that
+   * take turns over slightly more entities than fit would miss every time.
+   */
+  private void makeRoom() {
+    List<ObjectSlot> victims = new ArrayList<>();
+    long excessBytes = cachedBytes - maxCachedBytes / 8 * 15;
+    for (boolean takesIdle : new boolean[] {true, false}) {
+      for (int i = cache.size() - 1; i >= 0 && excessBytes > 0; i--) {
+        ObjectSlot slot = cache.get(i);
+        if (slot.hasValue()
+            && (slot.cutsSinceUse() > 1) == takesIdle
+            && !isInBatch(slot.type, slot.key)) {
+          victims.add(slot);
+          excessBytes -= slot.memoryBytes();
+        }
+      }
+    }
+    writeDirty(victims);
+    evict(victims);
+  }
+
+  private void writeDirty(List<ObjectSlot> slots) {
+    List<ObjectSlot> dirty = slots.stream().filter(ObjectSlot::isDirty).toList();
+    writeAll(dirty);
+    dirty.forEach(slot -> slot.setDirty(false));
+  }
+
+  private void evict(List<ObjectSlot> clean) {
+    clean.forEach(ObjectSlot::unload);
     SlotTable remaining = new SlotTable();
     for (ObjectSlot slot : cache.inOrder()) {
-      slot.setDirty(false);
-      if (slot.caching() == ObjectSlot.Caching.RECENT) {
-        slot.setCaching(ObjectSlot.Caching.IDLE);
+      // Who keeps a copy must be remembered until that worker gives it up.
+      if (slot.hasValue() || slot.keeper() != ObjectSlot.NOBODY) {
         remaining.add(slot);
-      } else {
-        slot.unload();
-        if (slot.keeper() != ObjectSlot.NOBODY) {
-          remaining.add(slot); // Who keeps a copy must be remembered until that worker gives it up.
-        }
       }
       cachedBytes += slot.recount();
     }
     cache = remaining;
-    dirtyBytes = 0;
   }
 
   private void load(ObjectSlot slot, byte[] storedOrNull) {
@@ -273,7 +321,7 @@ public final class OwnedObjects {
   }
 
   private void keep(ObjectSlot slot) {
-    if (slot.caching() == ObjectSlot.Caching.NONE) {
+    if (!slot.isCached()) {
       cache.add(slot);
     }
     if (slot.isChanged() && !slot.isDirty()) {
@@ -281,7 +329,7 @@ public final class OwnedObjects {
       dirtyBytes += slot.memoryBytes();
     }
     cachedBytes += slot.recount();
-    slot.setCaching(ObjectSlot.Caching.RECENT);
+    slot.noteCachedUse();
     if (slot.storedOrNull() != null) {
       runAhead.offerSample(slot.type, slot.storedOrNull());
     }
