@@ -3,6 +3,7 @@ package baton.engine.schedule;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.ReplayInput;
 import baton.engine.batch.Submission;
 import baton.engine.grid.RoundCounts;
 import baton.engine.grid.RoundDelivery;
@@ -39,6 +40,9 @@ import java.util.function.Supplier;
  * writes back and forgets. The owners then have the state at one position, so a snapshot can be cut
  * there.
  *
+ * <p>The calls themselves must fit too. A worker that cannot hold or send all those that it has
+ * read tells everybody where it has stopped, and the replay ends early at the first such position.
+ *
  * <p>Application code runs on another thread, in a {@link ReplayHost}, so that this one goes on
  * answering its peers however long a request takes.
  */
@@ -46,6 +50,8 @@ final class Replay {
   private enum Kind {
     CALL,
     STRIKE,
+    /** The sender has left out the calls from some position on. */
+    STOP,
     /** An object that a host is waiting for. */
     NEED,
     /** An object that a host is likely to want. */
@@ -74,6 +80,9 @@ final class Replay {
 
   private static final int LATER_LOANS_IN_A_BUDGET = 4;
 
+  /** All the calls that a sole host is sent may take this many budgets. */
+  private static final int BUDGETS_OF_CALLS = 2;
+
   /** A round's messages leave in pieces of about this size, so that no buffer holds them all. */
   private static final int SENDING_BYTES = 512 << 10;
 
@@ -89,13 +98,16 @@ final class Replay {
   private final Consumer<Supplier<Runnable>> background;
   private final long budgetBytes;
   private final List<Batch> batches;
-  private final long endPosition;
+  private final long lastEndPosition;
+
+  /** The end of the last batch, unless some worker has left out calls. */
+  private long endPosition;
 
   /** The owners have the effects of all calls before this position, and of no others. */
   private long position;
 
   private long digest;
-  private List<BatchPart> parts;
+  private ReplayInput input;
 
   /** The worker that runs every call, or NOBODY while each group has its own host. */
   private int soleHost;
@@ -144,6 +156,7 @@ final class Replay {
     this.batches = batches;
     position = firstPosition;
     this.endPosition = endPosition;
+    lastEndPosition = endPosition;
     // Groups of different batches may depend on each other, so joined batches run in one place.
     soleHost = batches.size() > 1 || outbox.workerCount() == 1 ? 0 : ObjectSlot.NOBODY;
   }
@@ -151,21 +164,20 @@ final class Replay {
   /**
    * Takes the parts of the log that this worker has read. Each part must be read by some worker.
    */
-  void start(List<BatchPart> read) {
-    parts = read;
+  void start(ReplayInput read) {
+    input = read;
     sendCalls();
-    for (BatchPart part : parts) {
-      for (BatchPart.LoggedKey logged : part.keys()) {
-        ask(Kind.HINT, hostOf(logged.group()), logged.typeNumber(), logged.key());
-      }
+    for (BatchPart.LoggedKey logged : input.keys()) {
+      ask(Kind.HINT, hostOf(logged.group()), logged.typeNumber(), logged.key());
     }
     // The greatest of these gives the smallest budget.
-    finishRound(new RoundCounts(1, 0, 0, Long.MAX_VALUE - budgetBytes, 0));
+    long peak = Long.MAX_VALUE - budgetBytes;
+    finishRound(new RoundCounts(1, 0, input.hasAllKeys() ? 0 : HAS_WITHHELD, peak, 0));
   }
 
   /**
    * Takes one round's messages, and returns null until the replay has ended. It ends early, with a
-   * result that says where, if a snapshot must be cut before it can go on.
+   * result that says where, if a snapshot must be cut or more calls read before it can go on.
    */
   BatchResult advance(RoundDelivery delivery) {
     for (ByteReader in : delivery.messages()) {
@@ -200,16 +212,36 @@ final class Replay {
   }
 
   private void sendCalls() {
-    for (BatchPart part : parts) {
-      for (BatchPart.LoggedCall logged : part.calls()) {
-        if (logged.position() >= position) {
-          send(logged);
-        }
-      }
-      for (BatchPart.StruckCall struck : part.strikes()) {
-        to(hostOf(struck.group()), Kind.STRIKE, 0).writeUnsigned(struck.position());
+    List<BatchPart.LoggedCall> unsent = new ArrayList<>(input.calls());
+    unsent.removeIf(logged -> logged.position() < position);
+    long stop = input.endPosition();
+    if (soleHost != ObjectSlot.NOBODY) {
+      stop = Math.min(stop, endOfShare(unsent));
+    }
+    if (stop < endPosition) {
+      endPosition = stop;
+      for (int worker = 0; worker < outbox.workerCount(); worker++) {
+        to(worker, Kind.STOP, 0).writeUnsigned(stop);
       }
     }
+    unsent.removeIf(logged -> logged.position() >= endPosition);
+    unsent.forEach(this::send);
+    for (BatchPart.StruckCall struck : input.strikes()) {
+      to(hostOf(struck.group()), Kind.STRIKE, 0).writeUnsigned(struck.position());
+    }
+  }
+
+  /** The position of the first call that is beyond this worker's share of a sole host's memory. */
+  private long endOfShare(List<BatchPart.LoggedCall> unsent) {
+    unsent.sort(Comparator.comparingLong(BatchPart.LoggedCall::position));
+    long roomBytes = BUDGETS_OF_CALLS * budgetBytes / outbox.workerCount();
+    for (BatchPart.LoggedCall logged : unsent) {
+      roomBytes -= ReplayInput.bytesOf(logged);
+      if (roomBytes < 0 && logged.position() > position) {
+        return logged.position();
+      }
+    }
+    return endPosition;
   }
 
   private void send(BatchPart.LoggedCall logged) {
@@ -249,6 +281,7 @@ final class Replay {
     switch (KINDS.get(in.readByte())) {
       case CALL -> calls.add(BatchPart.readCall(in, 0, in.readUnsigned()));
       case STRIKE -> struckPositions.add(in.readUnsigned());
+      case STOP -> endPosition = Math.min(endPosition, in.readUnsigned());
       case NEED -> needs.add(readNeed(in));
       case HINT -> hints.add(readNeed(in));
       case LOAN ->
@@ -282,6 +315,7 @@ final class Replay {
     int flags = 0;
     if (roundCount == 1) {
       smallestBudgetBytes = Long.MAX_VALUE - fromHosts.peak();
+      hasAllLoggedKeys = !fromHosts.has(HAS_WITHHELD);
     }
     if (fromHosts.has(TOO_LARGE)) {
       startAgainOnOneHost();
@@ -407,6 +441,7 @@ final class Replay {
     }
     roomiestWorker = WORKER_MASK - (int) (fromOwners.peak() & WORKER_MASK);
     hasAllLoggedKeys &= !fromOwners.has(HAS_WITHHELD);
+    calls.removeIf(call -> call.position() >= endPosition);
     if (!calls.isEmpty()) {
       dropStruckCalls();
       calls.sort(Comparator.comparingLong(BatchPart.LoggedCall::position));
@@ -485,7 +520,9 @@ final class Replay {
   }
 
   private void finishHostsRound(int waitingCount, long reached, int flags, long ownDigest) {
-    int allFlags = flags | (callbacks.needsSnapshot() ? NEEDS_SNAPSHOT : 0);
+    boolean needsSnapshot =
+        endPosition == lastEndPosition ? callbacks.needsSnapshot() : callbacks.isFullOfChanges();
+    int allFlags = flags | (needsSnapshot ? NEEDS_SNAPSHOT : 0);
     finishRound(new RoundCounts(waitingCount, reached, allFlags, 0, ownDigest));
   }
 }

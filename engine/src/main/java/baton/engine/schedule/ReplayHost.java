@@ -122,7 +122,11 @@ final class ReplayHost implements StepExecutor.Scope {
     while (nextCall < calls.size() && !isCancelled) {
       if (waiting == null && nextCall > firstCall && isFull()) {
         return isSoleHost ? endSlice() : new TooLarge();
-      } else if (!proceed()) {
+      }
+      if (waiting == null) {
+        peakBytes = Math.max(peakBytes, boundedBytes());
+      }
+      if (!proceed()) {
         return isSoleHost || !isFull() ? new Waiting(wanted()) : new TooLarge();
       }
     }
@@ -225,7 +229,6 @@ final class ReplayHost implements StepExecutor.Scope {
     }
     Outcome outcome;
     if (waiting == null) {
-      peakBytes = Math.max(peakBytes, boundedBytes());
       outcome = executor.start(this, parking, facts, logged.call());
     } else {
       outcome = executor.resume(this, parking, facts, waiting.message());

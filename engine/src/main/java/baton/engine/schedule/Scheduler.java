@@ -5,6 +5,7 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.IdRules;
+import baton.engine.batch.ReplayInput;
 import baton.engine.grid.Grid;
 import baton.engine.grid.RoundDelivery;
 import baton.engine.grid.RoundExchange;
@@ -225,11 +226,11 @@ public final class Scheduler {
 
   /**
    * Runs logged batches again, as one, from the first position on. Every worker must be given the
-   * same batches, and between them all their parts. If the result ends early, a snapshot must be
-   * cut before the rest is replayed.
+   * same batches, and between them all their parts. The result may end early, and then says
+   * whether a snapshot must be cut before the rest is replayed.
    */
   public void replay(
-      List<Batch> batches, long firstPosition, long endPosition, List<BatchPart> parts) {
+      List<Batch> batches, long firstPosition, long endPosition, ReplayInput input) {
     requireBetweenBatches();
     replay =
         new Replay(
@@ -241,7 +242,7 @@ public final class Scheduler {
             batches,
             firstPosition,
             endPosition);
-    replay.start(parts);
+    replay.start(input);
     advance();
   }
 

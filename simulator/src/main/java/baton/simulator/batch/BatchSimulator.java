@@ -2,6 +2,7 @@ package baton.simulator.batch;
 
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.ReplayInput;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.BatchResult;
@@ -114,7 +115,8 @@ public final class BatchSimulator {
       long firstPosition = position;
       for (int number = 0; number < workers.size(); number++) {
         Scheduler scheduler = workers.get(number).scheduler();
-        List<BatchPart> share = shares.get(number);
+        ReplayInput share = new ReplayInput(firstPosition, endPosition, budgetBytes);
+        shares.get(number).forEach(share::add);
         pending.add(() -> scheduler.replay(batches, firstPosition, endPosition, share));
       }
       BatchResult result = settle().getFirst();
