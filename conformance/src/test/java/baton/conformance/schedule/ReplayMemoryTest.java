@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.Entity;
 import baton.abi.EntityType;
+import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
 import baton.engine.schedule.metrics.SchedulerCounter;
@@ -13,6 +14,7 @@ import baton.simulator.batch.BatchSimulator;
 import baton.steps.Host;
 import baton.steps.Runner;
 import baton.steps.program.Program;
+import baton.steps.run.Programs;
 import baton.testkit.Call;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
@@ -46,10 +48,8 @@ class ReplayMemoryTest {
           .with("cacheBytes", BUDGET_BYTES / 2)
           .with("loanCacheBytes", BUDGET_BYTES / 4);
 
-  private static final PlainAndCompiled SHOWS =
-      PlainAndCompiled.of(
-          ApplicationReader.fromSources(
-              """
+  private static final String SHOW =
+      """
               import baton.*;
               public class Show extends Entity {
                 private final int[] seats;
@@ -70,6 +70,12 @@ class ReplayMemoryTest {
 
                 @Workflow public static int sell(int number) { return get(Show.class, "s" + number).take(); }
 
+                @Workflow public static int sellTo(int number, String buyer) { return sell(number); }
+
+                @Workflow public static void failAfter(int last) {
+                  throw new IllegalStateException("sold " + sellBack(last));
+                }
+
                 @Workflow public static int sellBack(int last) {
                   int total = 0;
                   for (Show show = get(Show.class, "s" + last); show != null; show = show.previous()) {
@@ -78,7 +84,9 @@ class ReplayMemoryTest {
                   return total;
                 }
               }
-              """));
+              """;
+  private static final PlainAndCompiled SHOWS =
+      PlainAndCompiled.of(ApplicationReader.fromSources(SHOW));
 
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(SHOWS);
@@ -99,6 +107,42 @@ class ReplayMemoryTest {
     replayAndCompare(snapshot, workerCount);
 
     assertThat(census.mostAlive).isBetween(1, SHOWS_IN_A_BUDGET + 2);
+  }
+
+  /** All the calls change one show, so their order shows in the replies. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 20})
+  void aBatchWhoseCallsDoNotFitIsReplayedInParts(int workerCount) {
+    String buyer = "x".repeat(BUDGET_BYTES / 8);
+    start(SHOWS.program(), 20, Tuning.DEFAULT);
+    run(1, show -> Call.of("Show", "open", show, 1_000, false));
+    Map<StateKey, byte[]> snapshot = new HashMap<>(cluster.snapshot());
+    log.clear();
+    run(200, _ -> Call.of("Show", "sellTo", 0, buyer));
+    assertThat(log).hasSizeLessThan(3);
+
+    BatchSimulator other = replayAndCompare(snapshot, workerCount);
+
+    assertThat(other.acrossWorkers(SchedulerCounter.BATCHES).getMax())
+        .isGreaterThanOrEqualTo(200 / 8 / workerCount + 2);
+  }
+
+  /** With traces it is run once more, and what it has fetched by then is still its own need. */
+  @Test
+  void aLargeRequestThatAbortsWithATraceStaysWithinTheBudget() {
+    Program tracing = Programs.loadTracing(Compiler.compile(ApplicationReader.fromSources(SHOW)));
+    cluster = newCluster(tracing, 1, Tuning.DEFAULT, stored);
+    cluster.serve(SerialRun.FIRST_BATCH);
+    for (int link = 0; link <= 20; link++) {
+      Call call =
+          link < 20 ? Call.of("Show", "open", link, 1, link > 0) : Call.of("Show", "failAfter", 19);
+      cluster.submit(0, serial.submissionOf(new Scenario.Request("id" + link, call)));
+      log.add(cluster.runBatch(0).logged());
+    }
+
+    BatchSimulator other =
+        newCluster(tracing, 1, SMALL.with("budgetBytes", 1_024), new HashMap<>());
+    log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
   }
 
   @Test
@@ -168,12 +212,13 @@ class ReplayMemoryTest {
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
   }
 
-  private void replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
+  private BatchSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
     BatchSimulator other = newCluster(census, workerCount, SMALL, snapshot);
     for (BatchSimulator.Logged batch : log) {
       assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest());
     }
     assertThat(other.snapshot()).usingRecursiveComparison().isEqualTo(cluster.snapshot());
+    return other;
   }
 
   private void start(Program program, int workerCount, Tuning tuning) {

@@ -226,11 +226,10 @@ public final class Scheduler {
 
   /**
    * Runs logged batches again, as one, from the first position on. Every worker must be given the
-   * same batches, and between them all their parts. The result may end early, and then says
-   * whether a snapshot must be cut before the rest is replayed.
+   * same batches, and between them all their parts. The result may end early, and then says whether
+   * a snapshot must be cut before the rest is replayed.
    */
-  public void replay(
-      List<Batch> batches, long firstPosition, long endPosition, ReplayInput input) {
+  public void replay(List<Batch> batches, long firstPosition, long endPosition, ReplayInput input) {
     requireBetweenBatches();
     replay =
         new Replay(

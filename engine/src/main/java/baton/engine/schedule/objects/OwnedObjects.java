@@ -221,9 +221,7 @@ public final class OwnedObjects {
       if (slot.isChanged() && (slot.type.hasPending() || slot.type.isDeletable())) {
         writeAtOnce(slot);
       }
-      if (slot.isCached()
-          || slot.isWorthKeeping()
-          || slot.keeper() != ObjectSlot.NOBODY) {
+      if (slot.isCached() || slot.isWorthKeeping() || slot.keeper() != ObjectSlot.NOBODY) {
         keep(slot);
         cached.add(slot);
       } else if (slot.isChanged()) {
