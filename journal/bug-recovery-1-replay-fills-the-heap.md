@@ -11,6 +11,8 @@ And no snapshot could be cut during a replay, so a few workers had to hold all t
 - An entity counts as its stored size or a quarter of its decoded size, whichever is more, in every budget and cache. A batch also counts those that it finds in a cache.
 - A host counts what it holds (`ReplayHost`). If its groups do not fit `budgetBytes`, the worker with the largest budget runs all the batch's calls in order, in slices. It
   writes each slice back and lets go of it. The log's keys are by group and not by call, so it finds the next keys by running ahead (`ReplayScout`).
+- A batch's input may not fit either: that of 128 workers can come to a third of a heap. A reader keeps only the earliest calls that fit its budget (`ReplayInput`), and sends a sole host
+  only its share. The replay goes as far as all have got, and the rest is read again.
 - One request must fit one worker. So one whose objects add up to a budget along its hops does not stand, and runs in a huddle or a rehearsal, which may refuse it.
 - A replay stops for a snapshot after a batch once a worker has `maxUncutBytes` of changes, and within a batch once it holds four times that. Such a snapshot
   keeps the log's old trim marks, and the next replay skips the calls that it has.
@@ -18,6 +20,7 @@ And no snapshot could be cut during a replay, so a few workers had to hold all t
 **Test.** `ReplayMemoryTest` asks the collector how many entities are alive while one or two workers replay what twenty ran. `ReplayTest` kills a worker
 after snapshots within batches. Every seed of `simulate schedule` now also replays on at most three workers with budgets from 1 kB and no caches, and fails if a host holds more than its budget.
 `FeedAndBackupTest` restores a backup to either side of such a snapshot. A third of the seeds of `simulate faults` have small budgets.
+With traces, the check of the budget failed where nothing was wrong: a call that aborts is run once more on one stack, and the objects that it had fetched were then counted as if earlier calls had left them.
 
 **Cost.**
 - A batch that does not fit is replayed by one worker, and so takes as long as all workers' shares together. Entities that do not fit one slice are decoded again in each.
