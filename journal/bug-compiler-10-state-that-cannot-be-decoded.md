@@ -12,7 +12,9 @@ A pattern with comments that changes its flags by a group with white space in it
 An application's `AssertionError` without a message is refused if it would read back with one. Still open: such an error is made again by its constructor, which is tried on one sample only.
 
 A failure to decode is now `UnreadableState`. It aborts the request with `baton.Unsupported`, and leaves the bytes alone. `EffectDeliveries` skips that sender, and `baton pending` says why.
+The feed gives a line of the kind `unreadable` and goes on. An export must be whole or fail, so it names the entity and fails, unless `--allow-unreadable` lets it list such entities in a file of their own.
+A purge after a deploy that dropped a field still fails and names it, since nobody can tell whether it holds such a value.
 
-**Test.** `StorableStateTest`, `UnreadableStateTest` and `UnreadableSenderTest`.
+**Test.** `StorableStateTest`, `UnreadableStateTest`, `ExportTest` and `UnreadableSenderTest`.
 
 **Cost.** A URI is parsed whenever it is written. An `id:42` that 0.2.0 stored cannot be told from the URI with that scheme, and stays one.

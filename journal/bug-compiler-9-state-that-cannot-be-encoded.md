@@ -10,8 +10,13 @@ from zero, while the encoder counted from the entity. And the barrier after a JD
 so the check and the encoder agree. `ArrayBarriers` runs its barriers after an exception too.
 A third gap was the JDK's own `addSuppressed` when a stream closes, which could change a stored exception. An `onClose` handler that throws now aborts the request.
 
-A failure to encode still stops the worker. When an entity is encoded depends on the cache, so no outcome may depend on it, and storing anything else would lose what was acknowledged.
+The other way in was decoding: a state could hold the stand-in for a class that a deploy had removed, and no addition checked that. A state in an earlier layout is encoded once as it is decoded.
+If that fails, it now counts as [unreadable](bug-compiler-10-state-that-cannot-be-decoded.md), so its requests abort alike everywhere, and its bytes are kept.
 
-**Test.** `StorableStateTest`.
+We know of no further way. If there is one, it still stops the worker, now with the entity's name, and we see no safe alternative. The failure is found after the reply, at a time that depends on the cache,
+and later requests may have been answered from that state. Storing anything else would lose those, and a replay would find the failure at another position and differ.
+Only encoding each entity after each transaction would find it in time, which would cost a busy entity its whole size for every request.
+
+**Test.** `StorableStateTest`, and `StoredValuesTest.anEntityThatCouldNotBeStoredAgainFailsItsOwnRequests`.
 
 **Cost.** The second half is in the compiler, so it takes a deploy.

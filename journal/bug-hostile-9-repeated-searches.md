@@ -5,10 +5,13 @@
 **Cause.** An array that leaves an entity is looked for in that entity's state, and only the last search was remembered. The replay then ran on the engine's thread,
 so its first host was dismissed, and the next began again.
 
-**Fix.** Each entity's search is remembered until an array joins some state (`ArrayOwnership`), so this request makes two. And nobody is dismissed for a long replay
+**Fix.** Each entity's search is remembered, along with the arrays that have joined some state since (`ArrayOwnership`), so this request makes two, even if it stores an array in each call. And nobody is dismissed for a long replay
 ([recovery-2](bug-recovery-2-long-replay-is-silent.md)).
 
-**Still open.** A request that also stores an array in each call searches each time, free of charge, and everybody waits while it is replayed, once. Whether a search is
-needed depends on the placement, so it cannot be charged. Charging every passing of an array by its entity's size would abort requests that logs of 0.2.0 hold as committed.
+An array that may have been in a state still needs a search each time. Whether it does depends on the placement, so no logged limit can count it. Charging every passing of an array by its entity's
+size would abort ordinary requests, some of which logs of 0.2.0 hold as committed. So the rehearsal, where every such request ends up, bounds the bytes that it searches. Beyond that the request aborts,
+and the log keeps the abort, as for [one that does not fit](bug-scheduler-5-wide-request-is-never-answered.md). A replay does not run it.
 
-**Test.** `LargeEntitiesTest.eachIsSearchedOnceWhileNoArrayJoinsAState`.
+**Test.** `LargeEntitiesTest.eachIsSearchedOnceWhileNoArrayJoinsAState`, `orWhileOnlyOtherArraysDo` and `aRequestThatSearchesWithoutEndAbortsAndIsNotReplayed`.
+
+**Cost.** A new limit: 8 bytes for each allowed loop turn and twice `budgetBytes`, which by default is about a gigabyte. At the speed of the first reproduction that is some ten seconds.

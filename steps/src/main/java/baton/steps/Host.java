@@ -40,6 +40,14 @@ public interface Host {
   }
 
   /**
+   * The visit ends as over a limit once its {@link Runner.Usage#walkedBytes} pass this. That may
+   * not happen on another worker, so no replay may be expected to find the same outcome.
+   */
+  default long maxWalkedBytes(Facts facts) {
+    return isUnderBudget() ? facts.limits().allocatedBytes() : Long.MAX_VALUE;
+  }
+
+  /**
    * The visit's transaction is about to take so much memory that it could fill the heap. If the
    * host says no, the run ends as over a limit, and the host must not use its outcome.
    */

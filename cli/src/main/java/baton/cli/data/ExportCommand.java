@@ -39,6 +39,12 @@ public final class ExportCommand implements Callable<Integer> {
           "If no worker takes a snapshot, export the last one, which lacks later requests.")
   boolean allowsIncomplete;
 
+  @Option(
+      names = "--allow-unreadable",
+      description =
+          "List the entities that cannot be decoded in unreadable-entities.jsonl, instead of failing.")
+  boolean allowsUnreadable;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -68,8 +74,13 @@ public final class ExportCommand implements Callable<Integer> {
       throw new UsageException(
           "The last snapshot was cut in a replay that has not ended, and may differ from what was acknowledged; try again once the workers serve.");
     }
-    Export.write(reader, head, folder)
-        .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
+    try {
+      Export.write(reader, head, folder, allowsUnreadable)
+          .forEach((name, count) -> notes.printf("%,12d %s%n", count, name));
+    } catch (Export.Incomplete incomplete) {
+      throw new UsageException(
+          incomplete.getMessage() + "; give --allow-unreadable to export the other entities.");
+    }
     notes.printf("Follow the feed from this mark with --cluster %s%n", head.clusterName());
     return head;
   }

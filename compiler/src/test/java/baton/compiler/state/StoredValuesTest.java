@@ -288,6 +288,16 @@ class StoredValuesTest {
   }
 
   @Test
+  void anEntityThatCouldNotBeStoredAgainFailsItsOwnRequests() {
+    String live = "int n; List<String> live = (List<String>) (Object) List.of(new N());";
+    Deploys deploys = opened(withFields("record N() {}", "N old = new N();" + live, "++n"));
+
+    deploys.force(withFields("", "int n; List<String> live;", "++n"), "Main.Item.old");
+
+    assertThat(deploys.write("show", "[]")).contains("the stored state of", "cannot be read");
+  }
+
+  @Test
   void aViewThatIsOnlyReadKeepsNoDroppedClass() {
     String live =
         "Set<Long> live = new HashSet<>(Map.of(1L, 2L).keySet()); { for (long n : Map.of(1L, 2L).values()) live.add(n); }";

@@ -1,7 +1,6 @@
 package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Batch;
@@ -13,6 +12,7 @@ import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
 import baton.steps.Limits;
 import baton.testkit.Call;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,6 @@ class LargeEntitiesTest {
                   return first;
                 }
 
-                // An array that joins a state makes the earlier searches useless.
                 private int[] spare;
                 public char[] relabel() {
                   spare = new int[1];
@@ -55,6 +54,42 @@ class LargeEntitiesTest {
                   long total = 0;
                   for (int i = 0; i < calls; i++) total += get(Shelf.class, "s" + i % 2).relabel().length;
                   return total;
+                }
+
+                // Only a search shows that the state no longer holds it.
+                private char[] latest;
+                public char[] lend() {
+                  char[] lent = latest = label();
+                  latest = null;
+                  return lent;
+                }
+
+                @Workflow public static long loans(int calls) {
+                  long total = 0;
+                  for (int i = 0; i < calls; i++) total += get(Shelf.class, "s" + i % 2).lend().length;
+                  return total;
+                }
+
+                // Each leaves an array in the state, in a way that the first search did not see.
+                private java.util.List<char[]> kept = new java.util.ArrayList<>(java.util.List.of(new char[1]));
+                private java.util.List<char[]> taken;
+                private final char[][] slots = new char[1][];
+                public char[] keep(int way, Shelf other) {
+                  java.util.List<char[]> old = kept;
+                  kept = null;
+                  other.take(label());
+                  char[] array = way == 0 ? old.getFirst() : label();
+                  if (way == 0) taken = old;
+                  if (way == 1) latest = array;
+                  if (way == 2) slots[0] = array;
+                  if (way == 3) taken = new java.util.ArrayList<>(java.util.List.of(array));
+                  return array;
+                }
+
+                public void take(char[] array) {}
+
+                @Workflow public static void scribble(int way) {
+                  get(Shelf.class, "s0").keep(way, get(Shelf.class, "s1"))[0] = 'x';
                 }
 
                 @Workflow public static int sizeOf(String key) { return get(Shelf.class, key).size(); }
@@ -107,8 +142,8 @@ class LargeEntitiesTest {
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
 
-    assertThat(rehearsalsOf(Call.of("Shelf", "relabels", 2))).isZero();
-    assertThat(rehearsalsOf(Call.of("Shelf", "relabels", 50))).isOne();
+    assertThat(rehearsalsOf(Call.of("Shelf", "loans", 2))).isZero();
+    assertThat(rehearsalsOf(Call.of("Shelf", "loans", 50))).isOne();
   }
 
   @Test
@@ -120,27 +155,54 @@ class LargeEntitiesTest {
     assertThat(rehearsalsOf(Call.of("Shelf", "labels", 1_000))).isZero();
   }
 
-  /**
-   * The rest of hostile-9, which is in the README's known issues. A request that stores an array in
-   * each call searches for longer than a batch allows, and no limit counts that.
-   */
   @Test
-  void knownIssueSearchesAreFreeWhileArraysJoinAState() {
+  void orWhileOnlyOtherArraysDo() {
     start(1);
+    run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
+    run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
+
+    assertThat(rehearsalsOf(Call.of("Shelf", "relabels", 500))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anArrayThatJoinsAStateAfterItsSearchIsStillKnownToBeShared(int way) {
+    start(1);
+    run(Call.of("Shelf", "open", "s0", 1));
+    run(Call.of("Shelf", "open", "s1", 1));
+
+    assertThat(abortOf(Call.of("Shelf", "scribble", way), new ArrayList<>())).contains("shared");
+  }
+
+  /** A replay has no such limit, so it must take the abort from the log. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRequestThatSearchesWithoutEndAbortsAndIsNotReplayed(int workerCount) {
+    tuning = tuning.with("budgetBytes", 4 << 20);
+    start(workerCount);
     cluster.serve(new Batch(0, 0, 11, 13, Limits.DEFAULT.withLoopTurns(100_000)));
     run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
     run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
-    Call call = Call.of("Shelf", "relabels", 500);
-    cluster.submit(0, serial.submissionOf(new Scenario.Request("many", call)));
+    cluster.snapshot();
+    List<BatchSimulator.Logged> log = new ArrayList<>();
+
+    assertThat(abortOf(Call.of("Shelf", "loans", 500), log))
+        .contains("LimitExceeded", "state to be searched");
+
+    start(2);
+    log.forEach(batch -> assertThat(cluster.replay(List.of(batch))).isEqualTo(batch.digest()));
+  }
+
+  private String abortOf(Call call, List<BatchSimulator.Logged> log) {
+    cluster.submit(0, serial.submissionOf(new Scenario.Request("aborts", call)));
     List<BatchSimulator.Answer> answers = new ArrayList<>();
     while (answers.isEmpty()) {
-      answers.addAll(cluster.runBatch(0).answers());
+      BatchSimulator.Result result = cluster.runBatch(0);
+      log.add(result.logged());
+      answers.addAll(result.answers());
     }
-    boolean isAborted = answers.getFirst().reply().status() == SubmissionReply.Status.ABORTED;
-    boolean isCheap = cluster.acrossWorkers(SchedulerCounter.REHEARSALS).getSum() == 0;
-
-    assertThatThrownBy(() -> assertThat(isAborted || isCheap).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(answers.getFirst().reply().status()).isEqualTo(SubmissionReply.Status.ABORTED);
+    return new String(answers.getFirst().reply().body(), StandardCharsets.UTF_8);
   }
 
   @Test

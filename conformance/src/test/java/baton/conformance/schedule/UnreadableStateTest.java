@@ -2,16 +2,12 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.abi.EntityType;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
-import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,23 +67,6 @@ class UnreadableStateTest {
     }
     assertThat(run(cluster, Call.of("Till", "sellAt", "good"))).containsExactly("1");
     assertThat(cluster.snapshot().get(BAD)).isEqualTo(damaged);
-  }
-
-  /** In the README's known issues. An export and the feed end with what this writer throws. */
-  @Test
-  void knownIssueItCannotBeExported() {
-    BatchSimulator cluster = start(1);
-    run(cluster, Call.of("Till", "open", "bad"));
-    byte[] whole = cluster.snapshot().get(BAD);
-    EntityType till = TILLS.program().entityTypes().getFirst();
-    Program.StateWriter writer = TILLS.program().newStateWriter();
-    assertThat(writer.json(till, "bad", whole)).contains("cut short");
-
-    assertThatThrownBy(
-            () ->
-                assertThatCode(() -> writer.json(till, "bad", Arrays.copyOf(whole, 8)))
-                    .doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class);
   }
 
   private BatchSimulator start(int workerCount) {

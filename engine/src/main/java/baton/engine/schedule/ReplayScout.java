@@ -145,6 +145,11 @@ final class ReplayScout {
     }
 
     @Override
+    public long maxWalkedBytes(Facts within) {
+      return 2 * roomBytes + within.limits().loopTurns();
+    }
+
+    @Override
     public void wrote(ObjectSlot slot, int fromMark, int toMark) {}
   }
 }

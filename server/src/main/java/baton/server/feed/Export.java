@@ -34,20 +34,32 @@ public final class Export {
   private static final String SUFFIX = ".jsonl";
   private static final String DRAFT_SUFFIX = ".draft";
 
+  /** No class can have this name. */
+  public static final String UNREADABLE = "unreadable-entities";
+
+  /** An entity cannot be decoded, so the export would be incomplete. */
+  public static final class Incomplete extends IOException {
+    Incomplete(StateKey entity) {
+      super("The stored state of " + entity + " cannot be read");
+    }
+  }
+
   private Export() {}
 
   /**
    * The folder must be empty. No file has its final name until all are whole.
    *
-   * @return the number of entities of each class
+   * @param allowsUnreadable whether entities that cannot be decoded go to the file {@link
+   *     #UNREADABLE}, instead of making it fail
+   * @return the number of entities in each file
    */
-  public static SortedMap<String, Long> write(LogReader log, LogHead head, Path folder)
-      throws IOException {
+  public static SortedMap<String, Long> write(
+      LogReader log, LogHead head, Path folder, boolean allowsUnreadable) throws IOException {
     Path scratch = folder.resolve("merging");
     SortedMap<String, Long> counts;
     try (HashDisk store = HashDisk.open(scratch, Runtime.getRuntime().maxMemory() / 4)) {
       merge(new RetainedSnapshots(log, head.snapshot()), store);
-      counts = writeDrafts(store, log.program(head.code()), folder);
+      counts = writeDrafts(store, log.program(head.code()), folder, allowsUnreadable);
     } finally {
       try (Stream<Path> files = Files.walk(scratch)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -73,18 +85,16 @@ public final class Export {
         });
   }
 
-  private static SortedMap<String, Long> writeDrafts(HashDisk store, Program program, Path folder)
-      throws IOException {
+  /** Leaves nothing behind if it is {@link Incomplete}, so that the folder can be used again. */
+  static SortedMap<String, Long> writeDrafts(
+      HashDisk store, Program program, Path folder, boolean allowsUnreadable) throws IOException {
     FeedLines lines = new FeedLines(program);
     SortedMap<String, Long> counts = new TreeMap<>();
     Map<String, OutputStream> files = new HashMap<>();
     try {
       for (EntityType type : program.entityTypes()) {
         counts.put(type.name(), 0L);
-        files.put(
-            type.name(),
-            new BufferedOutputStream(
-                Files.newOutputStream(folder.resolve(type.name() + DRAFT_SUFFIX))));
+        files.put(type.name(), newDraft(folder, type.name()));
       }
       Disk.Scan scan = store.scan(Feed.shard(0, 1));
       List<Change> found = new ArrayList<>();
@@ -93,9 +103,18 @@ public final class Export {
         for (Change change : found) {
           StateKey entity = StateKey.decode(change.key());
           JsonWriter line = new JsonWriter();
-          lines.change(entity, change.value(), line);
-          files.get(entity.typeName()).write(line.array(), 0, line.size());
-          counts.merge(entity.typeName(), 1L, Long::sum);
+          String name = lines.change(entity, change.value(), line) ? entity.typeName() : UNREADABLE;
+          if (!files.containsKey(name)) {
+            if (!allowsUnreadable) {
+              for (String draft : files.keySet()) {
+                Files.delete(folder.resolve(draft + DRAFT_SUFFIX));
+              }
+              throw new Incomplete(entity);
+            }
+            files.put(name, newDraft(folder, name));
+          }
+          files.get(name).write(line.array(), 0, line.size());
+          counts.merge(name, 1L, Long::sum);
         }
       }
     } finally {
@@ -104,5 +123,9 @@ public final class Export {
       }
     }
     return counts;
+  }
+
+  private static OutputStream newDraft(Path folder, String name) throws IOException {
+    return new BufferedOutputStream(Files.newOutputStream(folder.resolve(name + DRAFT_SUFFIX)));
   }
 }

@@ -3,10 +3,12 @@ package baton.server.feed;
 import baton.abi.EntityType;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.state.StateKey;
+import baton.steps.UnreadableState;
 import baton.steps.calls.InternalCall;
 import baton.steps.calls.JsonWriter;
 import baton.steps.program.Program;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -50,11 +52,22 @@ final class FeedLines {
     out.ascii(isCommitted ? ",\"result\":" : ",\"error\":").raw(reply.body()).ascii("}\n");
   }
 
-  /** The stored form is null after a deletion. */
-  void change(StateKey entity, byte[] stored, JsonWriter out) {
+  /**
+   * The stored form is null after a deletion. Returns false if it cannot be decoded, and then
+   * writes a line of another kind, which no reader can take for a deletion.
+   */
+  boolean change(StateKey entity, byte[] stored, JsonWriter out) {
+    String fields;
+    try {
+      fields =
+          stored == null ? "null" : states.json(types.get(entity.typeName()), entity.key(), stored);
+    } catch (UnreadableState _) {
+      out.ascii("{\"kind\":\"unreadable\",\"entity\":").string(entity.toString());
+      out.ascii(",\"stored\":").string(Base64.getEncoder().encodeToString(stored)).ascii("}\n");
+      return false;
+    }
     out.ascii("{\"kind\":\"change\",\"entity\":").string(entity.toString()).ascii(",\"fields\":");
-    String fields =
-        stored == null ? "null" : states.json(types.get(entity.typeName()), entity.key(), stored);
     out.raw(fields.getBytes(StandardCharsets.UTF_8)).ascii("}\n");
+    return true;
   }
 }

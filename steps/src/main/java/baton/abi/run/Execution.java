@@ -106,7 +106,7 @@ public final class Execution extends Context {
 
   void beginVisit(Facts facts) {
     values.beginVisit(facts);
-    traversals.beginVisit(host.isUnderBudget() ? facts.limits().allocatedBytes() : Long.MAX_VALUE);
+    traversals.beginVisit(host.maxWalkedBytes(facts));
     readOnly.beginVisit();
     localInputs = 0;
     depth = 0;

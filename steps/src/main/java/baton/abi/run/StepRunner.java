@@ -261,6 +261,10 @@ final class StepRunner implements Runner {
     Context outer = Context.install(execution);
     try {
       stored = execution.values.encode(entity);
+    } catch (Unencodable problem) {
+      throw new IllegalStateException(
+          "%s cannot be stored (%s), although each value was checked as it was added. This is a bug in Baton"
+              .formatted(entity, problem.getMessage()));
     } finally {
       Context.install(outer);
     }
@@ -272,6 +276,11 @@ final class StepRunner implements Runner {
   @Override
   public Entity decode(EntityType type, String key, byte[] state) {
     Entity entity = decode(type, key, state, null);
+    if (((CompiledEntity) entity).batonSizeBound == CompiledEntity.UNKNOWN_SIZE) {
+      // A request that changed it would be acknowledged, and then could not be stored.
+      throw new UnreadableState(
+          type.name() + "/" + key, new Unencodable("value that this version has lost", false));
+    }
     long bytes = Math.max(state.length, lastHeapBytes() / HEAP_BYTES_FOR_A_STORED_BYTE);
     execution.traversals.add(bytes);
     execution.meter.noteDecoded(bytes);
@@ -321,7 +330,7 @@ final class StepRunner implements Runner {
    */
   String json(EntityType type, String key, byte[] state, StateJson.Length length) {
     execution.meter.begin(Limits.DEFAULT);
-    Entity entity = decode(type, key, state);
+    Entity entity = decode(type, key, state, null);
     return asCurrent(() -> StateJson.of(entity, length));
   }
 

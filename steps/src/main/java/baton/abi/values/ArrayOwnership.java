@@ -9,7 +9,9 @@ import baton.abi.journal.Journal;
 import baton.abi.journal.MarkWord;
 import baton.abi.journal.UncertainMarks;
 import baton.steps.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -31,16 +33,22 @@ final class ArrayOwnership implements ObjectVisitor {
   private Set<Object> inRemoved;
   private Set<Object> inState;
 
-  /** The set that {@link #meet} adds to: {@link #inRemoved} or {@link #inState}. */
+  /** The set that {@link #meet} adds to: {@link #inRemoved} {@link #inState} or {@link #joined}. */
   private Set<Object> reached;
 
   private long unpaidBytes;
 
   /**
-   * What the last search of each entity's state found. Until another array may have joined some
-   * state, an array that the search did not find needs no second search.
+   * What the last search of each entity's state found. An array that the search did not find, and
+   * that has joined no state since, needs no second search.
    */
   private Map<Entity, Set<Object>> searches = new IdentityHashMap<>();
+
+  /** What may have joined some state since the first of the searches, and all that it held. */
+  private Set<Object> joined = Borrows.newIdentitySet();
+
+  /** Those among them whose contents have not been added yet. */
+  private List<Object> unwalked = new ArrayList<>();
 
   private long searchedVersion;
 
@@ -49,6 +57,7 @@ final class ArrayOwnership implements ObjectVisitor {
     this.context = context;
     journal = context.journal;
     writer = new ValueWriter(codecs);
+    accounting.whenJoined(this::noteJoined);
   }
 
   /**
@@ -86,12 +95,33 @@ final class ArrayOwnership implements ObjectVisitor {
 
   private boolean mayBeInState(Object array, Entity sender) {
     Set<Object> found = currentSearches().get(sender);
-    return !journal.arrays().isNewborn(array) && (found == null || found.contains(array));
+    return !journal.arrays().isNewborn(array)
+        && (found == null || found.contains(array) || hasJoined(array));
+  }
+
+  private void noteJoined(Object value) {
+    // The elements of an array are told of separately.
+    if (!currentSearches().isEmpty() && joined.add(value) && !value.getClass().isArray()) {
+      unwalked.add(value);
+    }
+  }
+
+  /** Each object is walked once, since whatever is added to it later is told of. */
+  private boolean hasJoined(Object array) {
+    reached = joined;
+    for (Object value : unwalked) {
+      joined.remove(value);
+      search(() -> writer.writeValue(value));
+    }
+    unwalked.clear();
+    return joined.contains(array);
   }
 
   private Map<Entity, Set<Object>> currentSearches() {
     if (searchedVersion != accounting.arrayVersion() && !searches.isEmpty()) {
       searches = new IdentityHashMap<>();
+      joined = Borrows.newIdentitySet();
+      unwalked = new ArrayList<>();
     }
     searchedVersion = accounting.arrayVersion();
     return searches;

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Holds each entity to the size limit, and marks what is stored into it as {@link
@@ -58,6 +59,7 @@ final class SizeAccounting implements ObjectVisitor {
   private boolean isCertain;
 
   private long arrayVersion;
+  private Consumer<Object> joined = _ -> {};
 
   SizeAccounting(Context context, CodecTable codecs) {
     this.context = context;
@@ -76,10 +78,15 @@ final class SizeAccounting implements ObjectVisitor {
 
   /**
    * A counter that changes with each visit, and whenever an array may have joined some entity's
-   * state. {@link ArrayOwnership} reuses a search for as long as it stays the same.
+   * state without {@link #whenJoined} telling of it.
    */
   long arrayVersion() {
     return arrayVersion;
+  }
+
+  /** Tells of each array that may have joined some state, or else of an object that holds it. */
+  void whenJoined(Consumer<Object> listener) {
+    joined = listener;
   }
 
   void leave(CompiledEntity entity) {
@@ -147,7 +154,7 @@ final class SizeAccounting implements ObjectVisitor {
     UncertainMarks uncertain = journal.uncertainMarks();
     boolean needsWalk = isCertain ? uncertain.contains(value) : uncertain.isUncounted(value);
     if (MarkWord.isInState(MarkWord.of(value)) && !needsWalk) {
-      arrayVersion++;
+      joined.accept(value);
       inDoubt |= wasMeasuredInThisTransaction();
       return false;
     }
@@ -167,11 +174,13 @@ final class SizeAccounting implements ObjectVisitor {
 
   private boolean markInState(Object value) {
     long mark = MarkWord.of(value);
+    if (value.getClass().isArray()) {
+      joined.accept(value);
+    }
     if (MarkWord.isFrozen(mark)) {
       context.values.borrows.pins.added(value, mark, isCertain);
       inDoubt |= isOwnLiveEntry(value);
     } else if (value.getClass().isArray()) {
-      arrayVersion++;
       journal.arrays().forgetNewborn(value);
     } else if (canStore(value)) {
       MarkWord.setInState(value);

@@ -35,6 +35,11 @@ public final class StepExecutor {
       return false;
     }
 
+    /** See {@link Host#maxWalkedBytes}. */
+    default long maxWalkedBytes(Facts facts) {
+      return isUnderBudget() ? facts.limits().allocatedBytes() : Long.MAX_VALUE;
+    }
+
     /** See {@link Host#allowsHeavy}. */
     default boolean allowsHeavy() {
       return true;
@@ -240,6 +245,11 @@ public final class StepExecutor {
     @Override
     public boolean isUnderBudget() {
       return scope.isUnderBudget();
+    }
+
+    @Override
+    public long maxWalkedBytes(Facts facts) {
+      return scope.maxWalkedBytes(facts);
     }
 
     @Override

@@ -32,6 +32,9 @@ final class Rehearsal {
   /** Others wait for the objects that are reserved, so no further call starts after this many. */
   private static final int MAX_FETCHES_BEFORE_A_CALL = 1_000;
 
+  /** Searching this much state takes at least as long as a loop turn. */
+  private static final int WALKED_BYTES_FOR_A_TURN = 8;
+
   private final Program program;
   private final CrashMarker marker;
   private final Batch batch;
@@ -170,6 +173,16 @@ final class Rehearsal {
     return unlimitedBytes() <= roomBytes;
   }
 
+  /**
+   * Searches of state count towards no logged limit, since whether one is needed depends on the
+   * placement. So they are bounded here, beyond what decoding may take, and the log keeps the
+   * abort.
+   */
+  private long walkLimitOf(Facts facts) {
+    long turns = Math.min(facts.limits().loopTurns(), Long.MAX_VALUE / 16);
+    return 2 * roomBytes + WALKED_BYTES_FOR_A_TURN * turns;
+  }
+
   private StepExecutor newExecutor() {
     StepExecutor fresh = new StepExecutor(program, 0);
     fresh.noteVisitsIn(marker);
@@ -196,6 +209,7 @@ final class Rehearsal {
     private boolean hasReadTime;
     private boolean hasReadPosition;
     private long turns;
+    private long walkedBytes;
     private int missCount;
     private int touchedAtLastMiss;
 
@@ -222,6 +236,13 @@ final class Rehearsal {
       hasReadTime |= usage.readTime();
       spentTurns += Math.max(0, usage.turns() - turns);
       turns = usage.turns();
+      walkedBytes += usage.walkedBytes();
+      if (maxWalkedBytes(facts) < 0) {
+        RehearsalResult imposed = RehearsalResult.searchedTooMuch(walkLimitOf(facts));
+        finish(imposed.outcome());
+        results.set(number, imposed);
+        return true;
+      }
       if (outcome instanceof Outcome.Call next) {
         waiting = next;
         sizeBytes += usage.allocatedBytes();
@@ -248,6 +269,7 @@ final class Rehearsal {
         copy.endBatch();
       }
       touched.clear();
+      walkedBytes = 0;
       executor.undo().clear();
       waiting = null;
     }
@@ -287,6 +309,11 @@ final class Rehearsal {
         touched.add(copy);
       }
       return copy;
+    }
+
+    @Override
+    public long maxWalkedBytes(Facts ofVisit) {
+      return walkLimitOf(ofVisit) - walkedBytes;
     }
 
     /** Returns whether the last object that it came to has grown by being decoded. */
@@ -366,6 +393,11 @@ final class Rehearsal {
 
     void run(Facts facts, Submission.Call call) {
       guesser.runWhole(this, facts, call);
+    }
+
+    @Override
+    public long maxWalkedBytes(Facts facts) {
+      return walkLimitOf(facts);
     }
 
     @Override

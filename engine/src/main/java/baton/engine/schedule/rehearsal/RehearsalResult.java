@@ -36,12 +36,21 @@ public record RehearsalResult(
 
   static RehearsalResult oversized(long roomBytes) {
     long megabytes = roomBytes >> 20;
-    byte[] error =
-        Errors.json(
-            LimitExceeded.class.getName(),
-            ("the request uses more entities than a worker can hold at once, which is %d MB as"
-                    + " stored or %d MB in memory; split it, or give the workers more memory")
-                .formatted(megabytes, megabytes * Runner.HEAP_BYTES_FOR_A_STORED_BYTE));
+    return imposed(
+        ("the request uses more entities than a worker can hold at once, which is %d MB as"
+                + " stored or %d MB in memory; split it, or give the workers more memory")
+            .formatted(megabytes, megabytes * Runner.HEAP_BYTES_FOR_A_STORED_BYTE));
+  }
+
+  static RehearsalResult searchedTooMuch(long maxBytes) {
+    return imposed(
+        ("the request needs over %d MB of its entities' state to be searched, as each array that"
+                + " leaves a large entity may; pass fewer arrays, or split the request")
+            .formatted(maxBytes >> 20));
+  }
+
+  private static RehearsalResult imposed(String message) {
+    byte[] error = Errors.json(LimitExceeded.class.getName(), message);
     return new RehearsalResult(new Outcome.Aborted(error), List.of(), 0, ANY_TIME, true);
   }
 

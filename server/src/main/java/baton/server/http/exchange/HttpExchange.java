@@ -2,6 +2,7 @@ package baton.server.http.exchange;
 
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
+import baton.steps.UnreadableState;
 import baton.steps.calls.BadCall;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpRequest;
@@ -281,6 +282,7 @@ public final class HttpExchange {
         switch (reason) {
           case Refusal known -> known;
           case BadCall call -> Refusal.of(call);
+          case UnreadableState state -> new Refusal(Refusal.Kind.CONFLICT, state.getMessage());
           default -> {
             LOG.error("Failed to handle an HTTP request.", reason);
             yield Refusal.unavailable("this worker failed");

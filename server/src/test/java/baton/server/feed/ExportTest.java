@@ -1,0 +1,81 @@
+package baton.server.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.abi.EntityType;
+import baton.engine.state.Change;
+import baton.engine.state.StateKey;
+import baton.server.disk.HashDisk;
+import baton.steps.Host;
+import baton.steps.Runner;
+import baton.steps.UnreadableState;
+import baton.steps.calls.JsonWriter;
+import baton.steps.program.Program;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the feed and an export do with an entity that cannot be decoded. */
+class ExportTest {
+  private static final StateKey BAD = new StateKey("Till", "bad");
+  private static final String BAD_LINE =
+      "{\"kind\":\"unreadable\",\"entity\":\"Till/bad\",\"stored\":\"AQID\"}\n";
+
+  private static final Program TILLS =
+      new Program() {
+        @Override
+        public List<EntityType> entityTypes() {
+          return List.of(new EntityType(0, "Till"));
+        }
+
+        @Override
+        public Runner newRunner(Host host) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public String stateJson(EntityType type, String key, byte[] state) {
+          if (key.equals(BAD.key())) {
+            throw new UnreadableState(BAD.toString(), new IllegalStateException());
+          }
+          return "{}";
+        }
+      };
+
+  @TempDir Path storeFolder;
+  @TempDir Path folder;
+
+  @Test
+  void theFeedSaysSoInALineOfItsOwnKind() {
+    JsonWriter out = new JsonWriter();
+
+    new FeedLines(TILLS).change(BAD, new byte[] {1, 2, 3}, out);
+
+    assertThat(new String(out.toByteArray(), UTF_8)).isEqualTo(BAD_LINE);
+  }
+
+  @Test
+  void anExportNamesItAndFailsUnlessItMayListItApart() throws IOException {
+    try (HashDisk store = HashDisk.open(storeFolder, 16 << 20)) {
+      store.write(
+          List.of(
+              new Change(BAD.encode(), new byte[] {1, 2, 3}),
+              new Change(new StateKey("Till", "good").encode(), new byte[] {1})));
+
+      assertThatThrownBy(() -> Export.writeDrafts(store, TILLS, folder, false))
+          .isInstanceOf(Export.Incomplete.class)
+          .hasMessageContaining("Till/bad");
+      assertThat(folder).isEmptyDirectory();
+
+      assertThat(Export.writeDrafts(store, TILLS, folder, true))
+          .isEqualTo(Map.of("Till", 1L, Export.UNREADABLE, 1L));
+    }
+    assertThat(folder.resolve("Till.draft")).content().contains("good").doesNotContain("bad");
+    assertThat(folder.resolve(Export.UNREADABLE + ".draft")).hasContent(BAD_LINE);
+  }
+}
