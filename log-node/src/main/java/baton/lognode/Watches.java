@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import java.time.Duration;
+import org.apache.kafka.common.utils.internals.Exit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,7 @@ final class Watches {
           } catch (Exception failure) {
             LOG.error("This node stops, because its {} has failed", name, failure);
           }
-          Runtime.getRuntime().halt(1);
+          Exit.halt(1);
         };
     Thread.ofPlatform().name(name).daemon().start(untilTrouble);
   }
