@@ -18,9 +18,10 @@ short ones as clean. Once no replica is in sync or eligible, Kafka elects the la
    It also elects a complete replica that Kafka has passed over. Kafka deposes a leader that reports a folder with a new ID, as after a damaged `meta.properties`, and left such streams idle for a minute.
 3. A missing or wrong `partition.metadata` is written again from the other replicas in the folder. A node that has to start afresh keeps its replicas.
 4. As a second guard, a follower copies committed records to `damaged-*` before it drops them (`TruncationGuard`). The thread that starts the broker
-   installs it, before the broker registers, and the node stops if that fails.
+   installs it, before the broker registers, and the node stops if that fails (`StartHookTest`).
 5. A replica that is cut off at damage says how far its records went. If [some may be acknowledged](bug-log-1-records-behind-damage.md) and on no other disk, nobody leads, and the node says why.
 6. With two empty disks no controller can be elected. `--trust-disk` on the third makes it the only voter, if it hears that both others are empty.
+   Every node that runs names this step (`LostMajority`). At first only starting ones did, and none if the third had never stopped.
 
 Why the longest is enough: suppose that every leader so far had all acknowledged records when it was elected. A copy that ends in epoch *e* is a beginning
 of that leader's log, so it has all that was acknowledged before *e*. The longest of the latest epoch then has all that any disk has.
@@ -36,3 +37,6 @@ before the others have caught up, that stream waits for it, even if what they la
 
 Let A and B acknowledge a record while C is cut off, and then put A and B back to the moment before. All three disks are now, bit for bit, those of a cluster in which
 that record was never sent, and that cluster must serve. So no check among the log nodes can refuse the first. Only a worker that kept its disk can tell.
+
+The same goes for `--trust-disk`. B is put back and C lagged, while A, which has the record, does not answer. What B and C hold is just what they would hold had the record never been sent,
+which is the case that the flag is for. A Kafka of your own elects by its own rules, and gives a worker no say in that.

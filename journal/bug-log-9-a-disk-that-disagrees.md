@@ -9,15 +9,21 @@ made all three refuse to start (log-17). One in `quorum-state` made two wait for
 
 **Fix.** The first node draws the ID of a new log at random. Topic IDs, which always were random, tell the logs of 0.2.0 apart. Two nodes that agree outvote the third (`IdentityCheck`).
 If its topics are theirs, its file is damaged, and it starts afresh with its replicas. If not, it stays out, touches nothing and says so, and the others count it as an empty disk.
-With no majority, none starts.
+With no majority, none starts. A node also compares the leader in its `quorum-state` with the checksummed record that began that epoch, since a peer that lags cannot help to outvote it.
 
 Two old volumes must not outvote the one that has the current records, though. If one of the two runs, they were the log before the odd disk came, and win. If the odd one runs, they never do.
 If all three are starting, there are two dates: a new log's ID says when it was founded, and each node says when its controller's log was last written, which also orders the logs of 0.2.0.
 The two win only if the odd log was not founded later, and was last written before theirs. Otherwise none starts, and the operator takes the wrong disks away.
 
-**Test.** `IdentityCheckTest`, and a round of `LostDiskTest`.
+**Test.** `IdentityCheckTest`, `MetadataFileChecksTest`, and a round of `LostDiskTest`.
 
 **Cost.** After a blackout, one disk of a log that is newer than the cluster's keeps the other two waiting until it is taken away.
+
+## A wrong epoch or vote
+
+By reasoning only. Too high an epoch forces an election, as any candidate may. Too low a one, or a wrong vote, is what an old disk has too: the node may vote twice in one epoch. That matters only if
+its first vote made a leader, whose log then has a record of that epoch, and so the mark of `RejoinCheck` is at or beyond that record. If this node has the record, it refuses every
+candidate that lacks it, and one that has it stands for a later epoch. If not, it is below the mark, as such a candidate is, and those that run below the mark are kept a minority.
 
 ## What cannot be seen
 

@@ -84,8 +84,7 @@ final class Admission {
 
   private String whyNoVote() {
     return RejoinCheck.hasLostItsMajority(nodes)
-        ? "Most log nodes have lost their disks. If those are gone for good, leave these nodes"
-            + " running, and start the one that has its disk again with --trust-disk."
+        ? LostMajority.ADVICE
         : "This disk is behind; waiting until the other log nodes agree before voting";
   }
 

@@ -3,16 +3,12 @@ package baton.lognode;
 import baton.lognode.folder.Salvage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Map;
 import kafka.server.BrokerServer;
 import kafka.server.OffsetTruncationState;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.metrics.KafkaMetric;
-import org.apache.kafka.common.metrics.MetricsReporter;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -43,52 +39,12 @@ final class TruncationGuard extends ReplicaFetcherManager {
   }
 
   /**
-   * Starts the broker with the guard in place, or fails. Kafka makes its replica manager half-way
-   * through the start, which has no hook. But the same thread then adds metrics, before the broker
-   * registers and can learn of a leader, and each of those is reported to us on the spot.
+   * Starts the broker with the guard in place, or halts. Kafka makes its replica manager half-way
+   * through the start, before the broker registers and can learn of a leader.
    */
   static void installDuring(Runnable start, BrokerServer broker, Salvage salvage) {
-    Installer installer = new Installer(Thread.currentThread(), broker, salvage);
-    broker.metrics().addReporter(installer);
-    start.run();
-    broker.metrics().removeReporter(installer);
-    if (!isInstalled(broker)) {
-      throw new IllegalStateException("The broker would drop committed records without a copy.");
-    }
-  }
-
-  private record Installer(Thread starter, BrokerServer broker, Salvage salvage)
-      implements MetricsReporter {
-    @Override
-    public void metricChange(KafkaMetric metric) {
-      if (Thread.currentThread().equals(starter)
-          && broker.replicaManager() != null
-          && !isInstalled(broker)) {
-        try {
-          install(broker, salvage);
-        } catch (ReflectiveOperationException | RuntimeException failure) {
-          // Kafka would only log an exception from here, and go on.
-          LOG.error("This node stops, because it cannot guard its records", failure);
-          Runtime.getRuntime().halt(1);
-        }
-      }
-    }
-
-    @Override
-    public void init(List<KafkaMetric> metrics) {}
-
-    @Override
-    public void metricRemoval(KafkaMetric metric) {}
-
-    @Override
-    public void configure(Map<String, ?> settings) {}
-
-    @Override
-    public void close() {}
-  }
-
-  private static boolean isInstalled(BrokerServer broker) {
-    return broker.replicaManager().replicaFetcherManager() instanceof TruncationGuard;
+    new StartHook(() -> broker.replicaManager() != null, () -> install(broker, salvage))
+        .during(start, broker.metrics());
   }
 
   private static void install(BrokerServer broker, Salvage salvage)
@@ -101,6 +57,9 @@ final class TruncationGuard extends ReplicaFetcherManager {
       }
       RunningKafka.opened(ReplicaManager.class, "replicaFetcherManager")
           .set(replicas, new TruncationGuard(broker, salvage));
+    }
+    if (!(replicas.replicaFetcherManager() instanceof TruncationGuard)) {
+      throw new IllegalStateException("The broker would drop committed records without a copy.");
     }
   }
 

@@ -8,11 +8,14 @@ import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.Topic;
 import baton.server.kafka.status.NodeStatus;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -40,6 +43,7 @@ class LogNodeTest {
     nodes.startAll();
     writers = new Writers(nodes.settings());
     writers.awaitProgress();
+    nodes.awaitInSync(0, 1, 2);
   }
 
   @AfterEach
@@ -77,6 +81,31 @@ class LogNodeTest {
     writers.assertNothingLost();
   }
 
+  /** Kafka would delete the records below those start offsets, and fail on the other two files. */
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aNodeChecksItsSmallFilesBeforeKafkaReadsThem() throws Exception {
+    nodes.kill(1);
+    Path data = folder.resolve("log-1");
+    Files.writeString(data.resolve("log-start-offset-checkpoint"), "0\n1\nbaton 0 3\n");
+    Files.writeString(data.resolve("baton-1/leader-epoch-checkpoint"), "0\n1\n0 O\n");
+    Path votes = data.resolve("__cluster_metadata-0/%020d.log".formatted(0));
+    byte[] bytes = Files.readAllBytes(votes);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(votes, bytes);
+
+    nodes.start(1);
+    nodes.awaitServing(1);
+    nodes.awaitInSync(0, 1, 2);
+
+    assertThat(nodes.output())
+        .contains("leader-epoch-checkpoint is damaged", votes + " is damaged");
+    assertThat(nodes.status(1).holdings().replicas().values())
+        .hasSize(Streams.COUNT)
+        .allMatch(replica -> replica.trimmedOffset() == 0);
+    writers.assertNothingLost();
+  }
+
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void eachNodeInTurnIsDamagedWhileItRuns() throws Exception {
@@ -86,7 +115,7 @@ class LogNodeTest {
       writers.assertNothingLost();
       nodes.start(node);
       nodes.awaitServing(node);
-      Thread.sleep(3_000); // The nodes are all in sync again.
+      nodes.awaitInSync(0, 1, 2);
     }
     writers.assertNothingLost();
   }
@@ -100,9 +129,11 @@ class LogNodeTest {
         nodes.damageDisk(turn - 2);
       }
       nodes.startAll();
-      Thread.sleep(3_000); // The nodes are all in sync again, and every epoch has records.
+      nodes.awaitInSync(0, 1, 2);
+      writers.awaitProgress(); // So every epoch has records.
       nodes.spreadLeaders();
-      Thread.sleep(1_000);
+      writers.awaitProgress();
+      nodes.awaitInSync(0, 1, 2);
       assertThat(nodes.damagedSegments()).isEmpty();
     }
     writers.assertNothingLost();
@@ -141,7 +172,8 @@ class LogNodeTest {
       if (turn >= 3) {
         nodes.copyDisk(node);
       }
-      Thread.sleep(1_500); // The nodes are all in sync again.
+      nodes.awaitInSync(0, 1, 2);
+      writers.awaitProgress(); // So the copy is an old one.
       nodes.kill(0, 1, 2);
       if (turn >= 3) {
         nodes.restoreDisk(node);
@@ -160,9 +192,11 @@ class LogNodeTest {
     for (int node = 0; node < 3; node++) {
       nodes.signal(node, "STOP");
       writers.awaitProgress();
-      Thread.sleep(2_000); // Appends may go on before there is a new controller.
+      nodes.awaitController((node + 1) % 3, (node + 2) % 3);
+      nodes.awaitInSync(
+          Stream.of(0, 1, 2).filter(Predicate.isEqual(node).negate()).toArray(Integer[]::new));
       nodes.signal(node, "CONT");
-      Thread.sleep(3_000); // The nodes are all in sync again.
+      nodes.awaitInSync(0, 1, 2);
     }
     assertThat(nodes.output()).contains("Fenced log node");
     writers.assertNothingLost();
@@ -176,7 +210,8 @@ class LogNodeTest {
       nodes.signal(node, "STOP");
       writers.awaitProgress();
       nodes.signal(node, "CONT");
-      Thread.sleep(3_000);
+      nodes.awaitInSync(0, 1, 2);
+      writers.awaitProgress();
       System.out.printf("Node %d frozen: a gap of %d ms%n", node, writers.takeLongestGapMillis());
       nodes.kill(node);
       writers.awaitProgress();
@@ -185,7 +220,7 @@ class LogNodeTest {
       nodes.start(node);
       nodes.awaitServing(node);
       writers.assertNothingLost();
-      Thread.sleep(1_500);
+      nodes.awaitInSync(0, 1, 2);
     }
   }
 }

@@ -14,6 +14,8 @@ import baton.server.net.Address;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Three real log nodes, each a process, and the ways to harm them. */
 final class LogNodes implements AutoCloseable {
+  private static final int BLOCK_PORTS = 16;
+  private static final List<ServerSocket> CLAIMS = new ArrayList<>();
+
   private final Path folder;
   private final List<Address> addresses;
   private final Address spare;
@@ -46,6 +51,9 @@ final class LogNodes implements AutoCloseable {
 
   /** More variables for each node that starts from now on. */
   final Map<String, String> environment = new HashMap<>();
+
+  /** A command that runs each node that starts from now on. */
+  final List<String> wrapper = new ArrayList<>();
 
   LogNodes(Path folder) {
     this.folder = folder;
@@ -97,7 +105,9 @@ final class LogNodes implements AutoCloseable {
   String output() throws IOException {
     StringBuilder all = new StringBuilder();
     for (int node = 0; node < processes.length; node++) {
-      all.append(Files.readString(folder.resolve(node + ".out")));
+      if (processes[node] != null) {
+        all.append(Files.readString(folder.resolve(node + ".out")));
+      }
     }
     return all.toString();
   }
@@ -261,13 +271,17 @@ final class LogNodes implements AutoCloseable {
     }
   }
 
+  long pid(int node) {
+    return processes[node].pid();
+  }
+
   int awaitExit(int node) throws InterruptedException {
     return processes[node].waitFor();
   }
 
   private Process launch(Path output, List<?> arguments) throws IOException {
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(wrapper);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + options.resolve("common.options"));
     command.add("@" + options.resolve("log.options"));
@@ -283,19 +297,26 @@ final class LogNodes implements AutoCloseable {
         .start();
   }
 
-  /** The first of a run of free ports, below the range from which the system picks its own. */
-  static int freePorts(int count) {
-    int from = Integer.getInteger("baton.ports.from", 10_000);
-    int to = Integer.getInteger("baton.ports.to", 32_000);
-    while (true) {
-      int first = ThreadLocalRandom.current().nextInt(from, to - count);
+  /**
+   * The first of a run of free ports, below the range from which the system picks its own. They are
+   * unbound until a node starts, and whenever it is down. So runs lie in fixed blocks, and a block
+   * belongs to the process that has bound its last port, until that process ends.
+   */
+  static synchronized int freePorts(int count) {
+    assertThat(count).isLessThan(BLOCK_PORTS);
+    int from = Math.ceilDiv(Integer.getInteger("baton.ports.from", 10_000), BLOCK_PORTS);
+    int to = Integer.getInteger("baton.ports.to", 32_000) / BLOCK_PORTS;
+    for (int tries = 0; tries < 10_000; tries++) {
+      int first = ThreadLocalRandom.current().nextInt(from, to) * BLOCK_PORTS;
       try {
+        CLAIMS.add(new ServerSocket(first + BLOCK_PORTS - 1, 1, InetAddress.getLoopbackAddress()));
         Flags.requireFreePorts(Address.loopback(first), count);
         return first;
-      } catch (UsageException taken) {
+      } catch (IOException | UsageException taken) {
         // Try elsewhere.
       }
     }
+    throw new IllegalStateException("No block of ports is free.");
   }
 
   private String data(int node) {

@@ -141,6 +141,26 @@ class LostDiskTest {
     writers.assertNothingLost();
   }
 
+  /** The third never stopped, so nothing but its word tells the operator why the log waits. */
+  @Test
+  void theNodesNameTheWayBackFromTwoEmptyDisks() throws Exception {
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(1, 2);
+    nodes.wipeDisk(1);
+    nodes.wipeDisk(2);
+    writers.resume();
+    nodes.start(1, 2);
+    nodes.awaitOutput("start the one that has its disk again with --trust-disk");
+
+    nodes.kill(0);
+    nodes.flags.add("--trust-disk");
+    nodes.start(0);
+    nodes.awaitServing(0, 1, 2);
+    nodes.awaitInSync(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
   @Test
   void theLogWaitsWhileItsLastRecordsAreOnlyInADamagedFile() throws Exception {
     nodes.awaitInSync(0, 1, 2);

@@ -13,12 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.ControlRecordUtils;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.metadata.properties.MetaProperties;
 import org.apache.kafka.metadata.properties.PropertiesUtils;
+import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
 
 /**
@@ -79,7 +83,7 @@ public record MetadataFileChecks(KafkaFolder folder) {
   public Optional<Path> damagedEssential() throws IOException {
     Map<Path, Check> checks = new TreeMap<>();
     checks.put(folder.identityFile(), MetadataFileChecks::isIdentity);
-    checks.put(folder.electionFile(), MetadataFileChecks::isElection);
+    checks.put(folder.electionFile(), this::isElection);
     folder.controllerSnapshots().forEach(file -> checks.put(file, MetadataFileChecks::isSnapshot));
     // Kafka drops a replica whose topic ID is wrong, and would then lead with an empty one.
     Map<String, String> idsByTopic = new HashMap<>();
@@ -123,8 +127,34 @@ public record MetadataFileChecks(KafkaFolder folder) {
     return identity.directoryId().isPresent() && identity.nodeId().isPresent();
   }
 
-  private static boolean isElection(Path file) {
-    return new FileQuorumStateStore(file.toFile()).readElectionState().isPresent();
+  /** The file has no checksum, but the record with which its leader began the epoch has one. */
+  private boolean isElection(Path file) throws IOException {
+    Optional<ElectionState> state = new FileQuorumStateStore(file.toFile()).readElectionState();
+    if (state.isEmpty() || !state.get().hasLeader()) {
+      return state.isPresent();
+    }
+    for (Segment segment : KafkaFolder.segmentsOf(folder.controllerLog()).reversed()) {
+      OptionalInt leader = leaderIn(segment, state.get().epoch());
+      if (leader.isPresent()) {
+        return leader.getAsInt() == state.get().leaderId();
+      }
+    }
+    return true;
+  }
+
+  private static OptionalInt leaderIn(Segment segment, int epoch) throws IOException {
+    int goodBytes = Math.toIntExact(segment.check().goodBytes());
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment.file()), 0, goodBytes);
+    for (RecordBatch batch : MemoryRecords.readableRecords(bytes).batches()) {
+      if (batch.isControlBatch() && batch.partitionLeaderEpoch() == epoch) {
+        var first = batch.iterator().next();
+        if (ControlRecordType.parse(first.key()) == ControlRecordType.LEADER_CHANGE) {
+          return OptionalInt.of(
+              ControlRecordUtils.deserializeLeaderChangeMessage(first).leaderId());
+        }
+      }
+    }
+    return OptionalInt.empty();
   }
 
   private static boolean isSnapshot(Path file) throws IOException {

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.message.LeaderChangeMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +87,23 @@ class MetadataFileChecksTest {
             STARTS,
             "damaged-__cluster_metadata-0-quorum-state");
     assertThat(root.resolve("baton-1/00000000000000000000.log")).hasContent("records");
+  }
+
+  /** Its peers outvote it only if both know of that epoch, which one that lags does not. */
+  @Test
+  void aLeaderThatTheControllersLogContradictsIsDamage() throws IOException {
+    ByteBuffer batch =
+        MemoryRecords.withLeaderChangeMessage(
+                0, 1, 10, ByteBuffer.allocate(256), new LeaderChangeMessage().setLeaderId(2))
+            .buffer();
+    Files.write(
+        folder.controllerLog().resolve("%020d.log".formatted(0)),
+        Arrays.copyOf(batch.array(), batch.limit()));
+    assertThat(files.damagedEssential()).isEmpty();
+    Path damaged = spoil("__cluster_metadata-0/quorum-state", "\"leaderId\":2", "\"leaderId\":0");
+    assertThat(files.damagedEssential()).contains(damaged);
+    spoil("__cluster_metadata-0/quorum-state", "\"leaderEpoch\":10", "\"leaderEpoch\":11");
+    assertThat(files.damagedEssential()).isEmpty();
   }
 
   @Test
