@@ -171,6 +171,15 @@ class Cluster:
             time.sleep(0.5)
         sys.exit(f"FAILED: these do not serve again: {[node.name for node in self.nodes if not self.serves(node)]}")
 
+    def expect(self, holds, otherwise):
+        if not holds:
+            self.fail(otherwise)
+
+    def expect_none_stopped(self):
+        for node in self.nodes:
+            if node.has_stopped_by_itself():
+                self.fail(f"{node.name} stopped: {node.last_words()}")
+
     def fail(self, problem):
         self.problems.append(problem)
         say("FAILED: " + problem)

@@ -67,6 +67,10 @@ def call(name, *arguments, key=None):
     return request if key is None else {**request, "key": key}
 
 
+def have_committed(replies):
+    return all(reply["status"] == "committed" for reply in replies)
+
+
 def open_events(client, count, sections):
     client.ask([call("Setup.event", f"e{event}", sections) for event in range(count)])
     client.ask([call("Setup.sections", f"e{event}", first, min(sections, first + 20))

@@ -1,6 +1,7 @@
 """Measures what bad receivers, bad wakes and idle readers of the feed cost innocent calls, timers and effects.
 
-Each kind of trouble gets a fresh cluster. It must show in `baton pending` or a metric, and all innocent work must end.
+Each kind of trouble gets a fresh cluster. It must show in `baton pending` or a metric, all innocent work must end,
+no timer may wake early, and no node may stop.
 """
 import asyncio
 import contextlib
@@ -9,12 +10,13 @@ import multiprocessing
 import re
 import socket
 import subprocess
+import sys
 import threading
 import time
 
 from harness.cluster import Cluster, compiled, sized_like_cluster_up
 from harness.host import BATON, HOME
-from pending.client import Client, call
+from pending.client import Client, call, have_committed
 
 # How many entities of each kind, and what must then be shown.
 TROUBLES = {
@@ -66,7 +68,8 @@ def probe(client, seconds):
         waits.append(1000 * (time.monotonic() - began))
         time.sleep(0.01)
     while not all(delays := [reply["result"] for reply in client.ask([call("Probe.delays", key=key) for key in keys])]):
-        assert time.monotonic() < until + TIMEOUT_SECONDS, "some innocent timer or effect has not ended"
+        if time.monotonic() > until + TIMEOUT_SECONDS:
+            sys.exit("FAILED: some innocent timer or effect has not ended")
         time.sleep(1)
     return waits, *zip(*delays)
 
@@ -92,26 +95,33 @@ def suffer(kind, flags, app):
         if kind == "readers":  # They block only once there is more to send than the sockets hold.
             client.ask([call("Probe.start") for _ in range(30_000)])
         readers = [idle_reader(url) for url in cluster.urls * 3 if kind == "readers"]
-        making = threading.Thread(target=client.ask, args=[[call("Trouble.make", kind, ENTITIES_IN_A_CALL) for _ in range(count // ENTITIES_IN_A_CALL)]])
+        troubles, made = [call("Trouble.make", kind, ENTITIES_IN_A_CALL) for _ in range(count // ENTITIES_IN_A_CALL)], []
+        making = threading.Thread(target=lambda: made.extend(client.ask(troubles)), daemon=True)
         making.start()
-        p99s = [sorted(waits)[len(waits) * 99 // 100] for waits in probe(client, flags.seconds)]
+        calls, wakes, effects = probe(client, flags.seconds)
+        p99s = [sorted(waits)[len(waits) * 99 // 100] for waits in (calls, wakes, effects)]
         making.join()
         shown = (subprocess.check_output([BATON, "pending", "--dir", cluster.folder, "--limit=1000"], text=True)
                  + cluster.ask(cluster.workers[0], "/metrics", seconds=20)[1])
         errors = {json.loads(line).get("lastError") for line in shown.splitlines() if line.startswith("{")} - {None}
         print(f"{kind:10} {count or len(readers):7,}   p99 of calls {p99s[0]:5.0f} ms, wakes {p99s[1]:5} ms, effects {p99s[2]:5} ms   "
               + "; ".join(sorted(errors))[:70], flush=True)
-        assert re.search(sign, shown), f"nothing shows {sign}"
+        cluster.expect(re.search(sign, shown), f"nothing shows {sign}")
+        cluster.expect(len(made) == len(troubles) and have_committed(made), "not all of the trouble was made")
+        cluster.expect(min(wakes) >= 0, f"a timer woke {-min(wakes)} ms early")
+        cluster.expect_none_stopped()
+    return not cluster.problems
 
 
 def main(flags):
     for offset in (900, 901):
         multiprocessing.get_context("fork").Process(target=receive, args=[flags.port + offset], daemon=True).start()
     base, app = flags.dir, compiled(HOME / "benchmarks/faults/pending/hostile", flags.dir)
+    verdicts = []
     for number, kind in enumerate(flags.kinds):
         flags.dir = base / f"{number}-{kind}"
-        suffer(kind, flags, app)
-    return True
+        verdicts.append(suffer(kind, flags, app))
+    return all(verdicts)
 
 
 def add_flags(parser):

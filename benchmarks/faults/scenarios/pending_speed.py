@@ -1,4 +1,7 @@
-"""Measures timers with millions pending, and whole sales by hold, pay and confirm."""
+"""Measures timers with millions pending, and whole sales by hold, pay and confirm.
+
+It fails if a timer wakes early or never, if one that is not due is lost, if a payment gets no order, or if a node stops.
+"""
 import asyncio
 import multiprocessing
 import re
@@ -10,20 +13,40 @@ from functools import partial
 from pathlib import Path
 
 from harness.cluster import Cluster, compiled, sized_like_cluster_up
-from harness.host import HOME, KESTREL
-from pending.client import Client, call, open_events
+from harness.host import BATON, HOME, KESTREL
+from pending.client import Client, call, have_committed, open_events
 
 ALARMS_IN_A_CALL = 10
 CALLS_IN_A_REQUEST = 500
 PROCESSES = 8
 STEPS = 4
+STUCK_SECONDS = 60
 forked = multiprocessing.get_context("fork")
 
 
 def set_alarms(client, task):
     name, first, first_millis, millis_between = task
-    client.insist([call("Alarm.set", f"{name}{number}", ALARMS_IN_A_CALL, first_millis + int(number * ALARMS_IN_A_CALL * millis_between))
-                    for number in range(first, first + CALLS_IN_A_REQUEST)])
+    replies = client.insist([call("Alarm.set", f"{name}{number}", ALARMS_IN_A_CALL, first_millis + int(number * ALARMS_IN_A_CALL * millis_between))
+                             for number in range(first, first + CALLS_IN_A_REQUEST)])
+    if not have_committed(replies):
+        raise RuntimeError(f"some alarms of {name} were not set")
+
+
+def which_exist(client, name, count):
+    """Of a sample of the alarms that `load` has set. Setting one again aborts if it still exists."""
+    calls = count // ALARMS_IN_A_CALL
+    replies = client.ask([call("Alarm.set", f"{name}{number}", 1, 2**52) for number in range(0, calls, max(1, calls // 2000))])
+    return [reply.get("error", {}).get("type") == "baton.AlreadyExists" for reply in replies]
+
+
+def reaches(read, wanted):
+    """Waits for as long as the count keeps changing, so that a slow machine passes too."""
+    count, changed = read(), time.monotonic()
+    while count < wanted and time.monotonic() < changed + STUCK_SECONDS:
+        time.sleep(1)
+        if (latest := read()) != count:
+            count, changed = latest, time.monotonic()
+    return count
 
 
 def load(client, name, count, first_millis, per_second):
@@ -75,9 +98,15 @@ def timers(flags, cluster, client):
           *(f"{(woken - woken_before) // 1000}" + (f"({late - late_before})" if late > late_before else "")
             for (woken_before, late_before), (woken, late) in zip(totals, totals[1:])))
     woken, late, failed = map(client.counter, ("wakes_committed", "wakes_late", "wakes_failed"))
-    print(f"{woken:,} of {firing:,} woke in {time.time() - begins:.1f} s; {100 * late / woken:.2f}% over 1 s late; {failed} failed", flush=True)
+    print(f"{woken:,} of {firing:,} woke in {time.time() - begins:.1f} s; {100 * late / max(1, woken):.2f}% over 1 s late; {failed} failed", flush=True)
+    woken = reaches(lambda: client.counter("wakes_committed"), firing)
+    cluster.expect(woken >= firing, f"only {woken:,} of {firing:,} timers ever woke")
+    cluster.expect(not client.counter("wakes_failed"), "some timers woke early")
     report_heaps(cluster, "after those")
     report_failover(cluster, f"with {flags.pending:,} more")
+    cluster.expect(not any(which_exist(client, "near", firing)), "some alarms that were due still exist")
+    for step in range(1, STEPS + 1):
+        cluster.expect(all(which_exist(client, f"far{step}-", flags.pending // STEPS)), "some alarms that are not due have gone")
 
 
 def accept_every_charge(port):
@@ -98,23 +127,29 @@ def accept_every_charge(port):
 
 
 def sell(client, until):
+    """Returns how many payments have committed."""
+    paid = 0
     while time.time() < until:
         replies = client.insist([call("Reservation.reserve", f"e{number % 20}", 2) for number in range(250)])
-        client.insist([call("Reservation.pay", "tok", key=reply["result"]) for reply in replies])
+        replies = client.insist([call("Reservation.pay", "tok", key=reply["result"]) for reply in replies])
+        paid += sum(reply["status"] == "committed" for reply in replies)
+    return paid
 
 
-def sales(flags, client):
+def sales(flags, cluster, client):
     open_events(client, 20, 1000)
     with forked.Pool(PROCESSES) as pool:
         selling = pool.map_async(partial(sell, client), [time.time() + 10 + flags.seconds] * PROCESSES, 1)
         time.sleep(10)
         before, started = client.counter("answers_committed"), time.time()
-        selling.get()
+        paid = sum(selling.get())
     rate = (client.counter("answers_committed") - before) / (time.time() - started)
     ended = time.time()
     while client.pending():
         time.sleep(0.1)
     print(f"{rate:,.0f} whole sales a second; the charges that were left took {time.time() - ended:.1f} s more")
+    orders = reaches(lambda: subprocess.check_output([BATON, "list", "CardOrder", "--url", cluster.urls[0]]).count(b"\n"), paid)
+    cluster.expect(0 < paid == orders, f"{paid:,} payments have {orders:,} orders")
 
 
 def main(flags):
@@ -127,8 +162,9 @@ def main(flags):
                           worker_flags=[f"--effect=Charge=http://127.0.0.1:{flags.port + 900}/"] if is_sales else [])
         cluster.open()
         client = Client(cluster.urls)
-        sales(flags, client) if is_sales else timers(flags, cluster, client)
-    return True
+        (sales if is_sales else timers)(flags, cluster, client)
+        cluster.expect_none_stopped()
+    return not cluster.problems
 
 
 def add_flags(parser):

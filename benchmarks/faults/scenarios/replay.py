@@ -2,6 +2,7 @@
 
 Both are in microseconds of a batch's time for each position, from the leader's counters.
 A run with only a few hundred positions to replay says nothing; repeat it with a larger --count.
+It fails if nothing was replayed, if a node stops, or if the mix's replies are not those of the serial run.
 """
 import re
 import shutil
@@ -36,17 +37,24 @@ def measure(mix, flags, cleanup):
                       sized_like_cluster_up(flags.workers, WORKER_MEGABYTES), timeout_seconds=570)
     cluster.open()
     driver = subprocess.Popen(
-        [BATON, "mix", mix, "--running", flags.dir, "--requests", requests, "--no-check", "--out", flags.dir / "mix.json",
-         *([f"--rate={flags.rate}"] if flags.rate else [])], stdout=subprocess.DEVNULL)
+        [BATON, "mix", mix, "--running", flags.dir, "--requests", requests, "--limit=570", "--out", flags.dir / "mix.json",
+         *([f"--rate={flags.rate}"] if flags.rate else [])], stdout=subprocess.PIPE, text=True)
     try:
         workers = cluster.leader_first()
         leader, victim = workers[:2]
         readings = [counters(leader)]
         while sum(counters(node).get("submissions_answered", 0) for node in workers) < opening_count + 0.7 * flags.count:
+            if driver.poll() is not None:
+                cluster.fail(f"the mix ended before the kill: {driver.stdout.read()}")
+                return False
             time.sleep(0.25)
             readings.append(counters(leader))
         victim.kill()
+        deadline = time.monotonic() + cluster.timeout_seconds
         while leader.output.read_text().count("serving: in") < 2:
+            if time.monotonic() > deadline or not leader.is_alive():
+                cluster.fail("the leader does not serve after the kill")
+                return False
             time.sleep(0.05)
         time.sleep(1.5)  # The counters are published about once a second.
         early, late, after = readings[-min(9, len(readings))], readings[-1], counters(leader)
@@ -54,11 +62,17 @@ def measure(mix, flags, cleanup):
         positions = after.get("positions_replayed", 0)
         again = after.get("replay_nanos", 0) / max(1, positions)
         print(f"{mix}: first run {first / 1000:.1f} us, replay {again / 1000:.1f} us, for {positions:,.0f} positions", flush=True)
+        cluster.expect(positions > 0, "nothing was replayed")
+        cluster.settle()
+        report = driver.communicate()[0]
+        cluster.expect(driver.returncode == 0, report)
+        cluster.expect_none_stopped()
     finally:
         driver.terminate()
         driver.wait()
     if flags.notices:
         print(*sorted(line for node in workers for line in node.output.open()), sep="")
+    return not cluster.problems
 
 
 def main(flags):
@@ -67,7 +81,8 @@ def main(flags):
         flags.dir = base / str(number)
         flags.dir.mkdir()
         with ExitStack() as cleanup:
-            measure(mix, flags, cleanup)
+            if not measure(mix, flags, cleanup):
+                return False
         shutil.rmtree(flags.dir)
     return True
 
