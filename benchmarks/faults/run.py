@@ -2,7 +2,7 @@
 """Harms a cluster of real processes on this host while clients record, and then judges the record.
 
 As root on Linux it works in network and mount namespaces of its own. A fault that the machine does not allow is skipped, with the reason,
-and the run then fails unless it is `brief`.
+and the run then fails. Only `brief` and `dev-power` forgive that, and only to a user who is not root.
 """
 import argparse
 import importlib
@@ -17,8 +17,8 @@ from pathlib import Path
 import tools
 from harness import host
 
-SCENARIOS = ["brief", "arcade", "town", "log-trouble", "holds", "requests", "probes", "hostile", "outages", "restarts", "replay",
-             "pending-speed"]
+SCENARIOS = ["brief", "dev-power", "arcade", "town", "log-trouble", "holds", "requests", "probes", "hostile", "outages", "restarts",
+             "replay", "pending-speed"]
 
 
 def parse():

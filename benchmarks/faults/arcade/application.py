@@ -1,4 +1,5 @@
 """The arcade and the ferry, with a client of their own and a judge that shares no code with Baton."""
+import os
 import shutil
 import subprocess
 import time
@@ -56,6 +57,19 @@ class Arcade(Application):
         cleanup.callback(self.client.kill)
         while not (flags.dir / "loaded").exists() and self.client.poll() is None:
             time.sleep(0.5)
+
+    def answers_within(self, seconds):
+        """Whether a batch that is sent from now on is answered in that time. The record's times are of the same steady clock."""
+        since, deadline, rest = time.monotonic_ns(), time.monotonic() + seconds, b""
+        with open(self.flags.dir / "history.tsv", "rb") as record:
+            record.seek(0, os.SEEK_END)
+            while time.monotonic() < deadline:
+                *lines, rest = (rest + record.read()).split(b"\n")
+                for fields in (line.split(b"\t") for line in lines):
+                    if fields[0] == b"reply" and fields[4] == b"batch" and int(fields[2]) > since and b'"position"' in fields[6]:
+                        return True
+                time.sleep(0.1)
+        return False
 
     def end(self):
         (self.flags.dir / "stop").touch()

@@ -31,6 +31,10 @@ def say(text):
     print(datetime.now().strftime("%H:%M:%S.%f")[:-3], text, flush=True)
 
 
+def is_root():
+    return os.geteuid() == 0
+
+
 def is_isolated():
     return "IN_OWN_NAMESPACES" in os.environ
 
@@ -39,7 +43,7 @@ def enter_namespaces():
     """Starts this program again in network and mount namespaces of its own, so that no fault touches the host."""
     if is_isolated():
         run("ip", "link", "set", "lo", "up")
-    elif os.geteuid() == 0 and succeeds(*UNSHARE, "ip", "link", "set", "lo", "up"):
+    elif is_root() and succeeds(*UNSHARE, "ip", "link", "set", "lo", "up"):
         os.execvpe("unshare", [*UNSHARE, sys.executable, *sys.argv], os.environ | {"IN_OWN_NAMESPACES": "1"})
 
 
