@@ -142,7 +142,7 @@ final class PlainTestkit extends Testkit {
             return true;
           });
     } catch (InvocationTargetException thrown) {
-      return Reply.aborted(thrown.getCause().getClass().getName(), thrown.getCause().getMessage());
+      return Reply.abortedBy(thrown.getCause());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot read the answer " + answer.json(), e);
     }
@@ -152,7 +152,7 @@ final class PlainTestkit extends Testkit {
     try {
       return didAnything.getAsBoolean() ? new Reply(true, "null") : Reply.GAP;
     } catch (Throwable thrown) {
-      return Reply.aborted(thrown.getClass().getName(), thrown.getMessage());
+      return Reply.abortedBy(thrown);
     }
   }
 
@@ -182,9 +182,9 @@ final class PlainTestkit extends Testkit {
                   target == null ? workflow.getDeclaringClass() : target.getClass(),
                   workflow,
                   call.argumentsJson()));
-      return new Reply(true, results.write(result, workflow.getGenericReturnType()));
+      return Reply.returning(results.written(result, workflow.getGenericReturnType()));
     } catch (InvocationTargetException thrown) {
-      return Reply.aborted(thrown.getCause().getClass().getName(), thrown.getCause().getMessage());
+      return Reply.abortedBy(thrown.getCause());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot make the call " + call, e);
     }

@@ -2,12 +2,16 @@ package baton.testkit;
 
 import baton.steps.calls.InternalCall;
 import baton.testkit.json.Json;
+import baton.testkit.json.WrittenValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** How a transaction ended: with its result, or with an error that has a type and a message. */
-public record Reply(boolean committed, String json) {
+public final class Reply {
   /** The JVM and its collections word these, so the contract leaves their text open. */
   private static final Set<String> WORDED_BY_THE_JVM =
       Set.of(
@@ -17,8 +21,58 @@ public record Reply(boolean committed, String json) {
           "java.lang.IndexOutOfBoundsException",
           "java.lang.NullPointerException");
 
+  /** What the JVM says of an instruction in the application's own code. */
+  private static final Pattern JVM_PHRASES =
+      Pattern.compile(
+          "Cannot (invoke|read|assign|load|store|throw|enter|exit) .*"
+              + "|class .* cannot be cast to .*"
+              + "|Index -?\\d+ out of bounds for length \\d+");
+
   /** What a wake gets if nothing was due, and an answer if its effect was not pending. */
   public static final Reply GAP = aborted("gap", "nothing was due or pending");
+
+  private final boolean committed;
+  private final String json;
+
+  /** Only a run of the uncompiled classes knows these two. They play no part in equality. */
+  private final WrittenValue written;
+
+  private final boolean isWordedByTheApplication;
+
+  public Reply(boolean committed, String json) {
+    this(committed, json, null, false);
+  }
+
+  private Reply(
+      boolean committed, String json, WrittenValue written, boolean isWordedByTheApplication) {
+    this.committed = committed;
+    this.json = json;
+    this.written = written;
+    this.isWordedByTheApplication = isWordedByTheApplication;
+  }
+
+  static Reply returning(WrittenValue result) {
+    return new Reply(true, result.json(), result, false);
+  }
+
+  static Reply abortedBy(Throwable thrown) {
+    String message = thrown.getMessage();
+    boolean isOwn =
+        message != null
+            && isThrownByTheApplication(thrown)
+            && !JVM_PHRASES.matcher(message).matches();
+    return new Reply(false, aborted(thrown.getClass().getName(), message).json, null, isOwn);
+  }
+
+  /** {@code Objects.requireNonNull} throws with its caller's words. */
+  private static boolean isThrownByTheApplication(Throwable thrown) {
+    return WORDED_BY_THE_JVM.contains(thrown.getClass().getName())
+        && !(thrown instanceof ArrayStoreException) // The JVM's message is a bare class name.
+        && Stream.of(thrown.getStackTrace())
+            .filter(frame -> !frame.getMethodName().equals("requireNonNull"))
+            .limit(1)
+            .anyMatch(frame -> frame.getModuleName() == null);
+  }
 
   public static Reply of(boolean committed, byte[] utf8Json) {
     return InternalCall.isGap(committed, utf8Json)
@@ -29,6 +83,14 @@ public record Reply(boolean committed, String json) {
   public static Reply aborted(String type, String message) {
     return new Reply(
         false, Json.NODES.objectNode().put("type", type).put("message", message).toString());
+  }
+
+  public boolean committed() {
+    return committed;
+  }
+
+  public String json() {
+    return json;
   }
 
   /** The result, or an {@link AssertionError} if the transaction aborted. */
@@ -48,18 +110,40 @@ public record Reply(boolean committed, String json) {
     return committed ? null : Json.parse(json).path("message").textValue();
   }
 
-  /** Equality, but for how the JSON is spelled and how the JVM words its own exceptions. */
+  /**
+   * Equality, but for how the JSON is spelled and how the JVM words its own exceptions. If this is
+   * a reply of the uncompiled classes, the order of an ordered map and the scale of a {@code
+   * BigDecimal} count too.
+   */
   public boolean agreesWith(Reply other) {
+    return agreesInValueWith(other)
+        && (written == null
+            || json.equals(other.json)
+            || written.hasOrderAndScaleOf(Json.parse(other.json)));
+  }
+
+  /** For a reply that some JSON library has written again, which may lose order and scale. */
+  public boolean agreesInValueWith(Reply other) {
     if (committed != other.committed) {
       return false;
     }
     if (json.equals(other.json)) {
       return true;
     }
-    if (!committed && WORDED_BY_THE_JVM.contains(errorType())) {
+    if (!committed && !isWordedByTheApplication && WORDED_BY_THE_JVM.contains(errorType())) {
       return errorType().equals(other.errorType());
     }
     return Json.sameValue(Json.parse(json), Json.parse(other.json));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Reply reply && committed == reply.committed && json.equals(reply.json);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(committed, json);
   }
 
   @Override

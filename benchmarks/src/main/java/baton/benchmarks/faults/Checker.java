@@ -294,7 +294,7 @@ public final class Checker {
   }
 
   private boolean agree(Reply expected, Reply given, String name, Facts facts, Object target) {
-    if (expected.agreesWith(given)) {
+    if (expected.agreesInValueWith(given)) {
       return true;
     }
     broken(

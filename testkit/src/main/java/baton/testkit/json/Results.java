@@ -12,25 +12,49 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Spliterator;
 import java.util.stream.Stream;
 
 /** Writes Java values in their JSON forms. */
 public final class Results {
-  private final DeclaredTypes types = new DeclaredTypes();
+  private final DeclaredTypes types;
+  private final List<JsonNode> specified = new ArrayList<>();
+
+  public Results() {
+    this(new DeclaredTypes());
+  }
+
+  private Results(DeclaredTypes types) {
+    this.types = types;
+  }
 
   public static String toJson(Object value, Type declared) {
     return new Results().write(value, declared);
   }
 
   public String write(Object value, Type declared) {
-    return node(value, types.of(declared)).toString();
+    return written(value, declared).json();
+  }
+
+  public WrittenValue written(Object value, Type declared) {
+    Results once = new Results(types);
+    return new WrittenValue(once.node(value, types.of(declared)), once.specified);
+  }
+
+  private JsonNode specified(JsonNode node) {
+    specified.add(node);
+    return node;
   }
 
   private JsonNode node(Object value, JavaType declared) {
@@ -39,6 +63,7 @@ public final class Results {
       case Boolean flag -> NODES.booleanNode(flag);
       case Double number when !Double.isFinite(number) -> NODES.textNode(number.toString());
       case Float number when !Float.isFinite(number) -> NODES.textNode(number.toString());
+      case BigDecimal number when Fields.isJdk(number) -> specified(NODES.numberNode(number));
       case Number number when Fields.isJdk(number) ->
           NODES.numberNode(new BigDecimal(number.toString()));
       case Enum<?> constant -> NODES.textNode(constant.name());
@@ -90,7 +115,15 @@ public final class Results {
             object.set(
                 key instanceof Enum<?> constant ? constant.name() : String.valueOf(key),
                 node(value, valueType)));
-    return object;
+    return isOrdered(map) ? specified(object) : object;
+  }
+
+  /** Of a read-only view, only the spliterator tells. */
+  private static boolean isOrdered(Map<?, ?> map) {
+    return map instanceof SequencedMap
+        || map instanceof EnumMap
+        || (Fields.isJdk(map)
+            && map.keySet().spliterator().hasCharacteristics(Spliterator.ORDERED));
   }
 
   private JsonNode object(Object value, JavaType declared) {

@@ -26,8 +26,8 @@ import java.util.function.Consumer;
 
 /**
  * An entity's fields as canonical text. It leaves out what the contract leaves open: the order of
- * hash tables, the classes that stand for collections, and whether equal values are one object. A
- * cycle is written as {@code ^N}, the object N levels up.
+ * hash tables that are not linked, the classes that stand for collections, and whether equal values
+ * are one object. A cycle is written as {@code ^N}, the object N levels up.
  */
 public final class StateText {
   private final Map<Object, Integer> depthOnPath = new IdentityHashMap<>();
@@ -133,11 +133,21 @@ public final class StateText {
     switch (value) {
       case Optional<?> optional ->
           listed("Optional", optional.stream().toList(), true, this::value);
-      case Set<?> set -> listed("set", set, set instanceof SortedSet, this::value);
-      case Queue<?> queue when isHeap(queue.getClass()) ->
+      case Set<?> set ->
+          listed(
+              "set",
+              set,
+              set instanceof SortedSet || descendsFrom(set.getClass(), "LinkedHashSet"),
+              this::value);
+      case Queue<?> queue when descendsFrom(queue.getClass(), "PriorityQueue") ->
           listed("queue", queue, false, this::value);
       case Collection<?> sequence -> listed("", sequence, true, this::value);
-      case Map<?, ?> map -> listed("map", map.entrySet(), map instanceof SortedMap, this::entry);
+      case Map<?, ?> map ->
+          listed(
+              "map",
+              map.entrySet(),
+              map instanceof SortedMap || descendsFrom(map.getClass(), "LinkedHashMap"),
+              this::entry);
       case Map.Entry<?, ?> entry -> entry(entry);
       case Comparator<?> _ -> text.append("lambda");
       case AtomicReference<?> reference -> value(reference.get());
@@ -185,8 +195,9 @@ public final class StateText {
   }
 
   /** The JDK's class and its stand-in share a simple name. */
-  private static boolean isHeap(Class<?> type) {
+  private static boolean descendsFrom(Class<?> type, String simpleName) {
     return type != null
-        && (type.getSimpleName().equals("PriorityQueue") || isHeap(type.getSuperclass()));
+        && (type.getSimpleName().equals(simpleName)
+            || descendsFrom(type.getSuperclass(), simpleName));
   }
 }
