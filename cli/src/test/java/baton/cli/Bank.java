@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,6 +77,12 @@ final class Bank {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<Move, JsonNode> replies = new ConcurrentHashMap<>();
 
+  /** Apart, so that the moves are the same in every run, however many retries there are. */
+  private final Random random = new Random(1);
+
+  private final Random ids = new Random(2);
+  private final Random routes = new Random(3);
+
   /** The ports of the workers. */
   volatile List<Integer> ports;
 
@@ -123,7 +129,6 @@ final class Bank {
 
   /** Sends some new moves, a third of them out of one account, and waits for their replies. */
   void moveSome() {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
     List<Move> moves = new ArrayList<>();
     for (int i = 0; i < 50; i++) {
       int from = i % 3 == 0 ? 0 : random.nextInt(ACCOUNTS);
@@ -183,7 +188,7 @@ final class Bank {
     while (true) {
       try {
         List<Integer> choices = ports;
-        int port = choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+        int port = choices.get(routes.nextInt(choices.size()));
         HttpRequest request =
             HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/batch"))
                 .timeout(Duration.ofSeconds(10))
@@ -203,7 +208,7 @@ final class Bank {
     }
   }
 
-  private static String newId() {
-    return Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private String newId() {
+    return Long.toHexString(ids.nextLong());
   }
 }

@@ -111,7 +111,7 @@ class OwnFilesTest {
     Path application = Bank.writeSource(folder.resolve("app"), "one");
     Path cluster = folder.resolve("cluster");
     String up =
-        "cluster up %s --dir %s --port %d --workers 1"
+        "cluster up %s --dir %s --port %d --workers 1 --worker-memory 700"
             .formatted(application, cluster, FreePorts.run(1_000));
     try {
       assertThat(run(up + " --log-only -- --topic shop --call-token-file " + tokens)).isEmpty();

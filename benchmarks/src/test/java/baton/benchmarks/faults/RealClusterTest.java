@@ -15,7 +15,8 @@ class RealClusterTest {
   void keepsEveryPromiseWhileWorkersFreezeAndLoseTheirDisks(@TempDir Path folder) {
     Invocation run =
         Invocation.of(
-            "faults run --workers 3 --faults wipe,pause --rate 200 --count 4000 --seed 1 --history %s/h",
+            "faults run --workers 3 --faults wipe,pause --rate 200 --count 4000 --seed 1"
+                + " --up-flag=--worker-memory=2000 --history %s/h",
             folder);
 
     assertThat(run.output()).contains("Fault: wipe", "Fault: pause");
