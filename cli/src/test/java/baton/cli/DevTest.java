@@ -28,6 +28,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -154,6 +155,27 @@ class DevTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void twoNewClustersDrawDifferentNumbersForOneRequest() throws Exception {
+    Path application = Files.createDirectories(folder.resolve("app"));
+    Files.writeString(
+        application.resolve("Dice.java"),
+        """
+      public class Dice {
+        @baton.Workflow public static long roll() { return baton.Request.random().nextLong(); }
+      }
+      """);
+    List<Long> draws = new ArrayList<>();
+    for (String data : List.of("one", "two")) {
+      try (DevProcess other = new DevProcess(application, folder.resolve(data))) {
+        JsonNode replies = other.call(List.of(DevProcess.request("same", "Dice", "roll")));
+        draws.add(replies.at("/0/result").asLong());
+      }
+    }
+    assertThat(draws).doesNotHaveDuplicates();
+  }
+
+  @Test
   void statusReadsARealWorkersReportAndFailsOnceItIsGone() throws Exception {
     start(Bank.writeSource(folder.resolve("app"), "one"));
     bank.moveSome();
@@ -199,7 +221,9 @@ class DevTest {
 
   @AfterEach
   void kill() {
-    dev.destroyForcibly().onExit().join();
+    if (dev != null) {
+      dev.destroyForcibly().onExit().join();
+    }
   }
 
   private void start(Path application, String... flags) throws IOException {

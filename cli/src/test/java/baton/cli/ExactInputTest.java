@@ -6,6 +6,8 @@ import baton.engine.state.DatedIds;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -90,6 +92,41 @@ class ExactInputTest {
         .singleElement()
         .asString()
         .contains("[" + digits + ",\"7 up\",\"${user.home}\"]");
+  }
+
+  @Test
+  void aCallIsRepeatedUnderItsId() {
+    worker.createContext(
+        "/v1/batch",
+        exchange -> {
+          received.add(
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+          worker.removeContext("/v1/batch");
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    Commands.Outcome outcome = Commands.run("call", "A.b", "--url", url, "--timeout", 100);
+
+    assertThat(received).hasSize(2).containsOnly(received.getFirst());
+    assertThat(outcome.status()).isNotZero();
+    assertThat(outcome.errors()).as("the first attempt may have run").contains("repeat with --id");
+  }
+
+  @Test
+  void aListHasOneLineForEachKey() {
+    worker.createContext(
+        "/v1/admin/entities/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange
+              .getResponseBody()
+              .write("{\"keys\":[\"ann\\nbob\",\"eve\"]}".getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    StringWriter out = new StringWriter();
+    Main.commandLine().setOut(new PrintWriter(out, true)).execute("list", "A", "--url", url);
+
+    assertThat(out.toString().lines()).containsExactly("\"ann\\nbob\"", "eve");
   }
 
   @ParameterizedTest

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +35,8 @@ class SmallHeapTest {
         private final long[] cells;
         Table(String key, int megabytes) { super(key); cells = new long[megabytes << 17]; }
         @Workflow public static void open(String key, int megabytes) { new Table(key, megabytes); }
+        @Workflow public static void openFull(String key, int megabytes) { new Table(key, megabytes).fill(); }
+        void fill() { java.util.Arrays.fill(cells, Long.MIN_VALUE); }
         @Workflow public static int scratch(int megabytes) { return new byte[megabytes << 20].length; }
       }
       """;
@@ -80,6 +85,49 @@ class SmallHeapTest {
     assertThat(quarantine("--release", "a killer/1")).contains("will run");
     assertThat(send(killer)).contains("committed");
     assertThat(quarantine("--release", "a killer/1")).contains("is not in quarantine");
+  }
+
+  /** Its line is far longer than the sockets hold, so a reader that takes nothing stays in it. */
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void readersOfTheFeedTakeTurnsAtALargeEntity() throws Exception {
+    start(512, 64 << 20);
+    assertThat(send(call("large", "openFull", "\"t\",12"))).contains("committed");
+
+    try (Socket _ = idleReader();
+        Socket _ = idleReader()) {
+      Await.until(() -> gauge("feed_readers") == 2 && gauge("feed_blocked_readers") > 0);
+      for (int look = 0; look < 40; look++) {
+        assertThat(gauge("feed_blocked_readers")).as("readers that hold its line").isLessThan(2);
+        Await.pause();
+      }
+    }
+    HttpRequest feed = HttpRequest.newBuilder(URI.create(url + "/v1/admin/feed")).build();
+    try (Stream<String> lines = http.send(feed, HttpResponse.BodyHandlers.ofLines()).body()) {
+      assertThat(lines.anyMatch(line -> line.contains("Table/t"))).isTrue();
+    }
+  }
+
+  private Socket idleReader() throws IOException {
+    Socket reader = new Socket();
+    reader.setReceiveBufferSize(4_096);
+    reader.connect(new InetSocketAddress("127.0.0.1", port));
+    reader
+        .getOutputStream()
+        .write(
+            "GET /v1/admin/feed HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                .getBytes(StandardCharsets.UTF_8));
+    return reader;
+  }
+
+  private double gauge(String name) throws Exception {
+    HttpRequest metrics = HttpRequest.newBuilder(URI.create(url + "/metrics")).build();
+    return http.send(metrics, HttpResponse.BodyHandlers.ofString())
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("baton_" + name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+        .sum();
   }
 
   @AfterEach

@@ -86,6 +86,12 @@ class SecureLogTest {
       stranger.keySet().removeIf(name -> name.toString().startsWith("ssl.keystore"));
       assertThatThrownBy(() -> Topic.prepare(nodes.settings("baton", stranger)))
           .isInstanceOf(FatalException.class);
+
+      nodes.kill(1);
+      nodes.flags.clear();
+      nodes.start(1);
+      assertThat(nodes.awaitExit(1)).isNotZero();
+      assertThat(nodes.output()).contains("last served with --peer-cert");
     }
     String key = Files.readAllLines(folder.resolve("key")).get(1);
     assertThat(folder.resolve("0.out")).content().doesNotContain(key);

@@ -3,8 +3,14 @@ package baton.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.cli.FreePorts;
+import baton.cli.Main;
 import baton.server.net.PeerTls;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,9 +107,38 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aCopyStartsNoNodeWhileTheOriginalHasAPortOfAnother() throws IOException {
+    int port = FreePorts.run(6);
+    folder.list(List.of(workerAt("worker-0", port), workerAt("worker-1", port + 3)));
+    ClusterFolder copy = ClusterFolder.create(path.resolve("copy"));
+    copy.list(folder.nodes());
+
+    try (var _ = new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(errorsOf("cluster", "start", "worker-0", "--dir", copy.path().toString()))
+          .contains("Cannot listen on 127.0.0.1:" + (port + 3));
+    }
+    assertThat(copy.isFreshCopy()).isTrue();
+  }
+
+  private NodeEntry workerAt(String name, int port) {
+    String data = folder.dataOf(name).toString();
+    String http = "http://127.0.0.1:" + port;
+    String address = "127.0.0.1:" + (port + 1);
+    return new NodeEntry(
+        name, NodeEntry.WORKER, 1, data, http, address, List.of(), List.of("--help"));
+  }
+
+  private static String errorsOf(String... arguments) {
+    StringWriter errors = new StringWriter();
+    Main.commandLine().setErr(new PrintWriter(errors, true)).execute(arguments);
+    return errors.toString();
+  }
+
+  @Test
   void aStoppedClusterHasNoUrls() throws IOException {
     folder.list(List.of(worker("worker")));
 
+    assertThat(errorsOf("status", "--dir", folder.path().toString())).contains("No worker of");
     assertThatThrownBy(() -> ClusterFolder.urlsOfRunningWorkers(folder.path()))
         .hasMessageContaining("No worker");
   }

@@ -13,9 +13,11 @@ import baton.engine.cluster.control.ControlRecord.LeaderProbe;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.steps.bytes.ByteWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -101,6 +103,19 @@ class ControlLogTest {
     assertThatThrownBy(() -> ControlLogState.read(log))
         .isInstanceOf(LogUnavailable.class)
         .hasMessageContaining("damaged at offset 2");
+  }
+
+  @Test
+  void aLogOfAnOlderFormatIsRefused() {
+    byte[] record = log.streams.get(Streams.CONTROL).get((int) generation);
+    record[Integer.BYTES]--;
+    byte[] checksum =
+        new ByteWriter().writeInt(Blobs.checksum(record, Integer.BYTES)).toByteArray();
+    System.arraycopy(checksum, 0, record, 0, Integer.BYTES);
+
+    assertThatThrownBy(() -> ControlLogState.read(log))
+        .isInstanceOf(FatalException.class)
+        .hasMessageContaining("which this version of Baton cannot read");
   }
 
   @Test
