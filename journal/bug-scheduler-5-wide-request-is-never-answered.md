@@ -9,6 +9,9 @@
 
 - The abort goes through a batch like any result. So it takes the request's ID, or finds that another attempt has. A 413 could have been false, since another attempt may yet commit.
 - The limit is a worker's memory, which a replay cannot count on. So the log keeps the error beside the call, and a replay gives it again without running the call.
+- Only a rehearsal with reservations may decide it. At first a plain one did, which reads each entity at another time. So a request that checks two totals, and makes a large report
+  only if they differ, aborted although they never differ. With reservations, all that it read is still so at its position. That also makes sure that an aborted wake was due.
+- A wake or an effect's answer aborts too, even if another worker is larger, since only its entity's owner submits it. As the contract has it, the timer stays due and is retried, but now with the reason in `baton pending` and the feed.
 - Entities that were fetched on a wrong guess are dropped first, and do not count.
 - If another worker has a budget that is over a quarter larger, the answer is still a 503, since a retry there may commit.
 - The console's tracer, which runs an aborted request again, now counts entities as decoded too.
@@ -16,5 +19,4 @@
 **Test.** `OversizedRequestsTest`, `AbortTracerTest`, and `BatchPartTest.andItsImposedErrors`.
 
 **Cost.** A new form of logged call, which 0.2.0 cannot read, and a byte or two in each worker's header of a batch. More memory does not help an ID that has aborted.
-
-**Still open.** A wake or an effect's answer whose entities do not fit is submitted again for ever.
+Such a request is rehearsed twice, and writers of its entities wait for the second time.

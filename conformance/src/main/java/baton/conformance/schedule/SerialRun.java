@@ -169,13 +169,6 @@ public final class SerialRun {
 
   private void check(BatchSimulator.Answer answer) {
     SubmissionReply reply = answer.reply();
-    if (reply == null
-        && answer.submission() instanceof Submission.Call call
-        && InternalCall.isInternal(call.call())) {
-      require(
-          !expected.containsKey(call.requestId()), call.requestId() + " ran, but was handed back");
-      return; // A worker would submit it again.
-    }
     require(reply != null, answer.submission().name() + " was refused");
     switch (answer.submission()) {
       case Submission.Call call -> {

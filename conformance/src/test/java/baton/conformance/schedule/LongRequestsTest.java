@@ -1,12 +1,13 @@
 package baton.conformance.schedule;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.Tuning;
+import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
 import baton.steps.calls.InternalCall;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,18 @@ class LongRequestsTest {
                     for (int n = 0; n < 20; n++) find(Slip.class, "s" + random.nextInt(1_000)).orElseThrow();
                   }
                   @Override public void wake() { sample(); }
+                }
+                public static class Stone extends Entity {
+                  private int next;
+                  Stone(String key, int next) { super(key); this.next = next; }
+                  int step() { return next = (31 * next + 7) % 1_009; }
+                  static Stone at(int n) { return get(Stone.class, "t" + n % 300); }
+                  @Workflow public static void lay() { for (int n = 0; n < 300; n++) new Stone("t" + n, n); }
+                  @Workflow public static void turn(int n) { at(n).step(); }
+                  @Workflow public static boolean walk(int from) {
+                    for (int n = 0; n < 30; n++) from += at(from).step();
+                    return work(from) > 0;
+                  }
                 }
                 @Workflow public static void openAudit() {
                   for (int n = 0; n < 1_000; n++) new Slip("s" + n);
@@ -59,6 +73,7 @@ class LongRequestsTest {
               """));
 
   private final SerialRun serial = new SerialRun(PAYROLLS);
+  private final BatchSimulator.Options options = new BatchSimulator.Options();
   private final BatchSimulator cluster =
       new BatchSimulator(
           PAYROLLS.program(),
@@ -66,7 +81,7 @@ class LongRequestsTest {
           Tuning.DEFAULT.with("maxRepeatedTurns", 250_000),
           new HashMap<>(),
           new SplittableRandom(1),
-          new BatchSimulator.Options());
+          options);
   private long timeMillis;
   private int requestCount;
 
@@ -112,27 +127,77 @@ class LongRequestsTest {
         .matches(reply -> reply != null && reply.status() == SubmissionReply.Status.COMMITTED);
   }
 
-  /** Expected to fail: the rest of scheduler-8 is in the README's known issues. */
   @Test
-  void knownIssueALongWakeThatChoosesExistingKeysByItsIdDoesNotCommit() {
+  void aLongWakeMayChooseExistingKeysByItsId() {
     submit(Call.of("Payroll", "openAudit"));
     runAll();
     submit(Call.on("Audit", "a", "sample"));
     assertThat(runAll()).as("the same work in a call").anyMatch(LongRequestsTest::isCommitted);
 
-    List<SubmissionReply> replies = new ArrayList<>();
-    for (int batch = 0;
-        batch < 100 && replies.stream().noneMatch(LongRequestsTest::isCommitted);
-        batch++) {
-      if (cluster.unansweredCount() == 0) { // A wake that is given up is due again.
-        byte[] wake = new InternalCall.Wake("Audit", "a").toBytes();
-        cluster.submit(0, new Submission.Call("internal-" + batch, wake));
-      }
-      runBatch().forEach(answer -> replies.add(answer.reply()));
+    cluster.submit(0, wakeOf("Audit", "a"));
+
+    assertThat(runUntilAnswered("internal-1", 100, _ -> {})).matches(LongRequestsTest::isCommitted);
+  }
+
+  @Test
+  void soItMayWhileEverLargerBatchesPassThePositionThatItAssumed() {
+    submit(Call.of("Payroll", "openAudit"));
+    runAll();
+    options.nanosPerLook = 1; // So that batches do not wait for the rehearsal's end.
+
+    cluster.submit(0, wakeOf("Audit", "a"));
+    IntConsumer traffic =
+        batch -> {
+          for (int n = 0; n < (batch % 3 == 2 ? 8 * batch : 0); n++) {
+            submit(Call.on("Payroll", "p", "add"));
+          }
+        };
+
+    assertThat(runUntilAnswered("internal-1", 100, traffic)).matches(LongRequestsTest::isCommitted);
+  }
+
+  @Test
+  void aLongRequestThatReadsItsPositionDoesNotRunInABatch() {
+    cluster.submit(0, wakeOf("Payroll", "p"));
+
+    assertThat(runAll()).singleElement().matches(LongRequestsTest::isCommitted);
+    assertThat(cluster.acrossWorkers(SchedulerCounter.REHEARSED_RESULTS_USED).getSum()).isOne();
+  }
+
+  /** Each walk finds its 30 keys one by one, among entities that change in every batch. */
+  @Test
+  void overdueRequestsDoNotTakeABatchForEachOfTheirKeys() {
+    submit(Call.of("Stone", "lay"));
+    runAll();
+    for (int n = 0; n < 5; n++) {
+      submit(Call.of("Stone", "walk", n));
     }
 
-    assertThatThrownBy(() -> assertThat(replies).anyMatch(LongRequestsTest::isCommitted))
-        .isInstanceOf(AssertionError.class);
+    for (int batch = 0, walkCount = 0; walkCount < 5; batch++) {
+      assertThat(batch).as("batches for five walks").isLessThan(40);
+      for (int n = 0; n < 300; n++) {
+        submit(Call.of("Stone", "turn", n));
+      }
+      for (BatchSimulator.Answer answer : runBatch()) {
+        walkCount += new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
+      }
+    }
+  }
+
+  private static Submission wakeOf(String typeName, String key) {
+    return new Submission.Call("internal-1", new InternalCall.Wake(typeName, key).toBytes());
+  }
+
+  private SubmissionReply runUntilAnswered(String id, int maxBatches, IntConsumer beforeBatch) {
+    for (int batch = 0; batch < maxBatches; batch++) {
+      beforeBatch.accept(batch);
+      for (BatchSimulator.Answer answer : runBatch()) {
+        if (answer.submission().name().equals(id)) {
+          return answer.reply();
+        }
+      }
+    }
+    throw new AssertionError(id + " has no answer");
   }
 
   private static boolean isCommitted(SubmissionReply reply) {

@@ -2,7 +2,6 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -19,11 +18,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests within the counted limits, whose entities do not fit a worker's memory together. */
 class OversizedRequestsTest {
@@ -71,6 +70,15 @@ class OversizedRequestsTest {
                   for (int i = 0; i < 20; i++) total += get(Show.class, "small" + i).sold();
                   if (get(Show.class, "switch").notes().isEmpty()) return report(shows);
                   return total + get(Show.class, "last").sold();
+                }
+
+                // Every sale takes from all of the first six, so no serial run makes the report.
+                @Workflow public static int audit(int shows) {
+                  int sold = get(Show.class, "s0").sold();
+                  for (int i = 1; i < 12; i++) {
+                    if (get(Show.class, "s" + (sold + i) % 6).sold() != sold) return report(shows);
+                  }
+                  return sold;
                 }
 
                 public String notes() { return notes; }
@@ -145,21 +153,42 @@ class OversizedRequestsTest {
     assertThat(textOf(reply)).isEqualTo("0");
   }
 
-  /** The rest of scheduler-5 is in the README's known issues. */
-  @Test
-  void knownIssueAWakeIsHandedBackEveryTime() {
+  /** Only its entity's owner submits a wake, so a larger worker is of no use to it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aWakeAbortsAndReplaysSo(int lastBudgetTimes) {
+    options.lastTuning = tuning -> tuning.with("budgetBytes", lastBudgetTimes * BUDGET_BYTES);
     start(3, 0, 30_000);
     run(0, "few", Call.of("Sweep", "schedule", "few", 20));
     run(0, "all", Call.of("Sweep", "schedule", "all", SHOW_COUNT));
     assertThat(wake(0, "few").status()).isEqualTo(Status.COMMITTED);
 
-    List<SubmissionReply> replies = new ArrayList<>();
-    for (int attempt = 0; attempt < 6; attempt++) {
-      replies.add(wake(attempt % 3, "all"));
+    for (int worker = 0; worker < 2; worker++) {
+      SubmissionReply reply = wake(worker, "all");
+      assertThat(reply).isNotNull();
+      assertThat(reply.status()).isEqualTo(Status.ABORTED);
+      assertThat(textOf(reply)).contains("baton.LimitExceeded");
     }
+    BatchSimulator other = newCluster(2, Tuning.DEFAULT);
+    log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
+  }
 
-    assertThatThrownBy(() -> assertThat(replies).anyMatch(Objects::nonNull))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void itDoesNotAbortForAStateThatNeverWas() {
+    start(3, 0, 30_000);
+
+    for (int audit = 0; audit < 10; audit++) {
+      Submission call = SHOWS.submission("audit" + audit, Call.of("Show", "audit", SHOW_COUNT));
+      cluster.submit(0, call);
+      List<BatchSimulator.Answer> answers = new ArrayList<>();
+      while (answers.stream().noneMatch(it -> it.submission() == call)) {
+        cluster.submit(1, SHOWS.submission("sale" + log.size(), Call.of("Show", "sellAll", 6)));
+        BatchSimulator.Result result = cluster.runBatch(0);
+        log.add(result.logged());
+        answers.addAll(result.answers());
+      }
+      assertThat(answers).allMatch(it -> it.reply().status() == Status.COMMITTED);
+    }
   }
 
   private SubmissionReply wake(int worker, String key) {

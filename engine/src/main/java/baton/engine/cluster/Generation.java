@@ -311,6 +311,11 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
   }
 
   @Override
+  public void after(long nanos, Runnable event) {
+    jobs.after(nanos, event);
+  }
+
+  @Override
   public long monotonicNanos() {
     return clock.monotonicNanos();
   }

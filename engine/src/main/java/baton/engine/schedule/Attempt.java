@@ -23,8 +23,15 @@ record Attempt(
    * @param strikes how often it was struck, leaving out lack of room and duplicate IDs. Enough of
    *     these make it overdue
    * @param readsTime whether it called {@code Request.time()} in a rehearsal
+   * @param overtakenBy how many transactions were placed while it was last rehearsed
    */
-  record History(int attempts, int strikes, int misses, boolean readsTime, long firstStruckNanos) {}
+  record History(
+      int attempts,
+      int strikes,
+      int misses,
+      boolean readsTime,
+      long overtakenBy,
+      long firstStruckNanos) {}
 
   static Attempt first(ClientRequest request) {
     return new Attempt(request, Footprint.EMPTY, null, null);
@@ -49,7 +56,7 @@ record Attempt(
    * The next try, after this one was struck. {@code found} is what that try learnt, if anything.
    */
   Attempt after(Strike strike, byte[] found, long nanos) {
-    History old = isFresh() ? new History(0, 0, 0, false, nanos) : history;
+    History old = isFresh() ? new History(0, 0, 0, false, 0, nanos) : history;
     // Neither of these says that the request itself is hard to place.
     boolean isBlameless = strike == Strike.NO_ROOM || strike == Strike.DUPLICATE;
     History next =
@@ -58,6 +65,7 @@ record Attempt(
             old.strikes + (isBlameless ? 0 : 1),
             old.misses + (strike == Strike.MISS ? 1 : 0),
             old.readsTime,
+            old.overtakenBy,
             old.firstStruckNanos);
     return switch (strike) {
       case MISS -> new Attempt(request, found, null, next);
@@ -90,6 +98,21 @@ record Attempt(
             history.strikes,
             history.misses,
             readsTime,
+            history.overtakenBy,
+            history.firstStruckNanos));
+  }
+
+  Attempt overtakenBy(long count) {
+    return new Attempt(
+        request,
+        footprint,
+        rehearsed,
+        new History(
+            history.attempts,
+            history.strikes,
+            history.misses,
+            history.readsTime,
+            count,
             history.firstStruckNanos));
   }
 }

@@ -38,8 +38,11 @@ public record BatchResult(
    * @param memoryBytes roughly the memory that the batch took on all workers together
    * @param needsSnapshot whether any worker holds so many changes in memory that the next batch
    *     must wait for a snapshot
+   * @param skippedPositions those at its end that it leaves out, so that the next batch begins
+   *     where a rehearsal has assumed. Zero in a replay
    */
-  public record Totals(long digest, int rounds, long memoryBytes, boolean needsSnapshot) {}
+  public record Totals(
+      long digest, int rounds, long memoryBytes, boolean needsSnapshot, long skippedPositions) {}
 
   /**
    * Some calls of the batch that begins at that position, as one host has run them again.
@@ -73,7 +76,7 @@ public record BatchResult(
         List.of(),
         new byte[0],
         List.of(),
-        new Totals(digest, rounds, 0, needsSnapshot),
+        new Totals(digest, rounds, 0, needsSnapshot, 0),
         replayed);
   }
 }

@@ -36,7 +36,7 @@ final class BatchRun {
   /** What a batch needs from its {@link Scheduler}, which holds the state that outlives a batch. */
   interface Dependencies {
     /** Called once every worker's header has arrived, and before any object is touched. */
-    void ordered(List<SubBatchHeader> headers);
+    void ordered(List<SubBatchHeader> headers, int transactionCount);
 
     boolean isReserved(ObjectSlot slot);
 
@@ -98,6 +98,7 @@ final class BatchRun {
   private long hoppingNanos;
   private long lapNanos;
   private long orderedNanos;
+  private long wantedEndPosition;
 
   BatchRun(
       Dependencies dependencies, Workspace space, Tuning tuning, Batch batch, SubBatch subBatch) {
@@ -203,6 +204,15 @@ final class BatchRun {
     return lastWriteBack.peak();
   }
 
+  boolean hasOrder() {
+    return order != null;
+  }
+
+  /** For how long it has run since it got its order. */
+  long runningNanos() {
+    return lapNanos - orderedNanos;
+  }
+
   int subBatchSize() {
     return subBatch.requestCount();
   }
@@ -246,14 +256,16 @@ final class BatchRun {
     retryQueue
         .takeOversized()
         .forEach(request -> answers.add(new BatchResult.Answer(request, null)));
+    // Even an empty batch takes a position, so that a position names one batch.
+    long usedEnd = batch.firstPosition() + Math.max(1, order.size());
+    long endPosition = Math.max(usedEnd, wantedEndPosition);
     BatchResult.Totals totals =
         new BatchResult.Totals(
             lastWriteBack.digest(),
             roundCount,
             lastWriteBack.count(),
-            lastWriteBack.has(NEEDS_SNAPSHOT));
-    // Even an empty batch takes a position, so that a position names one batch.
-    long endPosition = batch.firstPosition() + Math.max(1, order.size());
+            lastWriteBack.has(NEEDS_SNAPSHOT),
+            endPosition - usedEnd);
     BatchResult batchResult =
         new BatchResult(
             batch,
@@ -280,7 +292,8 @@ final class BatchRun {
         new BatchOrder(
             headers.stream().map(SubBatchHeader::counts).toArray(int[][]::new), firstWorker);
     orderedNanos = lapNanos;
-    dependencies.ordered(headers);
+    wantedEndPosition = headers.stream().mapToLong(SubBatchHeader::nextPosition).max().orElse(0);
+    dependencies.ordered(headers, order.size());
     Predicate<ObjectSlot> isReserved = dependencies::isReserved;
     outcomes = new Outcomes(outbox, order, batch);
     deduplicator = new RequestDeduplicator(outbox, order, batch, space.overlay(), budget, counters);

@@ -13,7 +13,6 @@ import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.SlotTable;
 import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.BatchOrder;
-import baton.engine.schedule.plan.Rank;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
 import baton.steps.Limits;
@@ -93,7 +92,6 @@ final class Huddle implements StepExecutor.Scope {
   private boolean isRead;
   private boolean hasMissed;
   private boolean isUnderBudget;
-  private boolean assumesInLookUps;
 
   Huddle(
       RoundOutbox outbox,
@@ -286,9 +284,7 @@ final class Huddle implements StepExecutor.Scope {
   @Override
   public ObjectSlot enter(EntityType type, String key, boolean creates) {
     ObjectSlot slot =
-        hasMissed && RunAhead.isUnknown(key)
-            ? null
-            : reach(type, key, (creates || assumesInLookUps) && !hasMissed);
+        hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key, creates && !hasMissed);
     if (slot == null) {
       hasMissed = true;
       return runAhead.standIn(type, key, creates, touched.size(), executor);
@@ -450,16 +446,6 @@ final class Huddle implements StepExecutor.Scope {
       int journalMark = executor.undo().mark();
       finish(call, result.outcome(), journalMark, journalMark, writeCount);
       return 0;
-    } else if (result.timeMillis() == RehearsalResult.NO_TIME
-        && transaction == 0
-        && order.isAtLeast(transaction, Rank.OVERDUE)) {
-      // It depends on its position, which no rehearsal knows, so it runs here however long it is.
-      // Nobody can have claimed the keys that it makes from its position, but those are mostly new.
-      touched.forEach(slot -> slot.use(ObjectSlot.NEVER));
-      assumesInLookUps = true;
-      execute(call, batch, batch.limits());
-      assumesInLookUps = false;
-      return executor.usage().turns();
     } else if (result.turns() > maxTurns) {
       strike(transaction, Strike.OVER_BUDGET, Footprint.EMPTY);
       return 0;
@@ -474,8 +460,7 @@ final class Huddle implements StepExecutor.Scope {
   }
 
   private boolean isStillRight(RehearsalResult result, Batch batch) {
-    if (result.timeMillis() != RehearsalResult.ANY_TIME
-        && result.timeMillis() != batch.timeMillis()) {
+    if (!result.assumed(batch.factsAt(batch.firstPosition() + transaction))) {
       return false;
     }
     for (RehearsalResult.Access access : result.accesses()) {

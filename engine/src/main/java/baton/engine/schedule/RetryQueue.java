@@ -30,10 +30,19 @@ import java.util.function.Predicate;
  *   <li><b>Overdue:</b> it is rehearsed with its objects reserved, and then goes first in a batch.
  * </ol>
  *
- * The number of requests that a worker admits bounds all the queues.
+ * <p>A request may read its position, as for the ID of an effect or a wake. So overdue requests are
+ * rehearsed at positions that lie ahead, and the batches skip to those once the results are ready.
+ *
+ * <p>The number of requests that a worker admits bounds all the queues.
  */
 final class RetryQueue {
   private static final int MAX_OVERDUE_AT_ONCE = 256;
+
+  /** Few turns with the reservations last for more batches than this. */
+  private static final int USUAL_BATCHES_IN_A_TURN = 8;
+
+  /** A plain rehearsal may have queued for long, which says nothing of its own length. */
+  private static final long MAX_PLAIN_OVERTAKEN_BY = 1 << 20;
 
   private final Tuning tuning;
   private final Program program;
@@ -56,9 +65,17 @@ final class RetryQueue {
    */
   private List<Attempt> guaranteed;
 
+  // The last turn with the reservations.
+  private long turnPosition;
+  private long assumedPosition;
+
+  /** The transactions of all batches so far. Unlike positions, this has no gaps. */
+  private long placedCount;
+
+  private int lastBatchSize;
   private long rehearsedBytes;
   private int batchesWaited;
-  private boolean mayAbortOversized;
+  private long largestBudgetMegabytes;
 
   RetryQueue(
       Tuning tuning,
@@ -86,12 +103,21 @@ final class RetryQueue {
    * Puts together this worker's requests for the next batch. Fresh requests always get a quarter of
    * the sub-batch, so that hard ones cannot keep them out.
    */
-  SubBatch nextSubBatch(int maxCount, IntFunction<List<ClientRequest>> takeFresh) {
+  SubBatch nextSubBatch(long position, int maxCount, IntFunction<List<ClientRequest>> takeFresh) {
     List<Attempt> attempts = new ArrayList<>();
     int[] counts = new int[Rank.values().length];
-    boolean releases = guaranteed != null;
+    boolean skips =
+        guaranteed != null
+            && position < assumedPosition
+            && guaranteed.stream()
+                .anyMatch(it -> it.rehearsed().position() != RehearsalResult.ANY_POSITION);
+    boolean releases = guaranteed != null && !skips;
     if (releases) {
-      attempts.addAll(guaranteed);
+      // If the batches have passed the position that one assumed, its next try aims further ahead.
+      guaranteed.forEach(
+          it ->
+              attempts.add(
+                  position > assumedPosition ? it.overtakenBy(position - turnPosition) : it));
       counts[Rank.OVERDUE.ordinal()] = guaranteed.size();
       guaranteed = null;
     }
@@ -124,19 +150,21 @@ final class RetryQueue {
     return new SubBatch(
         attempts,
         requestCount,
-        new SubBatchHeader(counts, batchesWaited, needsClockHeld, releases, budgetMegabytes()));
+        new SubBatchHeader(
+            counts,
+            batchesWaited,
+            needsClockHeld,
+            releases,
+            skips ? assumedPosition : 0,
+            budgetMegabytes()));
   }
 
-  /**
-   * A request that does not fit here aborts, unless a worker has clearly more room for its retry.
-   * Nor is a budget of under a megabyte a limit that any application could be held to.
-   */
-  void compareBudgets(List<SubBatchHeader> headers) {
-    long own = budgetMegabytes();
-    mayAbortOversized = own > 0;
-    for (SubBatchHeader header : headers) {
-      mayAbortOversized &= header.budgetMegabytes() <= own + own / 4;
-    }
+  /** A batch has got its order. */
+  void ordered(List<SubBatchHeader> headers, int transactionCount) {
+    lastBatchSize = Math.max(1, transactionCount);
+    placedCount += lastBatchSize;
+    largestBudgetMegabytes =
+        headers.stream().mapToLong(SubBatchHeader::budgetMegabytes).max().orElse(0);
   }
 
   private long budgetMegabytes() {
@@ -212,20 +240,40 @@ final class RetryQueue {
       attempts.add(overdue.remove());
     }
     batchesWaited = 0;
+    turnPosition = batch.firstPosition();
+    long expectedCount =
+        attempts.getFirst().history().overtakenBy()
+            + (long) USUAL_BATCHES_IN_A_TURN * lastBatchSize;
+    assumedPosition = turnPosition + 2 * expectedCount;
     reservingLane.rehearse(
         attempts.stream().map(Attempt::call).toList(),
-        batch,
-        results -> {
+        batch.movedTo(assumedPosition, batch.timeMillis(), batch.idRules()),
+        all -> {
+          List<RehearsalResult> results = withoutLaterAborts(all);
           guaranteed = new ArrayList<>();
           if (!isRefused(attempts.getFirst(), results)) {
             results.forEach(result -> guaranteed.add(attempts.get(guaranteed.size()).with(result)));
             counters.add(SchedulerCounter.OVERDUE_REQUESTS, results.size());
+            counters.add(
+                SchedulerCounter.OVERSIZED_REQUESTS, results.getFirst().isOversized() ? 1 : 0);
           }
           attempts
               .subList(Math.max(1, results.size()), attempts.size())
               .reversed()
               .forEach(overdue::addFirst);
         });
+  }
+
+  /**
+   * An imposed abort is not checked in its batch. So only the first call may have one, since it
+   * alone has seen no writes of others that may yet be struck.
+   */
+  private static List<RehearsalResult> withoutLaterAborts(List<RehearsalResult> results) {
+    int count = Math.min(1, results.size());
+    while (count < results.size() && !results.get(count).isOversized()) {
+      count++;
+    }
+    return results.subList(0, count);
   }
 
   void reservationsReleased() {
@@ -258,15 +306,7 @@ final class RetryQueue {
 
   private void retry(Attempt next, Strike strike, boolean wasRehearsed, Batch batch) {
     boolean isTooLong = strike == Strike.OVER_BUDGET;
-    if ((strike == Strike.MISS || strike == Strike.WRONG_ASSUMPTION)
-        && wasRehearsed
-        && next.history().strikes() > tuning.strikesBeforeOverdue()
-        && InternalCall.isInternal(next.call().call())) {
-      // Its keys may depend on its position, which only a fresh attempt can know. It is submitted
-      // again.
-      oversized.add(next.request());
-    } else if (next.history().strikes() >= tuning.strikesBeforeOverdue()
-            && strike != Strike.DUPLICATE
+    if (next.history().strikes() >= tuning.strikesBeforeOverdue() && strike != Strike.DUPLICATE
         || (isTooLong && wasRehearsed)) {
       overdue.add(next.with(null));
     } else if (isTooLong || (strike == Strike.MISS && hasMissedEnough(next))) {
@@ -294,38 +334,50 @@ final class RetryQueue {
    */
   private void rehearse(Attempt attempt, Batch batch, boolean needsResult) {
     counters.increment(SchedulerCounter.REHEARSALS);
+    long placedBefore = placedCount;
     plainLane.rehearse(
         List.of(attempt.call()),
         batch,
         results -> {
-          if (!isRefused(attempt, results)) {
-            counters.increment(SchedulerCounter.REHEARSALS_ENDED);
-            Attempt ready =
-                needsResult || results.getFirst().isOversized()
-                    ? attempt.with(results.getFirst())
-                    : attempt.withKeysOf(results.getFirst());
+          if (isRefused(attempt, results)) {
+            return;
+          }
+          counters.increment(SchedulerCounter.REHEARSALS_ENDED);
+          RehearsalResult result = results.getFirst();
+          Attempt timed =
+              attempt.overtakenBy(Math.min(placedCount - placedBefore, MAX_PLAIN_OVERTAKEN_BY));
+          if (result.isOversized()) {
+            // It has read its objects at different times, so it may have gone where no serial run
+            // would. Only a rehearsal with reservations can show that it must abort.
+            overdue.add(timed);
+          } else {
+            Attempt ready = needsResult ? timed.with(result) : timed.withKeysOf(result);
             queueOf(ready).add(ready);
             plainLane.setPaused(rehearsedBytes > tuning.budgetBytes());
           }
         });
   }
 
-  /**
-   * Hands the request back if its rehearsal has no result that may go into a batch. A wake or an
-   * answer would be submitted again even after an abort.
-   */
+  /** Hands the request back if its rehearsal has no result that may go into a batch. */
   private boolean isRefused(Attempt attempt, List<RehearsalResult> results) {
-    if (!results.isEmpty() && !results.getFirst().isOversized()) {
+    if (!results.isEmpty() && (!results.getFirst().isOversized() || mayAbort(attempt))) {
       return false;
     }
     counters.increment(SchedulerCounter.OVERSIZED_REQUESTS);
-    if (!results.isEmpty()
-        && mayAbortOversized
-        && !InternalCall.isInternal(attempt.call().call())) {
-      return false;
-    }
     SharedRead.forEachIn(attempt.request(), oversized::add);
     return true;
+  }
+
+  /**
+   * A request that does not fit here aborts, unless its retry may go to a worker with clearly more
+   * room. That of a wake or an answer cannot. Nor is a budget of under a megabyte a limit that any
+   * application could be held to.
+   */
+  private boolean mayAbort(Attempt oversizedAttempt) {
+    long own = budgetMegabytes();
+    return own > 0
+        && (largestBudgetMegabytes <= own + own / 4
+            || InternalCall.isInternal(oversizedAttempt.call().call()));
   }
 
   private static long bytesOf(Attempt attempt) {

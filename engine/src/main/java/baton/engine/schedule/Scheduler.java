@@ -57,6 +57,9 @@ public final class Scheduler {
     /** Runs the work on the thread for replays, and then what it returns on the scheduler's. */
     void runForReplay(Supplier<Runnable> work);
 
+    /** Runs the event on the scheduler's thread after that time, unless it has been discarded. */
+    void after(long nanos, Runnable event);
+
     /** Decides only how much of a batch is run, and never a result. */
     long monotonicNanos();
 
@@ -146,6 +149,11 @@ public final class Scheduler {
   private BatchRun run;
   private Replay replay;
 
+  /** Begins the next batch. Null unless that waits for this worker's overdue requests. */
+  private Runnable heldBatch;
+
+  private long lastBatchNanos;
+  private long countedFetches;
   private long countedCalls;
   private long replayPeakBytes;
   private boolean isAdvancing;
@@ -199,7 +207,7 @@ public final class Scheduler {
             executor,
             owned,
             slot -> {
-              // It leaves with the first round of the next batch.
+              // It leaves with the next round, which comes before any huddle.
               LoanCache.sendRevocation(outbox, slot);
               counters.increment(SchedulerCounter.LOAN_CACHE_REVOCATIONS);
             });
@@ -279,6 +287,55 @@ public final class Scheduler {
    */
   public void begin(long timeMillis, IdRules idRules, IntFunction<List<ClientRequest>> takeFresh) {
     requireBetweenBatches();
+    Runnable start = () -> start(timeMillis, idRules, takeFresh);
+    if (reservingLane().isBusy()
+        && reservingLane().fetchCount() > countedFetches
+        && space.outbox().workerCount() > 1) {
+      hold(start);
+    } else {
+      start.run();
+    }
+    advance();
+  }
+
+  /**
+   * Keeps the batch from getting its order, while this worker fetches objects for overdue requests.
+   * Busy objects can be reserved only between batches. So a request that finds its keys one by one
+   * would otherwise take a batch for each, while all writers of the earlier ones wait.
+   *
+   * <p>Requests are started for as long as the last batch took, and the last of them gets as long
+   * again to end. So most turns fit one pause and block nobody. The next turn is two batches later.
+   */
+  private void hold(Runnable start) {
+    heldBatch = start;
+    long nanos = Math.min(lastBatchNanos, 2 * tuning.budgetMillis() * 1_000_000L);
+    afterHolding(
+        nanos,
+        () -> {
+          reservingLane().finishSoon();
+          afterHolding(nanos, start);
+        });
+  }
+
+  private void afterHolding(long nanos, Runnable event) {
+    Runnable held = heldBatch;
+    callbacks.after(
+        nanos,
+        () -> {
+          if (heldBatch == held && !hasFailed) {
+            event.run();
+            advance();
+          }
+        });
+  }
+
+  private RehearsalRunner reservingLane() {
+    return rehearsalRunners.get(RehearsalRunner.Lane.RESERVING);
+  }
+
+  private void start(long timeMillis, IdRules idRules, IntFunction<List<ClientRequest>> takeFresh) {
+    heldBatch = null;
+    countedFetches = reservingLane().fetchCount();
     batch =
         turns.isClockHeld()
             ? batch.movedTo(nextPosition, batch.timeMillis(), batch.idRules())
@@ -289,13 +346,12 @@ public final class Scheduler {
             space,
             tuning,
             batch,
-            retryQueue.nextSubBatch(subBatchLimit.count(), takeFresh));
+            retryQueue.nextSubBatch(nextPosition, subBatchLimit.count(), takeFresh));
     try {
       run.start();
     } catch (VisitFailure failure) {
       fail(failure);
     }
-    advance();
   }
 
   /** The packet may be for a batch that has not begun here yet. */
@@ -346,6 +402,7 @@ public final class Scheduler {
       replay.discard();
     }
     rehearsalRunners.values().forEach(RehearsalRunner::discard);
+    heldBatch = null;
     run = null;
     replay = null;
   }
@@ -392,10 +449,14 @@ public final class Scheduler {
   }
 
   private boolean advanceOnce() {
+    if (heldBatch != null && !reservingLane().isBusy()) {
+      heldBatch.run();
+      return true;
+    }
     if (space.exchange().pollAtOnce() instanceof ByteReader message) {
       fetcher.receive(
           message,
-          run != null,
+          run != null && run.hasOrder(),
           (lane, id, copies) -> rehearsalRunners.get(lane).receive(id, copies));
       return true;
     }
@@ -414,6 +475,7 @@ public final class Scheduler {
     } else if (run.advance(delivery)) {
       BatchResult batchResult = run.commit(retryQueue);
       subBatchLimit.adjust(run.subBatchSize(), run.peakPercent());
+      lastBatchNanos = run.runningNanos();
       run = null;
       fetcher.batchEnded();
       settle(batchResult);
@@ -458,15 +520,15 @@ public final class Scheduler {
   }
 
   private void requireBetweenBatches() {
-    if (run != null || replay != null) {
+    if (heldBatch != null || run != null || replay != null) {
       throw new IllegalStateException("a batch is running");
     }
   }
 
   private final class Dependencies implements BatchRun.Dependencies {
     @Override
-    public void ordered(List<SubBatchHeader> headers) {
-      retryQueue.compareBudgets(headers);
+    public void ordered(List<SubBatchHeader> headers, int transactionCount) {
+      retryQueue.ordered(headers, transactionCount);
       ReservationTurns.Change change = turns.follow(headers);
       if (change == ReservationTurns.Change.RELEASED) {
         fetcher.releaseAll();

@@ -13,17 +13,24 @@ import java.util.List;
  * @param overdueWait for how many batches it has wanted to reserve objects, or zero
  * @param needsClockHeld whether its overdue requests ask for the time, which must then stand still
  * @param releases whether this sub-batch ends its reservations
+ * @param nextPosition the lowest at which the next batch may begin, or zero
  * @param budgetMegabytes its {@code budgetBytes}, rounded down
  */
 record SubBatchHeader(
-    int[] counts, int overdueWait, boolean needsClockHeld, boolean releases, long budgetMegabytes) {
+    int[] counts,
+    int overdueWait,
+    boolean needsClockHeld,
+    boolean releases,
+    long nextPosition,
+    long budgetMegabytes) {
   private static final int RANK_COUNT = Rank.values().length;
 
   void writeTo(ByteWriter out, int worker) {
     out.writeUnsigned(worker);
     Arrays.stream(counts).forEach(out::writeUnsigned);
     out.writeUnsigned(overdueWait);
-    out.writeBoolean(needsClockHeld).writeBoolean(releases).writeUnsigned(budgetMegabytes);
+    out.writeBoolean(needsClockHeld).writeBoolean(releases);
+    out.writeUnsigned(nextPosition).writeUnsigned(budgetMegabytes);
   }
 
   /** Every worker's, by its number. */
@@ -41,6 +48,7 @@ record SubBatchHeader(
               (int) in.readUnsigned(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readUnsigned(),
               in.readUnsigned());
     }
     return List.of(headers);

@@ -97,6 +97,13 @@ final class SimulatedWorker implements Scheduler.Callbacks {
   }
 
   @Override
+  public void after(long delayNanos, Runnable event) {
+    if (options.nanosPerLook > 0) {
+      later.accept(event);
+    }
+  }
+
+  @Override
   public long monotonicNanos() {
     nanos += options.nanosPerLook;
     return nanos;

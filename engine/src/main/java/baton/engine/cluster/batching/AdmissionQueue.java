@@ -209,7 +209,7 @@ public final class AdmissionQueue {
     if (isStale()) {
       noteOverload();
     }
-    handBackWhile(queue -> waitMillis(queue) > settings.queueTimeoutMillis() || isAbandoned(queue));
+    handBackWhile(queue -> hasTimedOut(queue) || isAbandoned(queue));
   }
 
   /** Queues again everything that is in a batch, or deferred. */
@@ -233,6 +233,11 @@ public final class AdmissionQueue {
    * turn.
    */
   List<ClientRequest> take(int maxCount) {
+    if (queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
+        > maxCount) {
+      putSingleCallsFirst(maxCount / 4);
+    }
+    long nowMillis = clock.realMillis();
     List<List<SubmissionGroup.QueuedSubmission>> turns = new ArrayList<>();
     int count = 0;
     int internalRoom = Math.ceilDiv(maxCount, 2);
@@ -273,6 +278,7 @@ public final class AdmissionQueue {
           resolve(queued, QUARANTINED);
         } else {
           turn.add(queued);
+          queued.group().hadTurn(nowMillis);
           bytes += SubmissionGroup.bytesOf(queued);
           count++;
         }
@@ -287,7 +293,7 @@ public final class AdmissionQueue {
     if (!queues.isEmpty()) {
       telemetry.count("sub_batches_capped", 1);
     }
-    drainRate.took(count, maxCount, !queues.isEmpty(), clock.realMillis());
+    drainRate.took(count, maxCount, !queues.isEmpty(), nowMillis);
     return interleave(turns, count);
   }
 
@@ -315,9 +321,33 @@ public final class AdmissionQueue {
     telemetry.count("submissions_answered", answers.size());
   }
 
+  /**
+   * Where batches are small, one post's turn fills a whole one. A single call would then wait for
+   * as many batches as there are posts.
+   */
+  private void putSingleCallsFirst(int maxCount) {
+    queues.entrySet().stream()
+        .filter(entry -> entry.getValue().getLast().group().size() == 1)
+        .filter(entry -> entry.getValue().size() == 1 && !isInternal(entry.getKey()))
+        .limit(maxCount)
+        .map(Map.Entry::getKey)
+        .toList()
+        .reversed()
+        .forEach(client -> queues.putFirst(client, queues.get(client)));
+  }
+
   private boolean isStale() {
     return !queues.isEmpty()
         && waitMillis(queues.firstEntry().getValue()) > settings.maxQueueMillis();
+  }
+
+  /**
+   * A group that gets its turns keeps its place. Its client would hear of the rest only once the
+   * slowest call that has begun is answered, and would then have to wait all over again.
+   */
+  private boolean hasTimedOut(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
+    long idleMillis = clock.realMillis() - queue.getFirst().group().lastTurnMillis();
+    return idleMillis > settings.queueTimeoutMillis();
   }
 
   /**

@@ -27,6 +27,7 @@ final class SubmissionGroup {
   private final QueuedSubmission[] lines;
 
   private final long bytes;
+  private long lastTurnMillis;
   private long replyBytes;
   private int unresolvedCount;
   private boolean isFull;
@@ -43,6 +44,7 @@ final class SubmissionGroup {
     this.readWith = readWith;
     this.callback = callback;
     this.admittedMillis = admittedMillis;
+    lastTurnMillis = admittedMillis;
     replies = new SubmissionReply[submissions.size()];
     lines = new QueuedSubmission[submissions.size()];
     unresolvedCount = lines.length;
@@ -76,6 +78,15 @@ final class SubmissionGroup {
 
   long admittedMillis() {
     return admittedMillis;
+  }
+
+  /** When a batch last took any of it, or else when it was admitted. */
+  long lastTurnMillis() {
+    return lastTurnMillis;
+  }
+
+  void hadTurn(long nowMillis) {
+    lastTurnMillis = nowMillis;
   }
 
   int size() {

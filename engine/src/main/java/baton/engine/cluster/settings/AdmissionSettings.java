@@ -16,8 +16,8 @@ import baton.steps.Range;
  *     worker.
  * @param maxQueueMillis while its oldest submission has waited this long, a worker queues only for
  *     one batch. It then also refuses what would wait longer than this for other clients' calls.
- * @param queueTimeoutMillis a submission that has found no batch for this long is handed back, to
- *     be retried.
+ * @param queueTimeoutMillis submissions that came together are handed back, to be retried, if no
+ *     batch has taken any of them for this long.
  */
 public record AdmissionSettings(
     @Agreed @Range(min = 0, max = 1 << 24) int maxBatchSize,

@@ -51,7 +51,8 @@ public final class ObjectFetcher {
   private List<FetchRequest> postponed = new ArrayList<>();
 
   /**
-   * {@code revokeKeptCopy} is called between batches, and must take effect before the next huddle.
+   * {@code revokeKeptCopy} is called while no batch runs, and must take effect before the next
+   * huddle.
    */
   public ObjectFetcher(
       int self,
@@ -76,7 +77,10 @@ public final class ObjectFetcher {
     reserved.clear();
   }
 
-  /** Takes a fetch, or the answer to one. */
+  /**
+   * Takes a fetch, or the answer to one. A batch counts as running once it has its order, since it
+   * touches no object before that.
+   */
   public void receive(ByteReader in, boolean isBatchRunning, Receiver receiver) {
     int kind = in.readByte();
     RehearsalRunner.Lane lane = LANES.get(in.readByte());

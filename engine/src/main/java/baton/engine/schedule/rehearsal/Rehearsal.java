@@ -55,6 +55,7 @@ final class Rehearsal {
   private int fetchCount;
   private long spentTurns;
   private boolean allowsHeavy;
+  private boolean isOutOfTime;
 
   /** Whether a call needed more memory than it was allowed, and so has no result. */
   private boolean isStopped;
@@ -63,7 +64,8 @@ final class Rehearsal {
   private Run run;
 
   /**
-   * No further call starts after {@code maxTurns}, since others wait for the objects and the clock.
+   * The calls take themselves for the first of that batch. No further call starts after {@code
+   * maxTurns}, since others wait for the objects and the clock.
    */
   Rehearsal(
       Program program,
@@ -120,9 +122,11 @@ final class Rehearsal {
 
   /**
    * Runs until it lacks an object, and returns the names to fetch, with that object's first.
-   * Returns none if it has ended, or cannot go on.
+   * Returns none if it has ended, or cannot go on. Once it is out of time, no further call starts.
    */
-  List<ObjectSlot> advance(RunAhead runAhead, long maxBytes, boolean allowsHeavy) {
+  List<ObjectSlot> advance(
+      RunAhead runAhead, long maxBytes, boolean allowsHeavy, boolean isOutOfTime) {
+    this.isOutOfTime = isOutOfTime;
     this.allowsHeavy = allowsHeavy;
     roomBytes = maxBytes;
     if (executor == null) {
@@ -192,6 +196,7 @@ final class Rehearsal {
   private boolean mayStartAnother(long maxBytes) {
     return results.isEmpty()
         || (results.size() < calls.size()
+            && !isOutOfTime
             && spentTurns < maxTurns
             && fetchCount < MAX_FETCHES_BEFORE_A_CALL
             && sizeBytes < maxBytes / 2);
@@ -201,7 +206,7 @@ final class Rehearsal {
   private final class Run implements StepExecutor.Scope {
     private final Submission.Call call;
     private final int number = results.size();
-    private final Facts facts = batch.factsAt(number);
+    private final Facts facts = batch.factsAt(batch.firstPosition() + number);
     private final Runner.Parking parking = executor.newParking();
     private final List<ObjectSlot> touched = new ArrayList<>();
     private Outcome.Call waiting;
@@ -343,13 +348,6 @@ final class Rehearsal {
       return provisional.position();
     }
 
-    private long validTimeMillis() {
-      if (hasReadPosition) {
-        return RehearsalResult.NO_TIME;
-      }
-      return hasReadTime ? batch.timeMillis() : RehearsalResult.ANY_TIME;
-    }
-
     private void finish(Outcome outcome) {
       boolean hasCommitted = outcome instanceof Outcome.Committed;
       if (!hasCommitted && !(outcome instanceof Outcome.Aborted)) {
@@ -370,7 +368,11 @@ final class Rehearsal {
         accesses.add(new RehearsalResult.Access(copy.type, copy.key, before, after));
       }
       executor.undo().clear();
-      results.add(new RehearsalResult(outcome, accesses, turns, validTimeMillis(), false));
+      // The ID of an effect has the time as well as the position.
+      long timeMillis =
+          hasReadTime || hasReadPosition ? facts.timeMillis() : RehearsalResult.ANY_TIME;
+      long position = hasReadPosition ? facts.position() : RehearsalResult.ANY_POSITION;
+      results.add(new RehearsalResult(outcome, accesses, turns, timeMillis, position, false));
       sizeBytes += results.getLast().sizeBytes();
     }
   }
@@ -412,6 +414,11 @@ final class Rehearsal {
     @Override
     public boolean allowsHeavy() {
       return allowsHeavy;
+    }
+
+    @Override
+    public long position(Facts provisional) {
+      return run.facts.position();
     }
 
     @Override

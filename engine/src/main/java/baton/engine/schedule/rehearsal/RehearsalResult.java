@@ -4,6 +4,7 @@ import baton.LimitExceeded;
 import baton.abi.EntityType;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.StepExecutor;
+import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
 import baton.steps.Runner;
@@ -19,15 +20,19 @@ import java.util.List;
  *
  * @param outcome committed or aborted
  * @param timeMillis the time that it read, or {@link #ANY_TIME} if it did not
+ * @param position the position that it read, as for an ID, or {@link #ANY_POSITION} if it did not
  * @param isOversized whether it was given up, because its objects do not fit this worker. Its
- *     outcome is then an abort that says so, and holds at any position
+ *     outcome is then an abort that says so
  */
 public record RehearsalResult(
-    Outcome outcome, List<Access> accesses, long turns, long timeMillis, boolean isOversized) {
+    Outcome outcome,
+    List<Access> accesses,
+    long turns,
+    long timeMillis,
+    long position,
+    boolean isOversized) {
   public static final long ANY_TIME = -1;
-
-  /** For a run that asked for its position, which no rehearsal knows. Only its keys are of use. */
-  public static final long NO_TIME = -2;
+  public static final long ANY_POSITION = -1;
 
   private static final int ACCESS_OVERHEAD_BYTES = 100;
 
@@ -51,7 +56,14 @@ public record RehearsalResult(
 
   private static RehearsalResult imposed(String message) {
     byte[] error = Errors.json(LimitExceeded.class.getName(), message);
-    return new RehearsalResult(new Outcome.Aborted(error), List.of(), 0, ANY_TIME, true);
+    return new RehearsalResult(
+        new Outcome.Aborted(error), List.of(), 0, ANY_TIME, ANY_POSITION, true);
+  }
+
+  /** Whether the time and the position that it read, if it did, were these. */
+  public boolean assumed(Facts facts) {
+    return (timeMillis == ANY_TIME || timeMillis == facts.timeMillis())
+        && (position == ANY_POSITION || position == facts.position());
   }
 
   public long sizeBytes() {
@@ -77,7 +89,10 @@ public record RehearsalResult(
         ObjectSlot.writeStored(out, access.after);
       }
     }
-    out.writeUnsigned(turns).writeSigned(timeMillis).writeBoolean(isOversized);
+    out.writeUnsigned(turns)
+        .writeSigned(timeMillis)
+        .writeSigned(position)
+        .writeBoolean(isOversized);
   }
 
   public static RehearsalResult readFrom(ByteReader in, StepExecutor executor) {
@@ -95,7 +110,7 @@ public record RehearsalResult(
               in.readBoolean() ? ObjectSlot.readStored(in) : null));
     }
     return new RehearsalResult(
-        outcome, accesses, in.readUnsigned(), in.readSigned(), in.readBoolean());
+        outcome, accesses, in.readUnsigned(), in.readSigned(), in.readSigned(), in.readBoolean());
   }
 
   private byte[] body() {

@@ -85,6 +85,8 @@ public final class RehearsalRunner {
   private int nextId;
   private boolean isThreadBusy;
   private boolean isPaused;
+  private boolean isOutOfTime;
+  private long fetchCount;
   private boolean allowsHeavy = true;
 
   public RehearsalRunner(
@@ -112,6 +114,7 @@ public final class RehearsalRunner {
    */
   public void rehearse(
       List<Submission.Call> calls, Batch batch, Consumer<List<RehearsalResult>> ended) {
+    isOutOfTime = false;
     (lane == Lane.RESERVING ? waitingForRoom : waiting).add(new Entry(calls, batch, ended));
     proceed();
   }
@@ -123,6 +126,21 @@ public final class RehearsalRunner {
   public void setPaused(boolean paused) {
     isPaused = paused;
     proceed();
+  }
+
+  /** The rehearsals under way start no further call, and give the results that they have. */
+  public void finishSoon() {
+    isOutOfTime = true;
+  }
+
+  /** How often its rehearsals have asked for objects. */
+  public long fetchCount() {
+    return fetchCount;
+  }
+
+  /** Whether any rehearsal has begun and not ended. */
+  public boolean isBusy() {
+    return !active.isEmpty();
   }
 
   /** While not allowed, a call that could fill the heap ends as if it did not fit in memory. */
@@ -181,6 +199,7 @@ public final class RehearsalRunner {
     abandoned = new ArrayList<>();
     long smallBytes = roomBytes / MAX_AT_ONCE;
     boolean jobAllowsHeavy = allowsHeavy;
+    boolean jobIsOutOfTime = isOutOfTime;
     isThreadBusy = true;
     background.run(
         lane,
@@ -193,7 +212,7 @@ public final class RehearsalRunner {
               wanted.size() < entries.size() && grown <= roomBytes / 2 && turns < maxTurns; ) {
             Rehearsal rehearsal = entries.get(wanted.size()).rehearsal;
             long turnsBefore = rehearsal.spentTurns();
-            wanted.add(rehearsal.advance(runAhead, roomBytes, jobAllowsHeavy));
+            wanted.add(rehearsal.advance(runAhead, roomBytes, jobAllowsHeavy, jobIsOutOfTime));
             turns += rehearsal.spentTurns() - turnsBefore;
             grown += Math.max(0, rehearsal.sizeBytes() - smallBytes);
           }
@@ -234,6 +253,7 @@ public final class RehearsalRunner {
   }
 
   private void fetch(Entry entry, List<ObjectSlot> wanted) {
+    fetchCount++;
     entry.awaitedReplies = fetcher.ask(lane, entry.id, wanted, entry.spareBytes(), entry == large);
   }
 

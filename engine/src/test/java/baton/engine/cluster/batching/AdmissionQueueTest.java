@@ -190,6 +190,42 @@ class AdmissionQueueTest {
     assertThat(admission.heldCount()).isEqualTo(17);
   }
 
+  @Test
+  void aSingleCallDoesNotWaitForTheTurnsOfAllPosts() {
+    for (int client = 0; client < 10; client++) {
+      admit(600);
+    }
+    Submission single = new Submission.Lookup("single");
+    admission.admit(nextClient++, List.of(single), _ -> {});
+
+    assertThat(admission.take(50)).map(ClientRequest::submission).contains(single);
+  }
+
+  @Test
+  void singleCallsGoAheadForAQuarterOfABatchAtMost() {
+    Submission posted = new Submission.Lookup("posted");
+    admission.admit(nextClient++, Collections.nCopies(600, posted), _ -> {});
+    for (int client = 0; client < 100; client++) {
+      admit(1);
+    }
+
+    assertThat(admission.take(40))
+        .map(ClientRequest::submission)
+        .filteredOn(posted::equals)
+        .hasSize(30);
+  }
+
+  @Test
+  void aPostKeepsItsPlaceWhileItGetsItsTurns() {
+    admit(5_000);
+    drainSlowly(90);
+    assertThat(admission.queuedCount()).isEqualTo(500);
+
+    nanos += settings.admission().queueTimeoutMillis() * 1_000_000L;
+    admission.tick();
+    assertThat(admission.queuedCount()).isZero();
+  }
+
   /** At 250 a second. */
   private void drainSlowly(int batchCount) {
     for (int batch = 0; batch < batchCount; batch++) {
