@@ -73,7 +73,7 @@ class QuarantineTest {
     crash(7, "a");
     crash(8, "a");
     crash(6, "a"); // Reported late.
-    assertThat(term()).isEqualTo(Quarantine.FIRST_TERM_MILLIS);
+    assertThat(term()).isEqualTo(Quarantine.SHORT_TERM_MILLIS);
 
     crash(9, "a");
     crash(9, "a");
@@ -81,6 +81,22 @@ class QuarantineTest {
 
     LongStream.range(10, 100).forEach(generation -> crash(generation, "a"));
     assertThat(term()).isEqualTo(Quarantine.LONGEST_TERM_MILLIS);
+  }
+
+  @Test
+  void anySignOfHarmAtEitherCrashGivesAWholeTerm() {
+    int generation = 0;
+    for (Evidence harm : List.of(Evidence.HEAVY, Evidence.THREW, Evidence.HEAP_FULL)) {
+      quarantine = Quarantine.EMPTY;
+      crash(harm, ++generation, "first");
+      crash(++generation, "first");
+      crash(++generation, "second");
+      crash(harm, ++generation, "second");
+
+      assertThat(quarantine.holds())
+          .map(Quarantine.Hold::termMillis)
+          .containsExactly(Quarantine.FIRST_TERM_MILLIS, Quarantine.FIRST_TERM_MILLIS);
+    }
   }
 
   @Test

@@ -3,7 +3,6 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.EntityType;
 import baton.engine.batch.Submission;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** Whole workers, with clients that retry on any of them five times a second. */
 class QuarantineTermsTest {
   private static final long TERM = Quarantine.FIRST_TERM_MILLIS * MILLI;
+  private static final long SHORT_TERM = Quarantine.SHORT_TERM_MILLIS * MILLI;
   private static final byte[] HARMLESS = RelayProgram.message(1, List.of("post"));
   private static final byte[] FILLS_THE_HEAP = {};
 
@@ -52,24 +52,34 @@ class QuarantineTermsTest {
     killTwoWorkersThatRun("innocent");
     keepSending(() -> "innocent", HARMLESS);
 
-    eventLoop.runFor(TERM / 2);
+    eventLoop.runFor(SHORT_TERM / 2);
     assertThat(replies).containsOnly(SubmissionReply.Status.QUARANTINED);
-    eventLoop.runFor(TERM);
+    eventLoop.runFor(SHORT_TERM);
     assertThat(replies).contains(SubmissionReply.Status.COMMITTED);
     eventLoop.runFor(Quarantine.MEMORY_MILLIS * MILLI);
     assertThat(held()).isEmpty();
   }
 
-  /** hostile-18, which is in the README's known issues: a kill cannot be told from a crash. */
   @Test
-  void knownIssueItIsDelayedForLongerThanAnyOtherFaultAllows() {
+  void itIsDelayedForNoLongerThanAnyOtherFaultAllows() {
     killTwoWorkersThatRun("innocent");
     keepSending(() -> "innocent", HARMLESS);
 
     eventLoop.runFor(45 * SECOND);
 
-    assertThatThrownBy(() -> assertThat(replies).contains(SubmissionReply.Status.COMMITTED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(replies).contains(SubmissionReply.Status.COMMITTED);
+  }
+
+  @Test
+  void itsTermIsAWholeOneWhileAWorkerThatItMayHaveKilledIsMissing() {
+    killTwoWorkersThatRun("suspect");
+    cluster.machines.getLast().stop();
+    keepSending(() -> "suspect", HARMLESS);
+
+    eventLoop.runFor(TERM - 5 * SECOND);
+    assertThat(replies).containsOnly(SubmissionReply.Status.QUARANTINED);
+    eventLoop.runFor(15 * SECOND);
+    assertThat(replies).contains(SubmissionReply.Status.COMMITTED);
   }
 
   @Test

@@ -26,6 +26,10 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
   public static final Quarantine EMPTY = new Quarantine(List.of(), List.of(), 0);
 
   public static final long FIRST_TERM_MILLIS = 60_000;
+
+  /** The first term of a request that did nothing but run, which is all that a kill leaves. */
+  public static final long SHORT_TERM_MILLIS = 10_000;
+
   public static final long LONGEST_TERM_MILLIS = 64 * FIRST_TERM_MILLIS;
 
   /**
@@ -88,9 +92,7 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
     if (convicted.isEmpty()) {
       return new Quarantine(holds, append(unexplained, crash, MAX_UNEXPLAINED), releaseGeneration);
     }
-    // A request that sticks stops the cluster for about as long as the usual first term.
-    long termMillis = FIRST_TERM_MILLIS * (stuckRequest(crash).isPresent() ? TERM_GROWTH : 1);
-    Hold hold = new Hold(convicted.get(), generation, termMillis);
+    Hold hold = new Hold(convicted.get(), generation, firstTermOf(convicted.get(), crash));
     return new Quarantine(
         append(holds, hold, MAX_HOLDS), except(unexplained, hold::explains), releaseGeneration);
   }
@@ -130,11 +132,27 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
                         ? new Hold(
                             hold.request,
                             generation,
-                            Math.min(TERM_GROWTH * hold.termMillis, LONGEST_TERM_MILLIS))
+                            Math.min(
+                                TERM_GROWTH * Math.max(FIRST_TERM_MILLIS, hold.termMillis),
+                                LONGEST_TERM_MILLIS))
                         : hold)
             .toList(),
         unexplained,
         releaseGeneration);
+  }
+
+  private long firstTermOf(Suspect convicted, Crash latest) {
+    if (stuckRequest(latest).isPresent()) {
+      // A request that sticks stops the cluster for about as long as the usual first term.
+      return TERM_GROWTH * FIRST_TERM_MILLIS;
+    }
+    boolean hasOnlyRun =
+        convicted.evidence() == Evidence.RUNNING
+            && unexplained.stream()
+                .flatMap(crash -> crash.suspects().stream())
+                .filter(suspect -> suspect.requestId().equals(convicted.requestId()))
+                .allMatch(suspect -> suspect.evidence() == Evidence.RUNNING);
+    return hasOnlyRun ? SHORT_TERM_MILLIS : FIRST_TERM_MILLIS;
   }
 
   private Optional<Suspect> repeatedRequest(Crash crash) {

@@ -1,5 +1,6 @@
 package baton.engine.cluster.quarantine;
 
+import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.FatalException;
@@ -25,8 +26,8 @@ public final class CrashReports {
   /** Long enough for a supervisor to start a worker again. */
   static final long REPORT_TIMEOUT_MILLIS = 20_000;
 
-  /** By the name of each worker that has left lately, until when its return is awaited. */
-  private final Map<String, Long> awaitedUntil = new HashMap<>();
+  /** By the name of each worker that has left lately, when that was. None of them is back. */
+  private final Map<String, Long> leftAt = new HashMap<>();
 
   /** By incarnation, what the members that were stuck at their last pong were stuck in. */
   private final Map<Long, Crash> stuckMembers = new TreeMap<>();
@@ -84,16 +85,21 @@ public final class CrashReports {
     members.forEach(member -> stuckMembers.remove(member.incarnation()));
     unlogged = unlogged.or(() -> stuckMembers.values().stream().findFirst());
     stuckMembers.clear();
-    long until = clock.now() + REPORT_TIMEOUT_MILLIS;
-    lastMembers.forEach(member -> awaitedUntil.put(member.name(), until));
-    members.forEach(member -> awaitedUntil.remove(member.name()));
+    lastMembers.forEach(member -> leftAt.put(member.name(), clock.now()));
+    members.forEach(member -> leftAt.remove(member.name()));
     lastMembers = members;
   }
 
   /** Whether a worker has gone lately, and has not yet come back to say what it was running. */
   boolean isReportAwaited() {
-    awaitedUntil.values().removeIf(until -> clock.now() >= until);
-    return !awaitedUntil.isEmpty();
+    return isAnyMissing(REPORT_TIMEOUT_MILLIS);
+  }
+
+  /** The same for one that has gone within that time, which is a first term at most. */
+  boolean isAnyMissing(long millis) {
+    long now = clock.now();
+    leftAt.values().removeIf(then -> now - then >= Quarantine.FIRST_TERM_MILLIS);
+    return leftAt.values().stream().anyMatch(then -> now - then < millis);
   }
 
   Optional<Crash> unlogged() {

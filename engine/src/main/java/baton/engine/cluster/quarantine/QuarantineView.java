@@ -2,6 +2,7 @@ package baton.engine.cluster.quarantine;
 
 import baton.engine.batch.Submission;
 import baton.engine.cluster.batching.AdmissionQueue;
+import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Quarantine.Hold;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.wire.MemberChannel;
@@ -43,8 +44,8 @@ public final class QuarantineView {
 
   /** Call it before this worker reports that it is restored. */
   public void start() {
-    refuseThoseInTheirTerm();
     crashes.generationBegan(channel.roster().members());
+    refuseThoseInTheirTerm();
     crashes.unlogged().ifPresent(crash -> channel.sendUp(new Message.Crashed(crash)));
   }
 
@@ -108,10 +109,14 @@ public final class QuarantineView {
   private void refuseThoseInTheirTerm() {
     Set<String> names = new HashSet<>();
     Set<String> workflows = new HashSet<>();
+    // A short term must not end before a worker that the request may have killed can say so.
+    long leastTermMillis =
+        crashes.isAnyMissing(Quarantine.FIRST_TERM_MILLIS) ? Quarantine.FIRST_TERM_MILLIS : 0;
     for (Hold hold : holds) {
-      if (servingMillis < hold.termMillis() && hold.isForWorkflow()) {
+      boolean isInTerm = servingMillis < Math.max(leastTermMillis, hold.termMillis());
+      if (isInTerm && hold.isForWorkflow()) {
         workflows.add(hold.request().workflow());
-      } else if (servingMillis < hold.termMillis()) {
+      } else if (isInTerm) {
         names.add(hold.request().requestId());
       }
     }
