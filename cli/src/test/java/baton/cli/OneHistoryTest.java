@@ -157,6 +157,35 @@ class OneHistoryTest {
   }
 
   @Test
+  void aWorkerReturnsFromAStagingCopyAndADamagedStoreIsStillAWitness() throws Exception {
+    assertThat(backUp(data).status()).isZero();
+    try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
+      addAndAwaitSnapshot(dev, "kept");
+      addAndAwaitSnapshot(dev, "stored");
+    }
+    Path own = Files.createDirectory(folder.resolve("own"));
+    Path staging = restore("staging");
+    swapLog(own, staging);
+    try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
+      addAndAwaitSnapshot(dev, "staged");
+      addAndAwaitSnapshot(dev, "staged too");
+    }
+    assertThat(data).isDirectoryContaining("glob:**/store-set-aside-*");
+    swapLog(staging, own);
+    try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
+      assertThat(dev.get("/v1/admin/entities/Tally").path("keys").toString())
+          .contains("kept")
+          .doesNotContain("staged");
+      addAndAwaitSnapshot(dev, "back");
+    }
+
+    Files.createFile(data.resolve("store/DAMAGED"));
+    swapLog(own, folder.resolve("copy"));
+    assertThatThrownBy(() -> new DevProcess(application, data, OFTEN).close())
+        .hasMessageContaining("the log has gone back");
+  }
+
+  @Test
   void aNewFeedStopsAtARestoreIfItIsToldTheClusterOfItsMark() throws Exception {
     assertThat(backUp(data).status()).isZero();
     long mark;
@@ -192,6 +221,11 @@ class OneHistoryTest {
 
   private static Commands.Outcome run(String line) {
     return Commands.run((Object[]) line.split(" ", -1));
+  }
+
+  private void swapLog(Path keeper, Path source) throws IOException {
+    Files.move(data.resolve("log"), keeper.resolve("log"));
+    Files.move(source.resolve("log"), data.resolve("log"));
   }
 
   private Path restore(String name) {

@@ -27,6 +27,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -232,6 +233,19 @@ class RestoreTest {
 
   /** Notes what is written to partition zero. */
   private final class EmptyDisk implements Disk {
+    @Override
+    public String setAside(long clusterId, byte[] note) {
+      throw new AssertionError("there is only one cluster");
+    }
+
+    @Override
+    public Optional<byte[]> noteOfSetAside(long clusterId) {
+      return Optional.empty();
+    }
+
+    @Override
+    public void dropSetAside(long clusterId) {}
+
     @Override
     public byte[] read(byte[] key) {
       return null;

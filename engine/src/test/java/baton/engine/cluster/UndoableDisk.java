@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,6 +62,19 @@ final class UndoableDisk implements Disk {
   public void expireBefore(long millis) {
     horizonMillis = millis;
   }
+
+  @Override
+  public String setAside(long clusterId, byte[] note) {
+    throw new AssertionError("there is only one cluster");
+  }
+
+  @Override
+  public Optional<byte[]> noteOfSetAside(long clusterId) {
+    return Optional.empty();
+  }
+
+  @Override
+  public void dropSetAside(long clusterId) {}
 
   long horizonMillis() {
     return horizonMillis;

@@ -1,11 +1,15 @@
 package baton.server.disk;
 
 import baton.engine.cluster.port.FatalException;
+import baton.engine.state.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +23,12 @@ record CacheFolder(Path path) {
   private static final String DAMAGE_MARK = "DAMAGED";
   private static final String COMPACTION_MARK = "compacted";
 
-  /** Every file that a store makes, but for the mark of damage. Others are the operator's. */
-  private static final String OWN_FILES =
+  private static final String LASTING = "lasting-";
+
+  /**
+   * The files that hold a store's contents. Names that are not in this class are the operator's.
+   */
+  static final String OWN_FILES =
       "-?\\d+\\.entries|bounds(\\.draft)?|compacted|(table|scanned)\\d+";
 
   /** Opens a disk in the folder. */
@@ -42,11 +50,8 @@ record CacheFolder(Path path) {
     }
     LOG.warn("Emptying {}; the state will be rebuilt from the log", path);
     Files.writeString(mark, ""); // A crash must not leave half of the files to be trusted.
-    try (Stream<Path> files = Files.list(path)) {
-      for (Path file :
-          files.filter(file -> file.getFileName().toString().matches(OWN_FILES)).toList()) {
-        Files.delete(file);
-      }
+    for (Path file : filesIn(path, OWN_FILES)) {
+      Files.delete(file);
     }
     Files.delete(mark);
     try {
@@ -54,6 +59,32 @@ record CacheFolder(Path path) {
     } catch (IOException failure) {
       throw unusable(failure);
     }
+  }
+
+  static List<Path> filesIn(Path folder, String namePattern) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+
+  /** Keeps a second copy of that record, in a file that is never emptied. */
+  void keep(Change change) throws IOException {
+    Path file = path.resolve(LASTING + HexFormat.of().formatHex(change.key()));
+    if (change.isDeletion()) {
+      Files.deleteIfExists(file);
+    } else {
+      SmallRecords.write(file, change.value());
+    }
+  }
+
+  /** What was given to {@link #keep}, as far as it is sound. */
+  List<Change> kept() throws IOException {
+    List<Change> changes = new ArrayList<>();
+    for (Path file : filesIn(path, LASTING + "(\\p{XDigit}{2}){3,}")) {
+      byte[] key = HexFormat.of().parseHex(file.getFileName().toString().replace(LASTING, ""));
+      SmallRecords.read(file).ifPresent(value -> changes.add(new Change(key, value)));
+    }
+    return changes;
   }
 
   /**

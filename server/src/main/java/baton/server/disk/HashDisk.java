@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -46,6 +47,7 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   private final CacheFolder folder;
+  private final SetAsideStores setAside;
   private final Segments segments;
   private final EntryFormat entries;
   private final IndexTables tables;
@@ -58,6 +60,7 @@ public final class HashDisk implements Disk, Closeable {
 
   private HashDisk(CacheFolder folder, long heapBytes, int fileBits) throws IOException {
     this.folder = folder;
+    setAside = new SetAsideStores(folder.path());
     fileBytes = 1L << fileBits;
     ReadLock readLock = new ReadLock();
     segments = new Segments(folder.path(), fileBits, readLock);
@@ -88,7 +91,9 @@ public final class HashDisk implements Disk, Closeable {
 
   static HashDisk open(Path path, long heapBytes, int fileBits) throws IOException {
     CacheFolder folder = new CacheFolder(path);
-    return folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits));
+    HashDisk disk = folder.openOrEmpty(() -> new HashDisk(folder, heapBytes, fileBits));
+    disk.write(folder.kept().stream().filter(kept -> disk.read(kept.key()) == null).toList());
+    return disk;
   }
 
   @Override
@@ -134,6 +139,12 @@ public final class HashDisk implements Disk, Closeable {
   }
 
   @Override
+  public synchronized void writeLasting(Change change) {
+    write(List.of(change));
+    guard(() -> folder.keep(change));
+  }
+
+  @Override
   public void writeBlocks(List<Block> blocks) {
     for (int from = 0; from < blocks.size(); from += BLOCKS_IN_A_WRITE) {
       List<Block> some = blocks.subList(from, Math.min(blocks.size(), from + BLOCKS_IN_A_WRITE));
@@ -167,7 +178,35 @@ public final class HashDisk implements Disk, Closeable {
     horizonMillis = millis;
   }
 
-  /** Blocks until no file holds what was outdated, deleted or expired before this call. */
+  @Override
+  public synchronized String setAside(long clusterId, byte[] note) {
+    try {
+      return setAside
+          .add(clusterId, note, segments.pathOf(segments.end()), segments.end() % fileBytes)
+          .toString();
+    } catch (IOException problem) {
+      throw folder.unusable(problem);
+    }
+  }
+
+  @Override
+  public Optional<byte[]> noteOfSetAside(long clusterId) {
+    try {
+      return setAside.noteOf(clusterId);
+    } catch (IOException problem) {
+      throw folder.unusable(problem);
+    }
+  }
+
+  @Override
+  public void dropSetAside(long clusterId) {
+    guard(() -> setAside.drop(clusterId));
+  }
+
+  /**
+   * Blocks until no file holds what was outdated, deleted or expired before this call. That
+   * includes whatever was set aside.
+   */
   public void compactAll() throws InterruptedException {
     Instant began = Instant.now();
     long end;
@@ -178,6 +217,7 @@ public final class HashDisk implements Disk, Closeable {
     while (compactAStepTowards(end)) {
       Thread.sleep(1); // The lock is not fair, and snapshots must not wait for all of this.
     }
+    guard(setAside::dropAll);
     guard(() -> folder.noteFullCompaction(began));
     lastFullCompaction = began;
   }

@@ -2,12 +2,14 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
+import baton.engine.state.Partitions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,12 +20,17 @@ final class SimulatedDisk implements Disk {
   /** What a full disk throws. */
   static final class Full extends RuntimeException {}
 
+  record Copy(byte[] note, List<Change> contents) {}
+
   private static final int KEYS_IN_A_SCAN_STEP = 32;
 
   private final TreeMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
 
   /** What each step replaced, with a null value where there was nothing. */
   private final List<Change> replaced = new ArrayList<>();
+
+  /** A copy of the disk, by its cluster. */
+  final Map<Long, Copy> setAside = new TreeMap<>();
 
   boolean full;
 
@@ -97,6 +104,24 @@ final class SimulatedDisk implements Disk {
   public void erase(int fromPartition, int toPartition) {
     scan(fromPartition, toPartition, replaced::add);
     range(fromPartition, toPartition).clear();
+  }
+
+  @Override
+  public String setAside(long clusterId, byte[] note) {
+    List<Change> copied = new ArrayList<>();
+    scan(0, Partitions.COUNT, copied::add);
+    setAside.put(clusterId, new Copy(note, copied));
+    return "a copy";
+  }
+
+  @Override
+  public Optional<byte[]> noteOfSetAside(long clusterId) {
+    return Optional.ofNullable(setAside.get(clusterId)).map(Copy::note);
+  }
+
+  @Override
+  public void dropSetAside(long clusterId) {
+    setAside.remove(clusterId);
   }
 
   int stepCount() {

@@ -109,19 +109,35 @@ class WitnessTest {
     assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
   }
 
-  /** In the README's known issues. Nothing tells it whether the restore was meant for it. */
+  /** Nothing tells it whether the restore was meant for it. */
   @Test
-  void knownIssueItErasesItsDiskForAStagingCopyOfItsCluster() {
+  void itSetsItsStateAsideForAStagingCopyAndReturnsToItsOwnLog() {
     List<String> before = state();
+    long own = latest().clusterId();
+    Runnable pointItBack = cluster.log.copy();
     putTheLogBack.run();
     markTheLogAsRestored();
+    long staging = latest().clusterId();
 
-    witness.start();
-    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    serve(witness, 1);
+    assertThat(describe(witness.disk.setAside.get(own).contents())).isEqualTo(before);
 
-    List<String> after = state();
-    assertThatThrownBy(() -> assertThat(after).containsAll(before))
-        .isInstanceOf(AssertionError.class);
+    pointItBack.run();
+    serve(witness, 0);
+    assertThat(state()).isEqualTo(before);
+    assertThat(witness.disk.setAside).containsOnlyKeys(staging);
+  }
+
+  @Test
+  void whatItHasSetAsideStillTellsThatItsOwnLogHasGoneBack() {
+    long own = latest().clusterId();
+    putTheLogBack.run();
+    markTheLogAsRestored();
+    serve(witness, 1);
+
+    putTheLogBack.run();
+    assertStops("gone back to snapshot");
+    assertThat(witness.disk.setAside).containsOnlyKeys(own);
   }
 
   @Test
@@ -263,6 +279,10 @@ class WitnessTest {
   private List<String> state() {
     List<Change> changes = new ArrayList<>();
     witness.disk.scan(0, Partitions.COUNT, changes::add);
+    return describe(changes);
+  }
+
+  private static List<String> describe(List<Change> changes) {
     HexFormat hex = HexFormat.of();
     return changes.stream()
         .map(change -> hex.formatHex(change.key()) + "=" + hex.formatHex(change.value()))

@@ -6,6 +6,7 @@ import baton.engine.state.DatedIds;
 import baton.engine.state.Store;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +37,11 @@ public interface Disk extends Store {
     blocks.forEach(block -> write(block.changes()));
   }
 
+  /** Like {@link #write}, for one small record that must outlast the emptying of a damaged disk. */
+  default void writeLasting(Change change) {
+    write(List.of(change));
+  }
+
   /** Does not block. The scan before it must have ended or been cancelled. */
   Scan scan(BitSet partitions);
 
@@ -56,4 +62,19 @@ public interface Disk extends Store {
    * before the horizon may or may not be found.
    */
   void expireBefore(long horizonMillis);
+
+  /**
+   * Keeps a copy of all that the disk holds, which later writes and erasures leave alone. Once it
+   * returns, the copy outlasts a crash. It replaces an earlier copy of that cluster, and fails
+   * rather than give up that of another.
+   *
+   * @return where the copy is, for the operator
+   */
+  String setAside(long clusterId, byte[] note);
+
+  /** The note that came with the copy of that cluster's state, if there is one. */
+  Optional<byte[]> noteOfSetAside(long clusterId);
+
+  /** Does nothing if there is no such copy. */
+  void dropSetAside(long clusterId);
 }

@@ -31,14 +31,11 @@ public final class Witness {
   private static final String ADVICE =
       " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
           + " address, topic and folders, or fill a new log with `baton restore`. To give up this"
-          + " disk's data instead, delete the folder `store` in the worker's data folder.";
+          + " disk's data instead, delete the folder `store` in the worker's data folder, and any"
+          + " `store-set-aside-*`.";
 
-  /**
-   * The latest snapshot of which the disk may hold anything.
-   *
-   * @param stamp empty on a disk that 0.2.0 wrote
-   */
-  private record Held(long clusterId, long number, Optional<SnapshotStamp> stamp) {}
+  /** Why the log cannot be that of some state. */
+  private record Objection(HeldState lacked, String reason) {}
 
   private final Log log;
   private final Disk disk;
@@ -52,30 +49,41 @@ public final class Witness {
 
   /** Reads the control log. Throws {@link FatalException} if that lacks what the disk holds. */
   public ControlLogState readLog(String worker) {
-    Optional<Held> held = held(); // First, since the disk goes on following the log.
+    Optional<HeldState> held = held(); // First, since the disk goes on following the log.
     ControlLogState logState = ControlLogState.read(log);
     if (held.isEmpty() && logState.snapshot().isEmpty()) {
       requireNoObjection(worker);
     }
-    if (held.isEmpty() || objection(held.get(), logState).isEmpty()) {
+    if (objection(held, logState).isEmpty()) {
       return logState;
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
     logState = ControlLogState.read(log);
-    Optional<String> objection = objection(held.get(), logState);
+    Optional<Objection> objection = objection(held, logState);
     if (objection.isEmpty()) {
       return logState;
     }
-    long clusterId = held.get().clusterId();
+    HeldState lacked = objection.get().lacked();
     if (logState.snapshot().isEmpty()) {
       objections.raise(worker);
-    } else if (logState.snapshot().get().clusterId() == clusterId) {
+    } else if (logState.snapshot().get().clusterId() == lacked.clusterId()) {
       // No note in the log: a later record could make this copy outrank one that is whole.
-      disk.write(List.of(new Change(LOSS_KEY, bytesOf(clusterId))));
+      disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
     }
     throw new FatalException(
         "This worker's disk holds snapshot %d, but %s.%s"
-            .formatted(held.get().number(), objection.get(), ADVICE));
+            .formatted(lacked.number(), objection.get().reason(), ADVICE));
+  }
+
+  /**
+   * Call it before the disk is emptied for that cluster, whose log {@link #readLog} has accepted.
+   * Nothing tells a restore that replaces a cluster from a copy for staging, so another cluster's
+   * state is kept. Returns where.
+   */
+  Optional<String> setAsideUnlessOf(long clusterId) {
+    return held()
+        .filter(held -> held.clusterId() != clusterId)
+        .map(held -> disk.setAside(held.clusterId(), HeldState.CODEC.encode(held)));
   }
 
   /**
@@ -102,35 +110,48 @@ public final class Witness {
    */
   synchronized void stamp(Snapshot snapshot) {
     if (stampOf(snapshot.clusterId()).filter(old -> old.number() >= snapshot.number()).isEmpty()) {
-      disk.write(
-          List.of(new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot)))));
+      disk.writeLasting(
+          new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot))));
     }
   }
 
-  /** Empty if the disk has no state. */
-  private Optional<Held> held() {
-    return DiskMetadata.readFrom(disk).map(this::heldBy).filter(held -> held.number() > 0);
+  /** Empty if the disk has no state. One that was emptied for damage has only its stamp. */
+  private Optional<HeldState> held() {
+    return DiskMetadata.readFrom(disk)
+        .map(this::heldBy)
+        .or(() -> lastStamp().map(HeldState::of))
+        .filter(held -> held.number() > 0);
   }
 
-  private Held heldBy(DiskMetadata metadata) {
+  private HeldState heldBy(DiskMetadata metadata) {
     long watermark = new PartitionWatermarks(metadata).highest();
-    Optional<SnapshotStamp> stamp =
-        stampOf(metadata.clusterId()).filter(found -> found.number() >= watermark);
-    return new Held(
-        metadata.clusterId(), stamp.map(SnapshotStamp::number).orElse(watermark), stamp);
+    return stampOf(metadata.clusterId())
+        .filter(stamp -> stamp.number() >= watermark)
+        .map(HeldState::of)
+        .orElse(new HeldState(metadata.clusterId(), watermark, List.of()));
   }
 
   private Optional<SnapshotStamp> stampOf(long clusterId) {
-    return Optional.ofNullable(disk.read(STAMP_KEY))
-        .map(SnapshotStamp.CODEC::decode)
-        .filter(stamp -> stamp.clusterId() == clusterId);
+    return lastStamp().filter(stamp -> stamp.clusterId() == clusterId);
   }
 
-  private Optional<String> objection(Held held, ControlLogState logState) {
+  private Optional<SnapshotStamp> lastStamp() {
+    return Optional.ofNullable(disk.read(STAMP_KEY)).map(SnapshotStamp.CODEC::decode);
+  }
+
+  private Optional<Objection> objection(Optional<HeldState> held, ControlLogState logState) {
     if (logState.snapshot().isEmpty()) {
-      return Optional.of("the log is empty");
+      return held.map(state -> new Objection(state, "the log is empty"));
     }
     Snapshot latest = logState.snapshot().get();
+    // Back at its own log, a worker answers for what it had set aside of that.
+    return held.filter(state -> state.clusterId() == latest.clusterId())
+        .or(() -> disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode))
+        .or(() -> held)
+        .flatMap(state -> whyNotOf(state, latest).map(reason -> new Objection(state, reason)));
+  }
+
+  private Optional<String> whyNotOf(HeldState held, Snapshot latest) {
     if (latest.clusterId() != held.clusterId()) {
       if (!isRestoredFrom(held, latest)) {
         return Optional.of("the log is that of another cluster");
@@ -143,31 +164,30 @@ public final class Witness {
       return Optional.of("the log has gone back to snapshot " + latest.number());
     }
     boolean hasSeenLoss = Arrays.equals(disk.read(LOSS_KEY), bytesOf(held.clusterId()));
-    if (held.stamp().isEmpty() || held.number() < latest.spare().number()) {
+    if (held.stamps().isEmpty() || held.number() < latest.spare().number()) {
       // There is nothing to compare, as is usual for a worker that was away for long.
       return hasSeenLoss
           ? Optional.of("the log had gone back at an earlier start, and has moved on since")
           : Optional.empty();
     }
-    if (!SnapshotStamp.of(snapshotAt(held.number(), latest)).equals(held.stamp().get())) {
+    if (!SnapshotStamp.of(snapshotAt(held.number(), latest)).equals(held.stamps().getFirst())) {
       return Optional.of("the log has gone back, and now has another snapshot of that number");
     }
     if (hasSeenLoss) {
-      disk.write(List.of(new Change(LOSS_KEY, null)));
+      disk.writeLasting(new Change(LOSS_KEY, null));
     }
     return Optional.empty();
   }
 
-  /** By a restore, the operator has chosen to give up whatever came after the backup. */
-  private static boolean isRestoredFrom(Held held, Snapshot latest) {
+  /** By a restore, the operator may have chosen to give up whatever came after the backup. */
+  private static boolean isRestoredFrom(HeldState held, Snapshot latest) {
     return latest.isOfRestoredCluster()
-        && held.stamp()
-            .map(stamp -> stamp.fingerprintKey() == latest.fingerprintKey())
-            .orElse(true);
+        && held.stamps().stream()
+            .allMatch(stamp -> stamp.fingerprintKey() == latest.fingerprintKey());
   }
 
   /** Of two restores it is the later one that the operator has chosen. */
-  private static boolean isRestoredLater(Held held, Snapshot latest) {
+  private static boolean isRestoredLater(HeldState held, Snapshot latest) {
     return Snapshot.restoreMicros(held.clusterId(), latest.fingerprintKey())
         > Snapshot.restoreMicros(latest.clusterId(), latest.fingerprintKey());
   }
