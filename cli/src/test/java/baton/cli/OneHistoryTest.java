@@ -186,7 +186,7 @@ class OneHistoryTest {
   }
 
   @Test
-  void aNewFeedStopsAtARestoreIfItIsToldTheClusterOfItsMark() throws Exception {
+  void aNewFeedStopsAtARestore() throws Exception {
     assertThat(backUp(data).status()).isZero();
     long mark;
     try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
@@ -196,21 +196,73 @@ class OneHistoryTest {
     int port = FreePorts.run(1);
     try (DevProcess dev = new DevProcess(port, application, restored, OFTEN)) {
       long last = 0;
-      while (last <= mark) {
+      for (int i = 0; i < 2 || last <= mark; i++) {
         last = addAndAwaitSnapshot(dev, "restored");
       }
       String feed =
           "feed --url http://127.0.0.1:%d --after %d --until %d".formatted(port, mark, last);
       assertThat(run(feed + clusterFlagOf(data)).errors()).contains("before a restore");
-      assertThat(run(feed + clusterFlagOf(restored)).status()).isZero();
+      String own =
+          "feed --url http://127.0.0.1:%d --after %d --until %d".formatted(port, last - 1, last);
+      assertThat(run(own + clusterFlagOf(restored)).status()).isZero();
+      assertThat(run(own + clusterFlagOf(data)).errors()).contains("before a restore");
 
-      knownIssueABareMarkIsTakenAfterARestore(run(feed));
+      Commands.Outcome bare = run(feed);
+      assertThat(bare.status()).isOne();
+      assertThat(bare.errors()).contains("before a restore");
     }
   }
 
-  /** In the README's known issues. */
-  private static void knownIssueABareMarkIsTakenAfterARestore(Commands.Outcome feed) {
-    assertThatThrownBy(() -> assertThat(feed.status()).isOne()).isInstanceOf(AssertionError.class);
+  @Test
+  void theFirstRequestAfterARestoreIsReplayedAndRestoredLikeAnyOther() throws Exception {
+    long end = Long.parseLong(outputOf("backup --log " + data + " -o " + backup).strip());
+    Path restored = restore("restored");
+    long first;
+    try (DevProcess dev = new DevProcess(application, restored, SELDOM)) {
+      first = add(dev, "after");
+    }
+    assertThat(first).isGreaterThan(end + 1_000_000_000);
+    backup = folder.resolve("second backup");
+    assertThat(backUp(restored).status()).isZero();
+
+    for (Path each : List.of(restored, restore("again"))) {
+      int port = FreePorts.run(1);
+      try (DevProcess dev = new DevProcess(port, application, each, OFTEN)) {
+        long last = addAndAwaitSnapshot(dev, "last");
+        String feed = "feed --url http://127.0.0.1:" + port + " --until " + last + " --after ";
+        assertThat(outputOf(feed + end)).contains("Tally/after", "Tally/last");
+        assertThat(run(feed + (end + 1)).errors()).contains("before a restore");
+      }
+    }
+  }
+
+  @Test
+  void aLogThatWasPutBackAndPurgedIsToldFromTheOneBefore() throws Exception {
+    int port = FreePorts.run(1);
+    String url = " --url http://127.0.0.1:" + port;
+    long mark;
+    String name;
+    String cursor;
+    try (DevProcess dev = new DevProcess(port, application, data, OFTEN)) {
+      mark = addAndAwaitSnapshot(dev, "abandoned");
+      name =
+          outputOf("feed --cluster any --until " + mark + url)
+              .replaceFirst("(?s).*\"cluster\":\"(\\w+).*", "$1");
+      cursor = dev.get("/v1/admin/entities/Tally?limit=1").path("cursor").asText();
+      assertThat(backUp(data).status()).isZero();
+    }
+    Path copy = folder.resolve("copy");
+    try (DevProcess dev = new DevProcess(port, application, copy, OFTEN)) {
+      for (int i = 0; i < 5; i++) {
+        addAndAwaitSnapshot(dev, "other");
+      }
+      String feed = "feed --after %d --until %d --cluster %s".formatted(mark, mark + 1, name);
+      assertThat(run(feed + url).errors()).contains("put back");
+      assertThat(dev.get("/v1/admin/entities/Tally?cursor=" + cursor).toString())
+          .contains("put back");
+      assertThat(run("purge" + url).status()).isZero();
+    }
+    assertThat(backUp(copy).errors()).contains("use a new folder");
   }
 
   private String clusterFlagOf(Path log) throws IOException {
@@ -221,6 +273,13 @@ class OneHistoryTest {
 
   private static Commands.Outcome run(String line) {
     return Commands.run((Object[]) line.split(" ", -1));
+  }
+
+  private static String outputOf(String line) {
+    StringWriter out = new StringWriter();
+    assertThat(Main.commandLine().setOut(new PrintWriter(out, true)).execute(line.split(" ", -1)))
+        .isZero();
+    return out.toString();
   }
 
   private void swapLog(Path keeper, Path source) throws IOException {

@@ -19,8 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +40,9 @@ import picocli.CommandLine.Spec;
     description =
         "Prints replies and changed entities as lines of JSON, and follows them through failovers.")
 public final class FeedCommand implements Callable<Integer> {
-  private static final String MARK = "{\"kind\":\"mark\",\"through\":";
+  private static final String MARK_START = "{\"kind\":\"mark\",\"through\":";
+  private static final Pattern MARK =
+      Pattern.compile(Pattern.quote(MARK_START) + "(-?\\d+)(?:,\"cluster\":\"(\\w+)\")?}");
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   /** An idle cluster and a frozen worker look alike, and it does no harm to leave either. */
@@ -52,7 +57,8 @@ public final class FeedCommand implements Callable<Integer> {
   @Option(
       names = "--cluster",
       paramLabel = "NAME",
-      description = "The name that `baton export` printed. A restore changes it, and is refused.")
+      description =
+          "The name that came with that mark, or `any`. Another history is refused, and each mark has a name.")
   String cluster = "";
 
   @Option(
@@ -77,10 +83,13 @@ public final class FeedCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private final AtomicLong heardAtNanos = new AtomicLong();
+  private boolean printsNames;
   private volatile boolean isPrinting;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    printsNames = !cluster.isEmpty();
+    cluster = printsNames ? cluster : FeedRoutes.ANY_CLUSTER;
     AdminClient admin = new AdminClient(connection);
     HttpClient http = admin.newHttpClient();
     try (FileChannel spool =
@@ -116,11 +125,13 @@ public final class FeedCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Every later stream must be of the same cluster, or its marks would mean other things. */
+  /** Every later stream must be of the same history, or its marks would mean other things. */
   private InputStream open(AdminClient admin, HttpClient http, URI worker)
       throws IOException, InterruptedException {
     HttpResponse<InputStream> response = admin.open(http, worker, path());
-    cluster = response.headers().firstValue(FeedRoutes.CLUSTER_HEADER).orElse(cluster);
+    if (cluster.equals(FeedRoutes.ANY_CLUSTER)) {
+      cluster = response.headers().firstValue(FeedRoutes.CLUSTER_HEADER).orElse(cluster);
+    }
     return response.body();
   }
 
@@ -132,7 +143,8 @@ public final class FeedCommand implements Callable<Integer> {
     return "/v1/admin/feed?after=%s&only=%s&shard=%s"
             .formatted(
                 after == null ? "" : after, AdminClient.encode(kinds), AdminClient.encode(shard))
-        + (cluster.isEmpty() ? "" : "&cluster=" + AdminClient.encode(cluster));
+        + "&cluster="
+        + AdminClient.encode(cluster);
   }
 
   /** Returns when the stream ends, or enough has been printed. */
@@ -144,15 +156,17 @@ public final class FeedCommand implements Callable<Integer> {
     try {
       for (String line = nextLine(lines); line != null; line = nextLine(lines)) {
         heardAtNanos.set(System.nanoTime());
-        held.append(line).append('\n');
-        // A stream that breaks may end with part of a line.
-        if (line.startsWith(MARK) && line.endsWith("}")) {
-          held.flush();
-          print(spool);
-          after = Long.parseLong(line.substring(MARK.length(), line.length() - 1));
-          if (isDone()) {
-            return;
-          }
+        Matcher mark = MARK.matcher(line); // A stream that breaks may end with part of a line.
+        if (!mark.matches()) {
+          held.append(line).append('\n');
+          continue;
+        }
+        held.append(printsNames ? line : MARK_START + mark.group(1) + "}").append('\n').flush();
+        print(spool);
+        after = Long.parseLong(mark.group(1));
+        cluster = Objects.requireNonNullElse(mark.group(2), cluster);
+        if (isDone()) {
+          return;
         }
       }
     } finally {

@@ -4,6 +4,7 @@ import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -13,7 +14,8 @@ import java.util.List;
  *
  * @param manifests the batches after the snapshot
  */
-public record LogHead(Snapshot snapshot, DeployedCode code, List<Manifest> manifests) {
+public record LogHead(
+    Snapshot snapshot, DeployedCode code, List<Manifest> manifests, Timeline timeline) {
   /** Every position that had been acknowledged is below this. */
   public long endPosition() {
     return manifests.isEmpty() ? snapshot.position() : manifests.getLast().endPosition();
@@ -28,9 +30,29 @@ public record LogHead(Snapshot snapshot, DeployedCode code, List<Manifest> manif
         || manifests.getFirst().batch().firstPosition() >= snapshot.position();
   }
 
-  /** Differs after a restore. It is a hash, since the cluster's ID is a secret. */
-  public String clusterName() {
-    byte[] id = ByteBuffer.allocate(Long.BYTES).putLong(snapshot.clusterId()).array();
+  /** Names the history up to that position, which the log must have reached. */
+  public String nameThrough(long position) {
+    return timeline
+        .epochBefore(position + 1)
+        .map(
+            epoch ->
+                "%s_%s_%d".formatted(hashOf(snapshot.clusterId()), hashOf(epoch.id()), position))
+        .orElse(hashOf(snapshot.clusterId()));
+  }
+
+  /** Whether the log goes on from the history that {@link #nameThrough} gave that name. */
+  public boolean continues(String name) {
+    if (!name.matches(hashOf(snapshot.clusterId()) + "_\\p{XDigit}+_\\d{1,18}")) {
+      return name.equals(hashOf(snapshot.clusterId()));
+    }
+    long position = Long.parseLong(name.substring(name.lastIndexOf('_') + 1));
+    return position < endPosition()
+        && (timeline.hasForgotten(position + 1) || name.equals(nameThrough(position)));
+  }
+
+  /** The IDs of clusters and epochs are secrets. */
+  private static String hashOf(long secret) {
+    byte[] id = ByteBuffer.allocate(Long.BYTES).putLong(secret).array();
     return ProgramCache.hashOf(id).substring(0, 16);
   }
 }

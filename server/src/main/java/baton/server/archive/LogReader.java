@@ -142,7 +142,8 @@ public final class LogReader {
     return new LogHead(
         logState.snapshot().get(),
         logState.code().orElseThrow(),
-        List.copyOf(logState.manifests()));
+        List.copyOf(logState.manifests()),
+        logState.timeline());
   }
 
   private <T> T insist(Supplier<T> work) {

@@ -3,6 +3,7 @@ package baton.server.backup;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
@@ -121,6 +122,9 @@ public final class Backup {
       addedBytes += file.add(new BackupRecord.Cut(latest));
       for (Manifest manifest : head.manifests()) {
         addedBytes += file.add(new BackupRecord.Input(log.input(latest.number(), manifest)));
+      }
+      if (!head.timeline().equals(Timeline.EMPTY)) {
+        addedBytes += file.add(new BackupRecord.History(head.timeline()));
       }
       segments.add(
           new BackupListing.Segment(

@@ -1,6 +1,7 @@
 package baton.server.backup;
 
 import baton.engine.cluster.control.ControlRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -44,6 +45,13 @@ record BackupListing(
             segments.stream().map(Segment::file))
         .flatMap(files -> files)
         .toList();
+  }
+
+  /** Each run writes a segment that begins with its latest snapshot. */
+  Segment lastSegment() {
+    return segments.stream()
+        .max(Comparator.comparingLong(Segment::firstNumber).thenComparingLong(Segment::endPosition))
+        .orElseThrow();
   }
 
   long endPosition() {

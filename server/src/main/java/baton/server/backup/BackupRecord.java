@@ -2,6 +2,7 @@ package baton.server.backup;
 
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.RecordCodec;
 import baton.engine.cluster.storage.Chunk;
 
@@ -22,4 +23,7 @@ public sealed interface BackupRecord {
   record Input(Manifest manifest) implements BackupRecord {}
 
   record Cut(Snapshot snapshot) implements BackupRecord {}
+
+  /** Ends the segment of a run's last input, unless 0.2.0 ran all of that. */
+  record History(Timeline timeline) implements BackupRecord {}
 }

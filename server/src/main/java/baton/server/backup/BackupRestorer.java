@@ -36,8 +36,8 @@ import java.util.stream.Stream;
 
 /**
  * Fills an empty log from a backup. The control stream is written last, so an interrupted restore
- * leaves a log that is still empty. The cluster gets a new ID, so workers erase what their disks
- * hold of the old one.
+ * leaves a log that is still empty. The cluster gets a new ID, so workers set aside what their
+ * disks hold of the old one.
  */
 public final class BackupRestorer {
   private static final int APPEND_BYTES = 4 << 20;
@@ -48,6 +48,7 @@ public final class BackupRestorer {
   private final RestorePoint point;
   private final long wantedEnd;
   private final boolean keepsLastDeploy;
+  private final long epochMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final long clusterId;
   private final StreamOffsets streamOffsets;
   private final List<Chunk> unwritten = new ArrayList<>();
@@ -69,8 +70,7 @@ public final class BackupRestorer {
     point = RestorePoint.find(folder, listing, wantedEnd);
     requireOneHistory();
     requireCheckedSnapshot();
-    clusterId =
-        point.snapshot().idOfRestoreAt(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    clusterId = point.snapshot().idOfRestoreAt(epochMicros);
     streamOffsets = new StreamOffsets(Snapshot.first(clusterId, 0));
   }
 
@@ -130,7 +130,13 @@ public final class BackupRestorer {
       folder.read(segment.file(), this::takeDelta);
     }
     entries.add(written);
-    entries.addAll(writeInput());
+    List<Manifest> input = writeInput();
+    entries.addAll(input);
+    long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
+    entries.add(
+        folder
+            .timelineOf(listing)
+            .restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
     commit(entries);
     return wantedEnd - 1;
   }

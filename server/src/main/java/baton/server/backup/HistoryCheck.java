@@ -12,7 +12,6 @@ import baton.server.archive.LogReader;
 import baton.server.archive.RetainedSnapshots;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +76,15 @@ final class HistoryCheck {
     readEnd();
     Snapshot latest = head.snapshot();
     RetainedSnapshots snapshots = new RetainedSnapshots(log, latest);
+    long end = listing.endPosition();
+    boolean isForgotten = head.timeline().hasForgotten(end);
+    if (!isForgotten
+        && !head.timeline().epochBefore(end).equals(folder.timelineOf(listing).epochBefore(end))) {
+      return false;
+    }
+    // The rest is for what 0.2.0 ran, which has no epochs, and for epochs that are forgotten.
     if (cut.number() < latest.oldestKeptNumber()) {
-      // No more can be compared, but the run then begins a chain of its own.
-      return snapshots.get(latest.oldestKeptNumber()).position() >= cut.position();
+      return !isForgotten && snapshots.get(latest.oldestKeptNumber()).position() >= cut.position();
     }
     if (cut.number() > latest.number()
         || !SnapshotStamp.of(cut).equals(SnapshotStamp.of(snapshots.get(cut.number())))) {
@@ -97,16 +102,9 @@ final class HistoryCheck {
                 .all());
   }
 
-  /** Each run writes a segment that begins with its latest snapshot. */
   private void readEnd() throws IOException {
-    BackupListing.Segment last =
-        listing.segments().stream()
-            .max(
-                Comparator.comparingLong(BackupListing.Segment::firstNumber)
-                    .thenComparingLong(BackupListing.Segment::endPosition))
-            .orElseThrow();
     folder.read(
-        last.file(),
+        listing.lastSegment().file(),
         item -> {
           if (item instanceof BackupRecord.Cut(Snapshot snapshot)) {
             cut = snapshot;

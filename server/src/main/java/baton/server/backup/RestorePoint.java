@@ -111,7 +111,7 @@ record RestorePoint(
         case BackupRecord.Input(Manifest manifest) -> inputEnd = manifest.endPosition();
         case BackupRecord.Changes(Chunk chunk) when inputEnd < wantedEnd ->
             Chunk.decode(chunk.bytes()).forEach(this::note);
-        case BackupRecord.Changes _, BackupRecord.Jar _ -> {}
+        case BackupRecord.Changes _, BackupRecord.Jar _, BackupRecord.History _ -> {}
       }
     }
 

@@ -16,6 +16,7 @@ import baton.steps.calls.JsonWriter;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -48,6 +49,7 @@ public final class Feed {
   private final long after;
   private final boolean beginsWithMark;
   private JsonWriter out = new JsonWriter();
+  private boolean namesMarks;
   private volatile Snapshot reached;
 
   private Feed(
@@ -96,6 +98,11 @@ public final class Feed {
     return partitions;
   }
 
+  /** Has each mark name its history. */
+  public void nameMarks() {
+    namesMarks = true;
+  }
+
   /** The last mark that it has written. Any thread may ask. */
   public long through() {
     return reached.position() - 1;
@@ -106,21 +113,23 @@ public final class Feed {
    * behind.
    */
   public void writeTo(Output output, LargeValues large) throws IOException {
+    LogHead head = log.head();
     if (beginsWithMark) {
-      FeedLines.mark(through(), out);
+      writeMark(head, through());
       flush(output);
     }
-    for (LogHead head = log.head(); output.isOpen(); head = log.poll()) {
+    for (; output.isOpen(); head = log.poll()) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
       while (head.isSnapshotChecked() && reached.number() < head.snapshot().number()) {
-        writeDelta(snapshots, new FeedLines(log.program(head.code())), output, large);
+        writeDelta(head, snapshots, output, large);
       }
     }
   }
 
   private void writeDelta(
-      RetainedSnapshots snapshots, FeedLines lines, Output output, LargeValues large)
+      LogHead head, RetainedSnapshots snapshots, Output output, LargeValues large)
       throws IOException {
+    FeedLines lines = new FeedLines(log.program(head.code()));
     SnapshotIndex delta = snapshots.delta(reached.number() + 1);
     for (SnapshotPart part : delta.parts()) {
       if (part.partitions().intersects(partitions)) {
@@ -135,10 +144,15 @@ public final class Feed {
     }
     Snapshot next = snapshots.get(delta.number());
     if (next.position() > reached.position()) {
-      FeedLines.mark(next.position() - 1, out);
+      writeMark(head, next.position() - 1);
     }
     flush(output);
     reached = next;
+  }
+
+  private void writeMark(LogHead head, long through) {
+    FeedLines.mark(
+        through, namesMarks ? Optional.of(head.nameThrough(through)) : Optional.empty(), out);
   }
 
   /** The turn is held for the whole of a large part, and otherwise for each large entity. */

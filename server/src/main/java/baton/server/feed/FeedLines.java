@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Writes the lines of the feed and of an export, each one JSON object. */
 final class FeedLines {
@@ -22,8 +23,10 @@ final class FeedLines {
     program.entityTypes().forEach(type -> types.put(type.name(), type));
   }
 
-  static void mark(long through, JsonWriter out) {
-    out.ascii("{\"kind\":\"mark\",\"through\":").number(through).ascii("}\n");
+  static void mark(long through, Optional<String> cluster, JsonWriter out) {
+    out.ascii("{\"kind\":\"mark\",\"through\":").number(through);
+    cluster.ifPresent(name -> out.ascii(",\"cluster\":").string(name));
+    out.ascii("}\n");
   }
 
   static void reply(String id, SubmissionReply reply, JsonWriter out) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
+import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.filelog.FileLog;
 import baton.server.files.SyncedFiles;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,15 +82,63 @@ class BackupHistoryTest {
     assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(6);
   }
 
-  /** In the README's known issues. Each position still restores one history, and never a mix. */
   @Test
-  void knownIssueALogThatWasPutBackIsNotRefusedOnceItIsTrimmedPastTheBackup() throws IOException {
-    backUp(old.batch(10, 2).cut());
-    other.batch(10, 30).cut().batch(10, 400).cut().trim();
+  void aLogThatWasPutBackIsRefusedAlthoughItIsTrimmedPastTheBackup() throws IOException {
+    backUp(old.lead(1).batch(10, 2).cut());
+    other.lead(2).batch(10, 30).cut().batch(10, 400).cut().trim();
 
-    assertThatThrownBy(() -> assertRefused(other)).isInstanceOf(AssertionError.class);
+    assertRefused(other);
     assertThat(restore(OptionalLong.of(19)).snapshot().orElseThrow().digest()).isEqualTo(3);
-    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(431);
+    assertThat(restore(OptionalLong.empty()).snapshot().orElseThrow().digest()).isEqualTo(3);
+    assertThat(backUp(old.lead(3).batch(10, 4).cut().cut().trim()).hasGap()).isTrue();
+  }
+
+  @Test
+  void soIsOneThatWasCopiedWithinTheBackupsLastEpoch() throws IOException {
+    other.lead(1).batch(10, 2);
+    backUp(old.lead(1).batch(10, 2).batch(10, 3));
+
+    assertRefused(other.lead(2).batch(20, 4).cut().cut().trim());
+  }
+
+  @Test
+  void aForgottenEpochNeedsTheSnapshotsToCompare() throws IOException {
+    backUp(old.lead(-1).batch(10, 2).cut());
+    backUp(old, folder.resolve("second"));
+    for (int i = 0; i < Timeline.MAX_EPOCHS; i++) {
+      old.lead(i).batch(1, 1);
+    }
+
+    backUp(old.cut(), folder.resolve("second"));
+    assertRefused(old.cut().trim());
+  }
+
+  @Test
+  void aNameIsOfTheLogsThatHaveAllOfItsHistory() {
+    old.lead(1).batch(10, 2).batch(10, 3);
+    other.lead(1).batch(10, 2);
+    String shared = headOf(old).nameThrough(19);
+    String lost = headOf(old).nameThrough(20);
+
+    assertThat(headOf(other).continues(lost)).isFalse();
+    assertThat(headOf(other.lead(2).batch(20, 4)).continues(lost)).isFalse();
+    assertThat(headOf(other).continues(shared)).isTrue();
+    assertThat(headOf(old.lead(3).batch(1, 1)).continues(lost)).isTrue();
+  }
+
+  @Test
+  void noRestoreUsesThePositionsOfAnEarlierRunWhateverTheClockSays() {
+    long now = 1L << 50;
+    Timeline first = Timeline.EMPTY.restoredAt(10, 10, 20, now);
+    assertThat(first.nextPosition(10)).isEqualTo(now);
+
+    for (long clock : new long[] {0, now + 1, Long.MAX_VALUE}) {
+      Timeline second = first.restoredAt(now + 5, now + 5, now + 9, clock);
+      assertThat(second.nextPosition(now + 5)).isBetween(now + 1_000_000_000, (1L << 53) - now);
+      assertThat(
+              LongStream.of(10, 11, 20, now + 1, now + 5, now + 6).filter(second::isAbandonedEnd))
+          .containsExactly(11L, 20L, now + 6);
+    }
   }
 
   @Test
@@ -155,6 +206,10 @@ class BackupHistoryTest {
 
     assertThat(Snapshot.restoreMicros(restored.idOfRestoreAt(1), key))
         .isGreaterThan(Snapshot.restoreMicros(restored.clusterId(), key));
+  }
+
+  private static LogHead headOf(MadeHistory history) {
+    return new LogReader(history.log, Duration.ZERO).head();
   }
 
   private void assertRefused(MadeHistory history) {

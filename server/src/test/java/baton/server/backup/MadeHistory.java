@@ -9,6 +9,7 @@ import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterMember;
@@ -30,6 +31,7 @@ final class MadeHistory {
   private final List<Manifest> unsnapshotted = new ArrayList<>();
   private Snapshot latest = Snapshot.first(7, 0);
   private DeployedCode code;
+  private Timeline timeline = Timeline.EMPTY;
   private long lastCommitted;
   private long position;
   private long digest;
@@ -45,6 +47,12 @@ final class MadeHistory {
   MadeHistory deploy(String release) {
     code = code.replacedBy(logged(release), position);
     return commit(new Restored(code));
+  }
+
+  /** Begins an epoch, as a leader does with its first batch. 0.2.0 never did. */
+  MadeHistory lead(long seed) {
+    timeline = timeline.with(new Batch(position, 0, seed, 0, Settings.DEFAULT.limits()));
+    return commit(timeline);
   }
 
   /** Batches that differ in their contents have other digests. */

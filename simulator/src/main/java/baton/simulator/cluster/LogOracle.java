@@ -12,6 +12,7 @@ import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
@@ -185,6 +186,12 @@ final class LogOracle {
         eventLoop.count("snapshots_within_batches", isSnapshotWithinABatch() ? 1 : 0);
       }
       case AgreedSettings _, Restored _ -> {}
+      case Timeline next ->
+          require(
+              snapshot == null
+                  || next.epochBefore(snapshot.position()).stream()
+                      .allMatch(epoch -> epoch.firstTimeMillis() <= snapshot.timeMillis()),
+              "a snapshot is older than its epoch");
       case Quarantine next -> quarantineObserver.accept(next);
       case Roster next -> {
         int nextRelease = bytesOf(next.code().blobRef())[0];

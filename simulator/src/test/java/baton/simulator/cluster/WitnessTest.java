@@ -188,6 +188,20 @@ class WitnessTest {
     assertStops("at an earlier start");
   }
 
+  @Test
+  void itSeesALossThatItMeetsOnlyAfterTheLogHasBeenTrimmedPastItsSnapshot() {
+    Snapshot held = latest();
+    putTheLogBack.run();
+
+    cluster.settings = cluster.settings.with("minBytesBetweenBases", 1024);
+    SimulatedMachine other = cluster.addMachine();
+    while (latest().spare().number() <= held.number() || latest().position() <= held.position()) {
+      serve(other, 10);
+    }
+
+    assertStops("gone back, and has moved on");
+  }
+
   /** Its watermarks follow its data, so a crash may leave them at the log's last snapshot. */
   @Test
   void itSeesALossWhereverACrashHasCutItsWritesShort() {

@@ -30,6 +30,7 @@ public final class ControlLogState {
   private DeployedCode code;
   private Snapshot snapshot;
   private Quarantine quarantine = Quarantine.EMPTY;
+  private Timeline timeline = Timeline.EMPTY;
 
   private ControlLogState() {}
 
@@ -127,6 +128,10 @@ public final class ControlLogState {
     return quarantine;
   }
 
+  public Timeline timeline() {
+    return timeline;
+  }
+
   /**
    * The batches after the snapshot, in order. If a replay cut the snapshot, it may already hold the
    * first calls of the first of them.
@@ -184,6 +189,7 @@ public final class ControlLogState {
       case Manifest manifest -> manifests.add(manifest);
       case AgreedSettings _ -> {} // Each leader logs its own, and takes none from the last.
       case Quarantine next -> quarantine = next;
+      case Timeline next -> timeline = next;
       case Roster next -> {
         roster = next;
         code = next.code();
@@ -210,7 +216,8 @@ public final class ControlLogState {
     long position = snapshot.position();
     for (Manifest manifest : manifests) {
       long first = manifest.batch().firstPosition();
-      if (manifest == manifests.getFirst() ? first > position : first != position) {
+      boolean follows = manifest == manifests.getFirst() ? first <= position : first == position;
+      if (!follows && !(first > position && timeline.skips(position, first))) {
         throw trimmedMeanwhile();
       }
       position = manifest.endPosition();

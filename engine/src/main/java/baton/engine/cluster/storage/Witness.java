@@ -2,6 +2,7 @@ package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.FatalException;
@@ -148,10 +149,13 @@ public final class Witness {
     return held.filter(state -> state.clusterId() == latest.clusterId())
         .or(() -> disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode))
         .or(() -> held)
-        .flatMap(state -> whyNotOf(state, latest).map(reason -> new Objection(state, reason)));
+        .flatMap(
+            state ->
+                whyNotOf(state, latest, logState.timeline())
+                    .map(reason -> new Objection(state, reason)));
   }
 
-  private Optional<String> whyNotOf(HeldState held, Snapshot latest) {
+  private Optional<String> whyNotOf(HeldState held, Snapshot latest, Timeline timeline) {
     if (latest.clusterId() != held.clusterId()) {
       if (!isRestoredFrom(held, latest)) {
         return Optional.of("the log is that of another cluster");
@@ -165,10 +169,13 @@ public final class Witness {
     }
     boolean hasSeenLoss = Arrays.equals(disk.read(LOSS_KEY), bytesOf(held.clusterId()));
     if (held.stamps().isEmpty() || held.number() < latest.spare().number()) {
-      // There is nothing to compare, as is usual for a worker that was away for long.
-      return hasSeenLoss
-          ? Optional.of("the log had gone back at an earlier start, and has moved on since")
-          : Optional.empty();
+      // There is no snapshot to compare, as is usual for a worker that was away for long.
+      if (hasSeenLoss) {
+        return Optional.of("the log had gone back at an earlier start, and has moved on since");
+      }
+      return held.stamps().stream().allMatch(stamp -> mayBeIn(stamp, latest, timeline))
+          ? Optional.empty()
+          : Optional.of("the log has gone back, and has moved on since");
     }
     if (!SnapshotStamp.of(snapshotAt(held.number(), latest)).equals(held.stamps().getFirst())) {
       return Optional.of("the log has gone back, and now has another snapshot of that number");
@@ -177,6 +184,13 @@ public final class Witness {
       disk.writeLasting(new Change(LOSS_KEY, null));
     }
     return Optional.empty();
+  }
+
+  /** A log that was put back gives the lost positions out again, in an epoch that begins later. */
+  private static boolean mayBeIn(SnapshotStamp stamp, Snapshot latest, Timeline timeline) {
+    return stamp.position() <= latest.position()
+        && timeline.epochBefore(stamp.position()).stream()
+            .allMatch(epoch -> epoch.firstTimeMillis() <= stamp.timeMillis());
   }
 
   /** By a restore, the operator may have chosen to give up whatever came after the backup. */

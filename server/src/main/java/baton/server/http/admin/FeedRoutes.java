@@ -43,8 +43,11 @@ import org.slf4j.LoggerFactory;
  * bounded by the heap, and they share nothing with calls.
  */
 public final class FeedRoutes {
-  /** Names the cluster whose positions a feed's marks are. A restore uses positions again. */
+  /** Names the history whose positions a feed's marks are. A log that is put back has another. */
   public static final String CLUSTER_HEADER = "Baton-Cluster";
+
+  /** For a reader that has no name yet, and wants one with each mark. */
+  public static final String ANY_CLUSTER = "any";
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedRoutes.class);
   private static final int HEAP_BYTES_FOR_A_READER = 32 << 20;
@@ -107,17 +110,20 @@ public final class FeedRoutes {
         feedThreads,
         log -> {
           LogHead head = log.head();
-          if (cluster.isPresent() && !cluster.get().equals(head.clusterName())) {
+          if (cluster.filter(name -> !name.equals(ANY_CLUSTER) && !head.continues(name)).isPresent()
+              || head.timeline().isAbandonedEnd(after.orElse(-1) + 1)) {
             throw new Refusal(
                 Refusal.Kind.CONFLICT,
-                "the mark is of another cluster, or of this one before a restore; export it again");
+                "the mark is of another cluster, or of this one before a restore or before its log was put back; export it again");
           } else if (after.orElse(-1) >= head.endPosition()) {
             throw new Refusal(
                 Refusal.Kind.CONFLICT,
                 "the log ends at position %d; if it was restored from a backup, export it again"
                     .formatted(head.endPosition() - 1));
           }
-          stream(exchange, head.clusterName(), Feed.open(log, head, after, kinds, partitions));
+          Feed feed = Feed.open(log, head, after, kinds, partitions);
+          cluster.ifPresent(_ -> feed.nameMarks());
+          stream(exchange, head.nameThrough(head.endPosition() - 1), feed);
         });
   }
 
@@ -125,13 +131,13 @@ public final class FeedRoutes {
     AdminRoutes.typeNamed(calls.program(), className);
     Query query = new Query(exchange.head.uri(), "cursor", "limit");
     int limit = (int) query.number("limit", 1, MAX_PAGE_KEYS).orElse(USUAL_PAGE_KEYS);
+    // A place in the order, and after a dot the history that the page before was of.
+    Optional<String[]> given = query.text("cursor").map(text -> text.split("\\.", 2));
     Optional<KeyPages.Cursor> cursor =
-        query
-            .text("cursor")
-            .map(
-                text ->
-                    KeyPages.Cursor.parse(text)
-                        .orElseThrow(() -> Refusal.malformed("no page gave this cursor")));
+        given.map(
+            parts ->
+                KeyPages.Cursor.parse(parts[0])
+                    .orElseThrow(() -> Refusal.malformed("no page gave this cursor")));
     start(
         exchange,
         listThreads,
@@ -142,6 +148,12 @@ public final class FeedRoutes {
                   ? log.head()
                   : log.awaitSnapshot()
                       .orElseThrow(() -> unavailable("the cluster takes no snapshots"));
+          if (given.filter(parts -> parts.length > 1 && !head.continues(parts[1])).isPresent()) {
+            throw new Refusal(
+                Refusal.Kind.CONFLICT,
+                "the cursor is of another cluster, or of this one before a restore or before its log was put back; list it again");
+          }
+          String history = head.nameThrough(head.snapshot().position() - 1);
           KeyPages.Page page =
               KeyPages.read(
                   new RetainedSnapshots(log, head.snapshot()),
@@ -150,7 +162,9 @@ public final class FeedRoutes {
                   limit);
           Response response =
               AdminRoutes.json(
-                  new KeyPage(page.keys(), page.next().map(KeyPages.Cursor::text).orElse(null)));
+                  new KeyPage(
+                      page.keys(),
+                      page.next().map(next -> next.text() + "." + history).orElse(null)));
           exchange.respondLater(() -> response);
         });
   }

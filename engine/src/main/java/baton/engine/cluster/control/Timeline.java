@@ -1,0 +1,100 @@
+package baton.engine.cluster.control;
+
+import baton.engine.batch.Batch;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Which run gave out each position. A log that is put back or restored goes on in a new generation,
+ * so this tells two histories apart long after the records at which they part have been trimmed. A
+ * leader logs it with its first batch, and again with each snapshot.
+ *
+ * @param epochs the latest few, oldest first. 0.2.0 kept none.
+ * @param gaps the latest few, oldest first
+ */
+public record Timeline(List<Epoch> epochs, List<Gap> gaps) implements ControlEntry {
+  public static final Timeline EMPTY = new Timeline(List.of(), List.of());
+  public static final int MAX_EPOCHS = 256;
+
+  /** For a restore whose clock is plainly wrong. */
+  private static final long MIN_GAP = 1L << 40;
+
+  /** In the year 2112. Positions stay below 2^53. */
+  private static final long MAX_RESTORE_MICROS = 1L << 52;
+
+  /**
+   * The batches of one generation.
+   *
+   * @param id random, and secret
+   */
+  public record Epoch(long firstPosition, long firstTimeMillis, long id) {}
+
+  /**
+   * Positions that a restore has skipped, since the history that it gave up may have used them.
+   *
+   * @param logEnd where the restored log ended. That is before the gap if the last positions that
+   *     were asked for had no transaction.
+   */
+  public record Gap(long logEnd, long firstPosition, long endPosition) {}
+
+  /** Adds the epoch that begins with this batch. */
+  public Timeline with(Batch first) {
+    Epoch epoch =
+        new Epoch(first.firstPosition(), first.timeMillis(), first.seedHigh() ^ first.seedLow());
+    return new Timeline(appended(epochs, epoch), gaps);
+  }
+
+  /**
+   * That of a cluster which is restored up to the wanted end. Its new positions begin at the time
+   * of the restore in microseconds, which no earlier run has reached unless it gave out more than
+   * one in each.
+   *
+   * @param knownEnd the backup's, which may be later
+   */
+  public Timeline restoredAt(long logEnd, long wantedEnd, long knownEnd, long epochMicros) {
+    long endPosition = Math.max(logEnd, wantedEnd);
+    long reached = nextPosition(knownEnd);
+    long resumed =
+        epochMicros > reached && epochMicros < MAX_RESTORE_MICROS ? epochMicros : reached + MIN_GAP;
+    return new Timeline(
+        epochs.stream().filter(epoch -> epoch.firstPosition < logEnd).toList(),
+        appended(
+            gaps.stream().filter(gap -> gap.firstPosition < endPosition).toList(),
+            new Gap(logEnd, endPosition, resumed)));
+  }
+
+  /** Where a new batch begins if the log ends there. */
+  public long nextPosition(long endPosition) {
+    return gaps.isEmpty() ? endPosition : Math.max(endPosition, gaps.getLast().endPosition);
+  }
+
+  /** Whether a batch may begin at the second position after one that ended at the first. */
+  public boolean skips(long endPosition, long firstPosition) {
+    return gaps.stream()
+        .anyMatch(gap -> gap.logEnd == endPosition && gap.endPosition == firstPosition);
+  }
+
+  /** Whether only a history that a restore has given up can have ended there. */
+  public boolean isAbandonedEnd(long endPosition) {
+    return gaps.stream()
+        .anyMatch(gap -> gap.firstPosition < endPosition && endPosition < gap.endPosition);
+  }
+
+  /** The epoch of the last position before that one. Empty if 0.2.0 ran it, or it is forgotten. */
+  public Optional<Epoch> epochBefore(long endPosition) {
+    return epochs.reversed().stream()
+        .filter(epoch -> epoch.firstPosition < endPosition)
+        .findFirst();
+  }
+
+  public boolean hasForgotten(long endPosition) {
+    return epochs.size() == MAX_EPOCHS && epochBefore(endPosition).isEmpty();
+  }
+
+  private static <T> List<T> appended(List<T> old, T added) {
+    return Stream.concat(old.stream(), Stream.of(added))
+        .skip(Math.max(0, old.size() + 1 - MAX_EPOCHS))
+        .toList();
+  }
+}
