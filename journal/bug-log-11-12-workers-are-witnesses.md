@@ -10,19 +10,23 @@ In log-11 old copies of the log were put back. A worker that kept its disk stopp
 It stops if the log is empty, is another cluster's, ends before that snapshot, or has another of that number. It first has the log's end confirmed, so a stale read stops nobody.
 It appends nothing to the control stream, so an empty log can still be restored into, and it starts as usual once the right log is back.
 
-- A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the disk is erased as before.
+- A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the store is emptied as before.
+  That log may be a copy for staging, and nothing in it says so. So the store's files are first linked into a folder beside it, with their stamp. Back at its own log, the worker checks that stamp, and only then drops the copy.
+  A purge deletes copies, or it would leave erased values behind. At eight the worker stops, since any of them may be the one that matters.
   At first that went for any such log, so a worker that met the log of an abandoned restore erased newer data and joined it. A restored cluster's ID now
   exceeds the key by the time of the restore, and a disk gives way only to a later one. A wrong clock costs a refusal.
 - Workers meet only through the log, so at first one on an empty disk founded a cluster while its peers refused. They now note `Objections` in the catalog of an
   empty log. A founder looks before it claims, and again before its roster if an expected worker has not come. It waits until each objector has come back without its state.
-- A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start.
+- A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start,
+  or the log's `Timeline` says that its position was given out by a generation that began after it was cut.
+- A damaged store is emptied before the log is read. Its stamp has a second copy in a small file, so it is still a witness.
 - `KafkaLog` stops a running worker once an append, or the confirmed end of a stream, lies below an offset that it knows to be committed.
 
 **What it cannot see.** Requests since the disk's last snapshot, which is at most about 0.7 s of them. A worker on an empty disk has nothing to compare, so it founds a cluster if it comes before every witness, and serves a log that was put back.
 Witnesses leave no note in such a log: log nodes rank copies by the epoch of their last record, so a note could make an old copy outrank a whole one that returns later.
-A store that is damaged is emptied before the log is read, and is then no witness.
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
-**Test.** `WitnessTest`, `KnownEndsTest`, and `OneHistoryTest.aDiskGivesWayToALaterRestoreButNotToAnEarlierOne`.
+**Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.
 
-**Cost.** One small write for each snapshot, and a few reads of the catalog at a start. A disk of an unrelated cluster must now be emptied by hand.
+**Cost.** Two small writes for each snapshot, and a few reads of the catalog at a start. A disk of an unrelated cluster must now be emptied by hand.
+After a restore a worker's disk needs room for its old state as well.

@@ -4,10 +4,15 @@
 
 **Cause.** A mark is only a position, and a restore uses positions again.
 
-**Fix.** Each stream names its cluster in a header, and a request that names another gets a 409. `baton feed` sends the name of its first stream with every later one.
-A follower that stores its mark must store the name too. `baton export` prints it, and a new `baton feed` takes it as `--cluster`.
+**Fix.** A restore skips positions. Nobody knows how far the abandoned run has got, so new ones begin at the time of the restore in microseconds, which no cluster reaches at under a million a second.
+The skipped range is in the log's `Timeline`, and a mark within it gets a 409. Marks up to the restored position are still right, and work. The jump comes with the first new batch, so until then exports and backups show the restored position.
 
-Without that flag, a mark of the abandoned history and the same number of the restored one are the same request, so no server can refuse only the first.
-A restore would have to skip positions, which changes what every reply and backup shows. We have not tried that.
+A log that is put back cannot know to skip. So each mark has a name, which is a hash of the cluster's ID and of the generation that gave out that position, and a log that lacks it gives a 409.
+`baton feed` sends its last mark's name when it reconnects, `baton export` prints one, and a list's cursor carries one.
 
-**Test.** `OneHistoryTest.aFeedStopsAtARestoreAndTheOldDiskDoesNot`, and `aNewFeedStopsAtARestoreIfItIsToldTheClusterOfItsMark`.
+**What is left.** After copies are put back, a bare mark of the lost history and the same number of the new one are the same request to the same log, so no server can refuse only the first.
+To skip positions at every cold start would tell them apart, but each restart would then make a gap of billions, and every later position would depend on one machine's clock.
+
+**Test.** `OneHistoryTest`, and `BackupHistoryTest` for wrong clocks and for names.
+
+**Cost.** Positions have 16 digits after a restore, and its first batch waits for a snapshot before the second opens.

@@ -253,16 +253,23 @@ class OneHistoryTest {
     }
     Path copy = folder.resolve("copy");
     try (DevProcess dev = new DevProcess(port, application, copy, OFTEN)) {
-      for (int i = 0; i < 5; i++) {
-        addAndAwaitSnapshot(dev, "other");
+      for (long last = 0; last <= mark + 1; ) {
+        last = addAndAwaitSnapshot(dev, "other");
       }
       String feed = "feed --after %d --until %d --cluster %s".formatted(mark, mark + 1, name);
       assertThat(run(feed + url).errors()).contains("put back");
       assertThat(dev.get("/v1/admin/entities/Tally?cursor=" + cursor).toString())
           .contains("put back");
+      knownIssueABareMarkIsTakenAfterALogWasPutBack(
+          run(feed.replace(" --cluster " + name, "") + url));
       assertThat(run("purge" + url).status()).isZero();
     }
     assertThat(backUp(copy).errors()).contains("use a new folder");
+  }
+
+  /** In the README's known issues. The same request is right for a follower of the new history. */
+  private static void knownIssueABareMarkIsTakenAfterALogWasPutBack(Commands.Outcome feed) {
+    assertThatThrownBy(() -> assertThat(feed.status()).isOne()).isInstanceOf(AssertionError.class);
   }
 
   private String clusterFlagOf(Path log) throws IOException {
