@@ -17,16 +17,23 @@ It appends nothing to the control stream, so an empty log can still be restored 
   exceeds the key by the time of the restore, and a disk gives way only to a later one. A wrong clock costs a refusal.
 - Workers meet only through the log, so at first one on an empty disk founded a cluster while its peers refused. They now note `Objections` in the catalog of an
   empty log. A founder looks before it claims, and again before its roster if an expected worker has not come. It waits until each objector has come back without its state.
+- They object to a log that was put back, too, and every starting worker looks. Log nodes rank copies by the epoch of their last record, so a note could make an old copy outrank a whole one that returns later.
+  It therefore goes in the stream of code, and only if the witness knows of no later deploy than the log. It lapses with the log's next snapshot.
+- `cluster up` remembers that its log has served, and then starts workers with `resumeOnly`. Those stop at an empty log before they claim, as do those of `cluster start`, which have no application.
 - A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start,
   or the log's `Timeline` says that its position was given out by a generation that began after it was cut.
 - A damaged store is emptied before the log is read. Its stamp has a second copy in a small file, so it is still a witness.
 - `KafkaLog` stops a running worker once an append, or the confirmed end of a stream, lies below an offset that it knows to be committed.
 
-**What it cannot see.** Requests since the disk's last snapshot, which is at most about 0.7 s of them. A worker on an empty disk has nothing to compare, so it founds a cluster if it comes before every witness, and serves a log that was put back.
-Witnesses leave no note in such a log: log nodes rank copies by the epoch of their last record, so a note could make an old copy outrank a whole one that returns later.
+**What nothing can see.** Take two runs. In one, the power fails, every worker loses its disk or stays down, and a worker starts on an empty one. In the other, the cluster had gone on, and copies from that moment were put back.
+Until a worker that kept its disk has started, every byte that any running node can read is the same in both. The contract makes it serve in the first, so it serves in the second.
+An emptied log and a new one are alike in the same way, unless the worker is told which to expect: `--set resumeOnly=true`, or no `--app`.
+A witness that comes after the new history has been acknowledged refuses to join it, and keeps its disk. It does not stop the others, since both histories now have requests that the other lacks, and only an operator can choose.
+
+A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If a deploy was lost too, it stops but leaves no note.
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
 **Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.
 
-**Cost.** Two small writes for each snapshot, and a few reads of the catalog at a start. A disk of an unrelated cluster must now be emptied by hand.
+**Cost.** Two small writes for each snapshot, and a few reads of the catalog and the stream of code at a start. A disk of an unrelated cluster must now be emptied by hand.
 After a restore a worker's disk needs room for its old state as well.

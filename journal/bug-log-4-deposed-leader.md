@@ -25,3 +25,6 @@ At first a wrong password then showed only as too few answers. `SecureLogTest` n
 The splits in quick succession that once stopped the log may have been this. [Fifteen more](../docs/results/failover/splits.txt) each stalled it for under 6 s of their 14. That stop was rare, so this is no proof.
 
 **Cost.** Three round trips for each look at the log by a backup, export, list or feed. These now fail where only one log node can be reached.
+
+**More than three replicas.** At first all replicas but one had to answer, so a topic of five gave no backup with two down, although it served. A record is on `min.insync.replicas` of them,
+so one fewer than that may be missing, and the brokers are now asked for it. With five replicas and a minimum of two, the two that are down may be the only ones with the last record, so the refusal stays. `ReplicaQuorumTest` has both.

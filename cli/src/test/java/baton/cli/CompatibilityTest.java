@@ -60,6 +60,18 @@ class CompatibilityTest {
     startAndCheck(kept);
   }
 
+  @ParameterizedTest
+  @MethodSource("releases")
+  void restoresIntoNoFolderThatWasMeantAsAnAddress(String release) throws Exception {
+    Path backup = folder.resolve("backup");
+    CompatibilityData.copyFiles(
+        CompatibilityData.FOLDER.resolve(release).resolve("backup"), backup);
+    for (String log : List.of("/kafka://127.0.0.1:9092", "/log-0:9092,")) {
+      assertThat(Commands.run("restore", backup, "--log", folder + log).errors())
+          .contains("HOST:PORT");
+    }
+  }
+
   /** The release's own compiled code replays the input, and then a fresh build replaces it. */
   private void startAndCheck(Path kept) throws Exception {
     Path application = Files.createDirectory(folder.resolve("app"));

@@ -121,6 +121,12 @@ class OwnFilesTest {
       assertThat(run("call Account.version --dir " + cluster)).contains("Authorization");
       assertThat(run("call Account.version --dir " + cluster + " --token-file " + tokens))
           .isEmpty();
+
+      assertThat(run("cluster down --dir " + cluster)).isEmpty();
+      for (String node : List.of("log-0", "log-1", "log-2", "worker-0")) {
+        Files.move(cluster.resolve(node), folder.resolve(node));
+      }
+      assertThat(run(up)).as("on empty folders").contains("has served before");
     } finally {
       run("cluster down --dir " + cluster);
     }

@@ -31,6 +31,7 @@ final class KeptSettings {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String LOG = "--log";
   private static final String TOPIC = "--topic";
+  private static final String SERVED = "served";
   private static final String DEFAULT_TOPIC = "baton";
   private static final String SECRETS = "cluster-secrets";
   private static final Set<String> TEXT_FLAGS = Set.of(TOPIC, "--listen");
@@ -102,7 +103,8 @@ final class KeptSettings {
         log != null
             && remoteLog().isPresent()
             && Collections.disjoint(List.of(log.split(",")), remoteLog().get());
-    if ((isOtherLog || !given.getOrDefault(TOPIC, topic()).equals(topic())) && hasWorkerData()) {
+    boolean isOtherHistory = isOtherLog || !given.getOrDefault(TOPIC, topic()).equals(topic());
+    if (isOtherHistory && hasWorkerData()) {
       throw new UsageException(
           ("The cluster in %s has the topic %s%s. To serve another history, as after a restore,"
                   + " stop it and delete its worker-* folders, which are only caches.")
@@ -116,6 +118,9 @@ final class KeptSettings {
       }
     }
     values.putAll(given);
+    if (isOtherHistory || (log != null && remoteLog().isEmpty())) {
+      values.remove(SERVED);
+    }
     if (log != null) {
       values.put(LOG, log);
     }
@@ -150,6 +155,15 @@ final class KeptSettings {
       values.put("--peer-key", stored(key));
       values.put("--peer-ca", stored(certificate));
     }
+  }
+
+  /** Whether a cluster has served from this log, which must then not be empty. */
+  boolean hasServed() {
+    return values.containsKey(SERVED);
+  }
+
+  void noteServed() {
+    values.put(SERVED, "true");
   }
 
   void save() throws IOException {

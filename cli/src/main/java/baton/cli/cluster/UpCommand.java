@@ -134,6 +134,11 @@ final class UpCommand implements Callable<Integer> {
           "The nodes run, but do not all serve after %d s; see %s."
               .formatted(timeoutSeconds, folder.path().resolve("output")));
     }
+    try (Closeable _ = folder.lock()) {
+      KeptSettings settings = KeptSettings.of(folder);
+      settings.noteServed();
+      settings.save();
+    }
     System.out.printf("%d workers serve, the first at %s%n", workerCount, nodes.getFirst().http());
     if (isResumed) {
       System.out.printf(
@@ -179,7 +184,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   /** Leaves alone the nodes that already run as wanted, stops the others, and starts the rest. */
-  private static List<NodeEntry> bringAbout(
+  private List<NodeEntry> bringAbout(
       List<NodeEntry> wanted,
       KeptSettings settings,
       CompiledApplication compiled,
@@ -197,7 +202,12 @@ final class UpCommand implements Callable<Integer> {
         .forEach(NodeEntry::requireFreePorts);
 
     settings.save();
-    return processes.startAndList(nodes, List.of("--app", compiled.jar().toString()));
+    List<String> arguments = new ArrayList<>(List.of("--app", compiled.jar().toString()));
+    if (settings.hasServed()
+        && workerFlags.stream().noneMatch(flag -> flag.contains("resumeOnly="))) {
+      arguments.add("--set=resumeOnly=true");
+    }
+    return processes.startAndList(nodes, arguments);
   }
 
   private static Optional<NodeEntry> named(List<NodeEntry> nodes, NodeEntry like) {

@@ -69,6 +69,10 @@ final class LogOptions {
           return work.with(log);
         }
       }
+      if (!Files.exists(Path.of(where)) && where.matches(".*(://.*|:\\d+[,/ ]*)")) {
+        throw new UsageException(
+            where + " is neither HOST:PORT,... nor a likely name for a new folder.");
+      }
       try (Closeable _ = FolderLock.take(logFolder().getParent());
           FileLog log = new FileLog(logFolder())) {
         return work.with(log);

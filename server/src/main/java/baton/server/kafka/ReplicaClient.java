@@ -20,6 +20,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -31,6 +33,8 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -114,6 +118,7 @@ final class ReplicaClient implements AutoCloseable {
   private PartitionMetadata latestView(int stream) {
     Map<Integer, PartitionMetadata> views = new HashMap<>();
     Map<Node, Answer> answers = new HashMap<>();
+    Map<Integer, Answer> configs = new HashMap<>();
     Set<Node> nodes = new HashSet<>(brokers.values());
     if (nodes.isEmpty()) {
       nodes.addAll(BrokerConnections.listedIn(settings));
@@ -139,11 +144,44 @@ final class ReplicaClient implements AutoCloseable {
               learn(metadata, stream).ifPresent(view -> views.put(node.id(), view));
             }
           });
-      Optional<PartitionMetadata> latest = ReplicaQuorum.latest(views);
+      Optional<PartitionMetadata> latest =
+          ReplicaQuorum.latest(views)
+              .or(() -> ReplicaQuorum.latest(views, minCopies(views, configs)));
       if (latest.isPresent()) {
         return latest.get();
       }
     }
+  }
+
+  /**
+   * The least {@code min.insync.replicas} that the brokers with those views give, once all have
+   * answered. Only a topic with more than three replicas can gain by it.
+   */
+  private int minCopies(Map<Integer, PartitionMetadata> views, Map<Integer, Answer> configs) {
+    var wanted =
+        new DescribeConfigsRequestData.DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(settings.topic())
+            .setConfigurationKeys(List.of("min.insync.replicas"));
+    var request = new DescribeConfigsRequestData().setResources(List.of(wanted));
+    List<Integer> asked = views.keySet().stream().filter(brokers::containsKey).toList();
+    for (int broker : asked) {
+      if (views.get(broker).replicaIds.size() > 3 && !configs.containsKey(broker)) {
+        send(brokers.get(broker), new DescribeConfigsRequest.Builder(request))
+            .ifPresent(answer -> configs.put(broker, answer));
+      }
+    }
+    return asked.stream().mapToInt(broker -> minCopiesIn(configs.get(broker))).min().orElse(0);
+  }
+
+  private static int minCopiesIn(Answer answer) {
+    return answer != null && answer.response instanceof DescribeConfigsResponse response
+        ? response.data().results().stream()
+            .flatMap(result -> result.configs().stream())
+            .mapToInt(config -> Integer.parseInt(config.value()))
+            .min()
+            .orElse(0)
+        : 0;
   }
 
   /** One node's refusal is only that node's trouble, so it counts once too few have answered. */

@@ -85,6 +85,15 @@ class FileLogTest {
   }
 
   @Test
+  void soIsItsSeal() throws Exception {
+    try (FileLog log = new FileLog(folder)) {
+      Path segment = segments().getFirst();
+      assertThat(SyncedFiles.during(() -> log.append(0, bytes("one"))))
+          .containsSubsequence(segment, segment);
+    }
+  }
+
+  @Test
   void trimmingFreesSegmentsAndKeepsOffsets() throws IOException {
     try (FileLog log = new FileLog(folder, 200)) {
       log.append(1, bytes("kept for good"));

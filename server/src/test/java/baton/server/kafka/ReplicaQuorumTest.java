@@ -26,8 +26,20 @@ class ReplicaQuorumTest {
     assertThat(ReplicaQuorum.latest(Map.of(0, latest, 2, old))).containsSame(latest);
   }
 
+  @Test
+  void twoOfFiveMayBeMissingOnlyIfEachRecordIsOnThree() {
+    PartitionMetadata view = view(0, 4, List.of(0, 1, 2, 3, 4));
+
+    assertThat(ReplicaQuorum.latest(Map.of(0, view, 1, view, 2, view), 3)).containsSame(view);
+    assertThat(ReplicaQuorum.latest(Map.of(0, view, 1, view, 2, view), 2)).isEmpty();
+    assertThat(ReplicaQuorum.latest(Map.of(0, view, 1, view), 3)).isEmpty();
+  }
+
   private static PartitionMetadata view(int leader, int epoch) {
-    List<Integer> replicas = List.of(0, 1, 2);
+    return view(leader, epoch, List.of(0, 1, 2));
+  }
+
+  private static PartitionMetadata view(int leader, int epoch, List<Integer> replicas) {
     return new PartitionMetadata(
         Errors.NONE,
         new TopicPartition("baton", 0),

@@ -54,6 +54,18 @@ final class SimulatedLog {
     return appendCount;
   }
 
+  /** Of the records that have not been trimmed. */
+  long keptBytes() {
+    long bytes = 0;
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      List<byte[]> records = streams.get(stream);
+      for (byte[] record : records.subList((int) starts[stream], records.size())) {
+        bytes += record.length;
+      }
+    }
+    return bytes;
+  }
+
   void takeDown(int stream, long micros) {
     downUntil[stream] = Math.max(downUntil[stream], eventLoop.now() + micros);
   }

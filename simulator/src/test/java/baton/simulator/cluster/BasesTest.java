@@ -10,11 +10,16 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
+import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BasesTest {
   private final EventLoop eventLoop = new EventLoop(1, null);
@@ -77,6 +82,34 @@ class BasesTest {
     assertThat(notices)
         .contains(LifecycleEvent.BASE_COMMITTED)
         .doesNotContain(LifecycleEvent.LEFT_GENERATION);
+  }
+
+  /** The keys do not compress, and are nearly all of the state. */
+  @ParameterizedTest
+  @CsvSource({"1000000, 2", "200, 8"})
+  void theLogStaysWithinAMultipleOfTheState(int keyCount, int maxRatio) {
+    Settings settings =
+        Settings.DEFAULT.with("minBytesBetweenBases", 4_096).with("trimMillis", 100);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            eventLoop, settings, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+    SimulatedMachine machine = cluster.addMachine();
+    machine.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 5 * SECOND)).isTrue();
+    BitSet all = new BitSet();
+    all.set(0, Partitions.COUNT);
+
+    for (int i = 0; i < 3_000; i++) {
+      byte[] key = new byte[750];
+      new SplittableRandom(i % keyCount).nextBytes(key);
+      byte[] message = RelayProgram.message(i, List.of(Base64.getEncoder().encodeToString(key)));
+      Submission call = new Submission.Call("call-" + i, message);
+      machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
+      eventLoop.runFor(SECOND / 20);
+      if (i >= 500 && i % 10 == 0) {
+        assertThat(cluster.log.keptBytes()).isLessThan(maxRatio * machine.disk.lastingBytes(all));
+      }
+    }
   }
 
   /** Each gets a snapshot of its own. */

@@ -12,6 +12,7 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
@@ -98,11 +99,58 @@ class WitnessTest {
         .hasMessageContaining("but the log ends at snapshot");
   }
 
-  /** In the README's known issues. */
   @Test
-  void knownIssueAWorkerOnAnEmptyDiskServesALogThatWasPutBack() {
+  void aWorkerOnAnEmptyDiskServesNoLogThatWasPutBackUntilTheWitnessGivesUpItsState() {
     putTheLogBack.run();
     assertStops("gone back");
+    long appendCount = cluster.log.appendCount();
+
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isFalse();
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+
+    witness.disk.goBack(witness.disk.stepCount());
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void norOneThatHasAlreadyClaimedAndWaitsForTheWitness() {
+    putTheLogBack.run();
+    long generation = logState().generation();
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(() -> logState().generation() > generation, 20 * SECOND))
+        .isTrue();
+
+    assertStops("gone back");
+    assertThat(eventLoop.runUntil(cluster::isWhole, 30 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aLateWitnessDoesNotStopAHistoryThatHasBeenAcknowledged() {
+    putTheLogBack.run();
+    SimulatedMachine other = cluster.addMachine();
+    serve(other, 1);
+
+    assertStops("gone back to snapshot");
+    serve(other, 1);
+  }
+
+  @Test
+  void aWorkerThatOnlyResumesLeavesAnEmptyLogEmpty() {
+    emptyTheLog.run();
+    cluster.settings = cluster.settings.with("resumeOnly", true);
+    cluster.addMachine().start();
+
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .hasMessageContaining("has served before");
+    assertThat(logState().nextOffset()).isZero();
+  }
+
+  /** In the README's known issues. All that it can see is as after a real loss of every disk. */
+  @Test
+  void knownIssueAWorkerOnAnEmptyDiskServesALogThatWasPutBackIfNoWitnessHasCome() {
+    putTheLogBack.run();
 
     cluster.addMachine().start();
     boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
@@ -149,13 +197,19 @@ class WitnessTest {
   }
 
   @Test
-  void itAppendsNothingToALogThatHasGoneBackAndServesOnceTheLogIsWhole() {
+  void itAppendsOnlyOneNoteToALogThatHasGoneBackAndServesOnceTheLogIsWhole() {
     Runnable mendTheLog = cluster.log.copy();
     putTheLogBack.run();
     long appendCount = cluster.log.appendCount();
 
     assertStops("gone back to snapshot");
-    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+    assertStops("gone back to snapshot");
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount + 1);
+    assertThat(
+            cluster.log.connect(() -> false, () -> {}).readFrom(Streams.CODE, 0).getLast().bytes())
+        .as("in the one stream that has lost nothing")
+        .asString()
+        .startsWith("Objection");
 
     mendTheLog.run();
     serve(witness, 1);
@@ -177,10 +231,11 @@ class WitnessTest {
   void itRemembersALossAfterTheLogHasBeenTrimmedPastItsSnapshot() {
     long held = latest().number();
     putTheLogBack.run();
+    SimulatedMachine other = cluster.addMachine();
+    serve(other, 1);
     assertStops("gone back");
 
     cluster.settings = cluster.settings.with("minBytesBetweenBases", 1024);
-    SimulatedMachine other = cluster.addMachine();
     while (latest().spare().number() <= held) {
       serve(other, 10);
     }

@@ -8,6 +8,7 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
@@ -224,6 +225,7 @@ public final class Joiner {
     if (leader == null
         || leaderIsGone
         || (isSilent() && clock.now() - leaderProbeSeenAt >= timeouts.timeoutMillis())) {
+      requireCluster(logState);
       appendAndRead(new ControlRecord.Claim(logState.generation(), self));
     } else if (logState.hasUnansweredLeaderProbe()) {
       leaderProbeSeenAt = Math.min(leaderProbeSeenAt, clock.now());
@@ -231,6 +233,19 @@ public final class Joiner {
       leaderProbeAt = clock.now() + timeouts.timeoutMillis();
       telemetry.notice(LifecycleEvent.PROBED_LEADER, leader.name() + " does not answer");
       appendAndRead(new ControlRecord.LeaderProbe());
+    }
+  }
+
+  /** Before the claim, so that an empty log can still be restored into. */
+  private void requireCluster(ControlLogState logState) {
+    if (logState.code().isPresent()) {
+      return;
+    } else if (settings.resumeOnly()) {
+      throw new FatalException(
+          "The log is empty, but this cluster has served before. Check that each log node has its folder, or fill the log with `baton restore`. To begin anew, give the workers --set resumeOnly=false.");
+    } else if (programCache.startCode().isEmpty()) {
+      throw new FatalException(
+          "The log is empty, so this worker needs an application to start with.");
     }
   }
 

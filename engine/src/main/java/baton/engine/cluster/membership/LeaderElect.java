@@ -11,7 +11,6 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
-import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.Streams;
@@ -69,6 +68,7 @@ public final class LeaderElect {
   private final Periodic announcements;
   private final Map<String, ClusterMember> gathered = new TreeMap<>();
   private final Map<ClusterMember, BitSet> onDisks = new HashMap<>();
+  private boolean hasServed;
   private boolean gathering;
   private long gatheringTimeoutMillis;
   private long lastArrivalAt;
@@ -106,8 +106,10 @@ public final class LeaderElect {
     announcements = new Periodic(clock);
     code = logState.code().orElse(null);
     switch (wonClaim) {
-      case WonClaim.Cold(_, boolean hasServed) ->
-          gather(hasServed ? timeouts.silenceMillis() : timeouts.timeoutMillis());
+      case WonClaim.Cold cold -> {
+        hasServed = cold.hasServed();
+        gather(hasServed ? timeouts.silenceMillis() : timeouts.timeoutMillis());
+      }
       case WonClaim.Failover failover -> {
         onDisks.putAll(failover.onDisks());
         if (!localStore.isOpening()) {
@@ -174,13 +176,7 @@ public final class LeaderElect {
     gathering = true;
     lastArrivalAt = clock.now();
     if (code == null) {
-      byte[] bytes =
-          programCache
-              .startCode()
-              .orElseThrow(
-                  () ->
-                      new FatalException(
-                          "The log is empty, so this worker needs an application to start with."));
+      byte[] bytes = programCache.startCode().orElseThrow(); // Or it would not have claimed.
       jobs.insist(
           _ -> Blobs.write(log, Streams.CODE, bytes),
           blobRef -> {
@@ -213,19 +209,19 @@ public final class LeaderElect {
       onDisks.put(self, localStore.recoverable());
       List<PartitionAssignment> assignments =
           PlacementPlanner.afterFailure(logState.roster(), members, onDisks);
-      if (allHere || logState.snapshot().isPresent()) {
+      if (allHere || hasServed) {
         record(assignments);
       } else {
-        foundUnlessObjectedTo(assignments);
+        recordUnlessObjectedTo(assignments);
       }
     }
   }
 
   /** A worker that was expected and has not come may have objected since the claim. */
-  private void foundUnlessObjectedTo(List<PartitionAssignment> assignments) {
+  private void recordUnlessObjectedTo(List<PartitionAssignment> assignments) {
     jobs.insist(
         _ -> {
-          localStore.witness().requireNoObjection(self.name());
+          localStore.witness().requireNoObjection(logState, self.name());
           return assignments;
         },
         this::record);

@@ -1,5 +1,7 @@
 package baton.engine.cluster.storage;
 
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import java.nio.charset.StandardCharsets;
@@ -8,31 +10,57 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The workers that have found a log empty although their disks hold state. Workers meet only
- * through the log, so this is how one on an empty disk learns that it must found no cluster.
- *
- * <p>The notes are in the catalog, which nothing else reads from its start. So the control stream
- * stays empty, as a restore needs it. Every method blocks.
+ * The workers whose disks hold state that a log lacks. Workers meet only through the log, so this
+ * is how one on an empty disk learns that it must not serve. Every method blocks.
  */
 final class Objections {
-  private static final String RAISED = "Objection to a new cluster, raised by ";
-  private static final String WITHDRAWN = "Objection to a new cluster, withdrawn by ";
-
   private final Log log;
+  private final int stream;
+  private final long firstOffset;
+  private final String raised;
+  private final String withdrawn;
 
-  Objections(Log log) {
+  private Objections(Log log, int stream, long firstOffset, String subject) {
     this.log = log;
+    this.stream = stream;
+    this.firstOffset = firstOffset;
+    raised = "Objection to " + subject + ", raised by ";
+    withdrawn = "Objection to " + subject + ", withdrawn by ";
   }
 
-  /** The names of those whose objections stand. Only for a log that has no cluster. */
+  /**
+   * Those to the log as it is. They lapse once it has another snapshot.
+   *
+   * <p>An empty log has them in its catalog, so the control stream stays empty, as a restore needs
+   * it. Any other has them after its code. Log nodes rank the copies of a stream by their last
+   * records, so in a stream that has lost some, a note could outrank a whole copy that returns.
+   */
+  static Objections to(ControlLogState logState, Log log) {
+    return logState
+        .snapshot()
+        .map(
+            latest ->
+                new Objections(
+                    log,
+                    Streams.CODE,
+                    endOf(logState.code().orElseThrow()),
+                    "snapshot " + latest.number()))
+        .orElse(new Objections(log, Streams.CATALOG, 0, "a new cluster"));
+  }
+
+  static long endOf(DeployedCode code) {
+    return code.blobRef().offsets().getLast() + 1;
+  }
+
+  /** The names of those whose objections stand. */
   SortedSet<String> read() {
     SortedSet<String> workers = new TreeSet<>();
-    for (Log.Entry entry : log.readFrom(Streams.CATALOG, 0)) {
+    for (Log.Entry entry : log.readFrom(stream, firstOffset)) {
       String text = new String(entry.bytes(), StandardCharsets.UTF_8);
-      if (text.startsWith(RAISED)) {
-        workers.add(text.substring(RAISED.length()));
-      } else if (text.startsWith(WITHDRAWN)) {
-        workers.remove(text.substring(WITHDRAWN.length()));
+      if (text.startsWith(raised)) {
+        workers.add(text.substring(raised.length()));
+      } else if (text.startsWith(withdrawn)) {
+        workers.remove(text.substring(withdrawn.length()));
       }
     }
     return workers;
@@ -40,15 +68,15 @@ final class Objections {
 
   void raise(String worker) {
     if (!read().contains(worker)) {
-      append(RAISED + worker);
+      append(raised + worker);
     }
   }
 
   void withdraw(String worker) {
-    append(WITHDRAWN + worker);
+    append(withdrawn + worker);
   }
 
   private void append(String note) {
-    log.append(Streams.CATALOG, List.of(note.getBytes(StandardCharsets.UTF_8)));
+    log.append(stream, List.of(note.getBytes(StandardCharsets.UTF_8)));
   }
 }

@@ -1,6 +1,7 @@
 package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Blobs;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
@@ -29,6 +31,8 @@ public final class Witness {
   /** Holds the cluster's ID from when its log is seen to have lost records until they are back. */
   private static final byte[] LOSS_KEY = {(byte) 0xFF, (byte) 0xFF, 'l'};
 
+  private static final byte[] CODE_END_KEY = {(byte) 0xFF, (byte) 0xFF, 'c'};
+
   private static final String ADVICE =
       " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
           + " address, topic and folders, or fill a new log with `baton restore`. To give up this"
@@ -40,40 +44,72 @@ public final class Witness {
 
   private final Log log;
   private final Disk disk;
-  private final Objections objections;
+
+  /** Where the latest code that this process has heard of ends in its stream. */
+  private final AtomicLong codeEnd = new AtomicLong();
+
+  private volatile boolean hasAcceptedLog;
 
   Witness(Log log, Disk disk) {
     this.log = log;
     this.disk = disk;
-    objections = new Objections(log);
   }
 
   /** Reads the control log. Throws {@link FatalException} if that lacks what the disk holds. */
   public ControlLogState readLog(String worker) {
     Optional<HeldState> held = held(); // First, since the disk goes on following the log.
     ControlLogState logState = ControlLogState.read(log);
-    if (held.isEmpty() && logState.snapshot().isEmpty()) {
-      requireNoObjection(worker);
-    }
     if (objection(held, logState).isEmpty()) {
-      return logState;
+      return accepted(logState, worker);
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
     logState = ControlLogState.read(log);
     Optional<Objection> objection = objection(held, logState);
     if (objection.isEmpty()) {
-      return logState;
+      return accepted(logState, worker);
     }
     HeldState lacked = objection.get().lacked();
     if (logState.snapshot().isEmpty()) {
-      objections.raise(worker);
+      Objections.to(logState, log).raise(worker);
     } else if (logState.snapshot().get().clusterId() == lacked.clusterId()) {
-      // No note in the log: a later record could make this copy outrank one that is whole.
       disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
+      if (mayObjectTo(logState, lacked)) {
+        Objections.to(logState, log).raise(worker);
+      }
     }
     throw new FatalException(
         "This worker's disk holds snapshot %d, but %s.%s"
             .formatted(lacked.number(), objection.get().reason(), ADVICE));
+  }
+
+  /** Does not block. Call it with the code of each generation. */
+  public void heardOf(DeployedCode code) {
+    codeEnd.accumulateAndGet(Objections.endOf(code), Math::max);
+  }
+
+  private ControlLogState accepted(ControlLogState logState, String worker) {
+    if (!hasAcceptedLog || logState.snapshot().isEmpty()) {
+      requireNoObjection(logState, worker);
+    }
+    hasAcceptedLog = true;
+    logState.code().ifPresent(this::heardOf);
+    return logState;
+  }
+
+  /**
+   * Not once another history has been acknowledged, since to stop that would save nothing. Nor if
+   * the log has lost code, which the note could then outrank.
+   */
+  private boolean mayObjectTo(ControlLogState logState, HeldState lacked) {
+    List<Timeline.Epoch> epochs = logState.timeline().epochs();
+    boolean hasMovedOn =
+        logState.snapshot().orElseThrow().number() >= lacked.number()
+            || (!epochs.isEmpty()
+                && lacked.stamps().stream()
+                    .anyMatch(stamp -> stamp.timeMillis() < epochs.getLast().firstTimeMillis()));
+    return !hasMovedOn
+        && Arrays.equals(
+            disk.read(CODE_END_KEY), bytesOf(Objections.endOf(logState.code().orElseThrow())));
   }
 
   /**
@@ -88,20 +124,25 @@ public final class Witness {
   }
 
   /**
-   * Call it before founding a cluster. Throws {@link LogUnavailable} while another worker objects.
-   * An objection of this one is withdrawn, since it has given up its disk's state.
+   * Call it before a cold start without some worker. Throws {@link LogUnavailable} while another
+   * worker objects. An objection of this one is withdrawn, since it has given up its disk's state.
    */
-  public void requireNoObjection(String worker) {
+  public void requireNoObjection(ControlLogState logState, String worker) {
+    Objections objections = Objections.to(logState, log);
     SortedSet<String> objectors = objections.read();
     if (objectors.remove(worker)) {
       objections.withdraw(worker);
     }
     if (!objectors.isEmpty()) {
+      boolean isEmpty = logState.snapshot().isEmpty();
       throw new LogUnavailable(
-          ("the log is empty, but the disks of %s hold a cluster's state. Bring the log back, or fill"
-                  + " one with `baton restore`. To begin anew, start each of them without its"
-                  + " folder `store`, or use a new topic")
-              .formatted(objectors));
+          ("the log %s, but the disks of %s hold %s state. Bring the log back, or fill one with"
+                  + " `baton restore`. To give that state up, start each of them without its folder `store`%s")
+              .formatted(
+                  isEmpty ? "is empty" : "has gone back",
+                  objectors,
+                  isEmpty ? "a cluster's" : "later",
+                  isEmpty ? ", or use a new topic" : ""));
     }
   }
 
@@ -110,6 +151,10 @@ public final class Witness {
    * follow the data: a crash may leave changes of a snapshot that none of them names.
    */
   synchronized void stamp(Snapshot snapshot) {
+    byte[] knownCodeEnd = bytesOf(codeEnd.get());
+    if (!Arrays.equals(disk.read(CODE_END_KEY), knownCodeEnd)) {
+      disk.writeLasting(new Change(CODE_END_KEY, knownCodeEnd));
+    }
     if (stampOf(snapshot.clusterId()).filter(old -> old.number() >= snapshot.number()).isEmpty()) {
       disk.writeLasting(
           new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot))));
@@ -217,7 +262,7 @@ public final class Witness {
     return found;
   }
 
-  private static byte[] bytesOf(long clusterId) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(clusterId).array();
+  private static byte[] bytesOf(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 }
