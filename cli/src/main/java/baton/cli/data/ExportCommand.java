@@ -81,7 +81,9 @@ public final class ExportCommand implements Callable<Integer> {
       throw new UsageException(
           incomplete.getMessage() + "; give --allow-unreadable to export the other entities.");
     }
-    notes.printf("Follow the feed from this mark with --cluster %s%n", head.nameThrough(head.snapshot().position() - 1));
+    notes.printf(
+        "Follow the feed from this mark with --cluster %s%n",
+        head.nameThrough(head.snapshot().position() - 1));
     return head;
   }
 }

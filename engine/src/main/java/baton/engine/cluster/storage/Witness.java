@@ -16,14 +16,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
  * log is empty, has gone back or tells another history, the disk may be the last copy of what was
  * acknowledged, so the worker stops before it claims or erases anything.
  *
- * <p>Only jobs call it, several at once, and every method blocks.
+ * <p>Jobs call it, several at once, and every method blocks unless it says otherwise.
  */
 public final class Witness {
   private static final byte[] STAMP_KEY = {(byte) 0xFF, (byte) 0xFF, 'h'};
@@ -46,7 +45,9 @@ public final class Witness {
   private final Disk disk;
 
   /** Where the latest code that this process has heard of ends in its stream. */
-  private final AtomicLong codeEnd = new AtomicLong();
+  private volatile long codeEnd;
+
+  private final Object codeLock = new Object();
 
   private volatile boolean hasAcceptedLog;
 
@@ -84,7 +85,9 @@ public final class Witness {
 
   /** Does not block. Call it with the code of each generation. */
   public void heardOf(DeployedCode code) {
-    codeEnd.accumulateAndGet(Objections.endOf(code), Math::max);
+    synchronized (codeLock) {
+      codeEnd = Math.max(codeEnd, Objections.endOf(code));
+    }
   }
 
   private ControlLogState accepted(ControlLogState logState, String worker) {
@@ -151,7 +154,7 @@ public final class Witness {
    * follow the data: a crash may leave changes of a snapshot that none of them names.
    */
   synchronized void stamp(Snapshot snapshot) {
-    byte[] knownCodeEnd = bytesOf(codeEnd.get());
+    byte[] knownCodeEnd = bytesOf(codeEnd);
     if (!Arrays.equals(disk.read(CODE_END_KEY), knownCodeEnd)) {
       disk.writeLasting(new Change(CODE_END_KEY, knownCodeEnd));
     }
