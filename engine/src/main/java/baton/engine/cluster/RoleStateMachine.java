@@ -193,7 +193,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
                     roster.size(),
                     roster.member(BroadcastTree.LEADER).name(),
                     snapshot.number()));
-    services.settings().adopt(agreedSettings.toMap());
+    services.settings().adopt(agreedSettings);
     generation = new Generation(services, roster, snapshot, this);
     generation.start(agreedSettings);
   }

@@ -1,5 +1,6 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.settings.Settings;
@@ -13,11 +14,16 @@ import java.util.SortedMap;
 final class SettingsInForce {
   private final Telemetry telemetry;
   private final SortedMap<String, String> proposed;
+  private final long heapBytes;
   private Settings current;
 
-  SettingsInForce(Settings own, Telemetry telemetry) {
+  SettingsInForce(Settings own, long heapBytes, Telemetry telemetry) {
+    this.heapBytes = heapBytes;
     this.telemetry = telemetry;
-    proposed = Collections.unmodifiableSortedMap(SettingsTable.agreed(own));
+    SortedMap<String, String> values = SettingsTable.agreed(own);
+    // Limits come with each batch, but a member must know beforehand whether its heap holds this.
+    values.put(AgreedSettings.ALLOCATED_BYTES, Long.toString(own.limits().allocatedBytes()));
+    proposed = Collections.unmodifiableSortedMap(values);
     current = own;
   }
 
@@ -31,11 +37,13 @@ final class SettingsInForce {
   }
 
   /** Call it only between generations, since their parts keep the settings they were built with. */
-  void adopt(Map<String, String> agreed) {
+  void adopt(AgreedSettings ofLeader) {
+    Map<String, String> agreed = ofLeader.toMap();
     if (!agreed.keySet().equals(proposed.keySet())) {
       throw new FatalException(
           "The leader has other settings, so it runs another version of Baton.");
     }
+    ofLeader.requireFitIn(heapBytes);
     current = SettingsTable.with(current, agreed, Long.MAX_VALUE);
     agreed.forEach(
         (name, text) -> {

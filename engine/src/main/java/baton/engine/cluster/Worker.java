@@ -74,7 +74,7 @@ public final class Worker {
     Platform platform = ports.platform();
     clock = new WorkerClock(platform);
     telemetry = new Telemetry(platform, ownSettings.process().delayMillis());
-    settings = new SettingsInForce(ownSettings, telemetry);
+    settings = new SettingsInForce(ownSettings, ports.platform().heapBytes(), telemetry);
     Supplier<Jobs> newJobs = () -> new Jobs(clock, telemetry, platform);
     frameSender = new FrameSender(self, deferred, platform, frame -> route(self.address(), frame));
     admission = new AdmissionQueue(clock, telemetry, ownSettings.admission());

@@ -25,6 +25,7 @@ final class SimulatedMachine {
   long diskLagMicros;
 
   long cpuProbeNanos = USUAL_CPU_PROBE_NANOS;
+  long heapBytes = Long.MAX_VALUE;
   long cutFromLogUntil;
   long wallSkewMillis;
 

@@ -173,6 +173,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public long heapBytes() {
+    return machine.heapBytes;
+  }
+
+  @Override
   public long monotonicNanos() {
     return clockOriginNanos + eventLoop.now() * 1_000;
   }

@@ -1,6 +1,8 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.Tag;
+import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.settings.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -12,11 +14,29 @@ import java.util.TreeMap;
  */
 @Tag(0x71EA)
 public record AgreedSettings(List<Value> values) implements ControlEntry {
+  public static final String ALLOCATED_BYTES = "allocatedBytes";
+
   public record Value(String name, String text) {}
 
   public static AgreedSettings of(SortedMap<String, String> values) {
     return new AgreedSettings(
         values.entrySet().stream().map(each -> new Value(each.getKey(), each.getValue())).toList());
+  }
+
+  /**
+   * Throws {@link FatalException} unless a heap of that size holds the leader's largest
+   * transaction, which any member may have to run or replay. A leader of 0.2.0 has not said how
+   * large that is.
+   */
+  public void requireFitIn(long heapBytes) {
+    long allocatedBytes = Long.parseLong(toMap().getOrDefault(ALLOCATED_BYTES, "0"));
+    long minHeapBytes = Settings.minHeapBytesFor(allocatedBytes);
+    if (heapBytes < minHeapBytes) {
+      throw new FatalException(
+          ("The leader's allocatedBytes needs a heap of %d MB; give this worker more, or lower"
+                  + " that limit on the others.")
+              .formatted(minHeapBytes >> 20));
+    }
   }
 
   public Map<String, String> toMap() {

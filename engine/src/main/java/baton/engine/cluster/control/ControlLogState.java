@@ -27,6 +27,7 @@ public final class ControlLogState {
   private boolean probedLeader;
   private ClusterMember leader;
   private Roster roster;
+  private AgreedSettings agreedSettings = new AgreedSettings(List.of());
   private DeployedCode code;
   private Snapshot snapshot;
   private Quarantine quarantine = Quarantine.EMPTY;
@@ -114,6 +115,11 @@ public final class ControlLogState {
     return Optional.ofNullable(roster);
   }
 
+  /** Those of the last roster. Each leader logs its own, and takes none from the last. */
+  public AgreedSettings agreedSettings() {
+    return agreedSettings;
+  }
+
   /** Empty in a new cluster. */
   public Optional<Snapshot> snapshot() {
     return Optional.ofNullable(snapshot);
@@ -187,7 +193,7 @@ public final class ControlLogState {
   private void take(ControlEntry entry) {
     switch (entry) {
       case Manifest manifest -> manifests.add(manifest);
-      case AgreedSettings _ -> {} // Each leader logs its own, and takes none from the last.
+      case AgreedSettings next -> agreedSettings = next;
       case Quarantine next -> quarantine = next;
       case Timeline next -> timeline = next;
       case Roster next -> {

@@ -3,6 +3,7 @@ package baton.engine.cluster.membership;
 import static baton.engine.cluster.support.WorkerClock.NEVER;
 
 import baton.engine.cluster.code.ProgramCache;
+import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Roster;
@@ -55,6 +56,9 @@ public final class Joiner {
 
   /** Null until the log has shown the roster of the generation that it follows. */
   private JoinProbe joinProbe;
+
+  /** Those of that roster. */
+  private AgreedSettings leadersSettings;
 
   private boolean isEager;
   private long readAt;
@@ -136,6 +140,10 @@ public final class Joiner {
       return;
     }
     heardAt = clock.now();
+    if (joinProbe != null) {
+      // Stopping only as a member would cost the others a failover at each of its restarts.
+      leadersSettings.requireFitIn(platform.heapBytes());
+    }
   }
 
   public void notLeading(long itsGeneration) {
@@ -253,7 +261,7 @@ public final class Joiner {
     boolean isFirstLook = leader == null;
     logState.leader().ifPresent(member -> follow(logState.generation(), member));
     logState.code().ifPresent(programCache::get); // It loads while the others gather.
-    logState.roster().ifPresent(this::joinProbe);
+    logState.roster().ifPresent(roster -> joinProbe(roster, logState.agreedSettings()));
     if (logState.lastCommitted() != lastCommitted) {
       lastCommitted = logState.lastCommitted();
       leaderProbeSeenAt = NEVER;
@@ -268,9 +276,10 @@ public final class Joiner {
     }
   }
 
-  private void joinProbe(Roster roster) {
+  private void joinProbe(Roster roster, AgreedSettings itsSettings) {
     timeouts = Timeouts.of(settings, roster.size());
     if (joinProbe == null && roster.generation() == generation) {
+      leadersSettings = itsSettings;
       joinProbe = new JoinProbe(self, clock, platform, frameSender, roster);
       joinProbe.nextRound();
     }

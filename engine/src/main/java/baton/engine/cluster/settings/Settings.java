@@ -48,9 +48,13 @@ public record Settings(
     return new Settings(limits, other, admission, batches, membership, snapshots, process);
   }
 
+  public static long minHeapBytesFor(long allocatedBytes) {
+    return allocatedBytes / 4 * 5;
+  }
+
   /** Throws {@link InvalidSetting} unless a heap of that size holds the largest transaction. */
   public void requireFitIn(long heapBytes) {
-    long minHeapBytes = limits.allocatedBytes() / 4 * 5;
+    long minHeapBytes = minHeapBytesFor(limits.allocatedBytes());
     if (heapBytes < minHeapBytes) {
       throw new InvalidSetting(
           "These limits need a heap of %d MB; give more, or lower allocatedBytes with --set."
