@@ -22,3 +22,4 @@ An old disk looks like a sound one, so there only the checkpoint helps. Kafka no
 Let A lead, and append a record while C lags. B copies it, it is acknowledged, and A dies before its next checkpoint. Now damage A's file, and put B back to the moment before.
 The disks are, bit for bit, those of a cluster in which B never copied the record. That cluster has one bad disk, and must serve. Likewise a last batch whose sector was zeroed
 after its sync is the same as one that was never synced. To tell either apart, a node would have to sync a second note before each acknowledgment.
+And a file that is cut short is known only by the checkpoint, which has no checksum, so beside an old disk it is the same as one wrong digit there. Those records are on no disk any more.

@@ -164,10 +164,10 @@ final class Admission {
         LOG.error(
             verdict == IdentityCheck.Verdict.OTHER_LOG
                 ? "This folder holds another log than most log nodes do, so this node stays out."
-                    + " Start it on its own disk, or on an empty folder. The IDs are {}"
+                    + " Start it on its own disk, or on an empty folder. In the order of --log, they hold {}"
                 : "The log nodes hold data of different clusters, so none starts. Start the wrong"
-                    + " ones on their own disks, or on empty folders. The IDs are {}",
-            answers.stream().map(NodeStatus::clusterId).toList());
+                    + " ones on their own disks, or on empty folders. In the order of --log, they hold {}",
+            identities.descriptions());
       }
       return false;
     }

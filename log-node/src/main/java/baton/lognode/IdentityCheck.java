@@ -4,9 +4,11 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +64,25 @@ record IdentityCheck(List<NodeStatus> nodes) {
   boolean isUndecided() {
     List<NodeStatus> believed = believed();
     return believed.stream().anyMatch(one -> believed.stream().anyMatch(two -> differ(one, two)));
+  }
+
+  /** For the operator, who must tell the disks apart even if their cluster IDs are the same. */
+  List<String> descriptions() {
+    return nodes.stream().map(IdentityCheck::describe).toList();
+  }
+
+  private static String describe(NodeStatus node) {
+    if (node.clusterId().isEmpty()) {
+      return "nothing";
+    }
+    long writtenMillis = node.holdings().writtenMillis();
+    String log = "cluster " + node.clusterId() + " with the topics " + new TreeSet<>(topics(node));
+    if (node.running()) {
+      return log + " (running)";
+    }
+    return writtenMillis == 0
+        ? log
+        : log + " (written " + Instant.ofEpochMilli(writtenMillis) + ")";
   }
 
   private boolean isMajority(Predicate<NodeStatus> member) {

@@ -113,6 +113,17 @@ class IdentityCheckTest {
     assertThat(check.isUndecided()).isFalse();
   }
 
+  @Test
+  void theOperatorCanTellTheDisksApart() {
+    NodeStatus running = node("cluster", "topic", 2, 5, true);
+    assertThat(
+            new IdentityCheck(List.of(running, node("cluster", "other", 1), EMPTY)).descriptions())
+        .containsExactly(
+            "cluster cluster with the topics [topic] (running)",
+            "cluster cluster with the topics [other] (written 1970-01-01T00:00:01Z)",
+            "nothing");
+  }
+
   private static void assertNoneStarts(NodeStatus twice, NodeStatus once) {
     for (int place = 0; place < 3; place++) {
       List<NodeStatus> nodes = new ArrayList<>(List.of(twice, twice));
