@@ -114,10 +114,22 @@ class LibrariesTest {
     requireFirstValueKept("raise");
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueACacheForgetsItsFirstValueIfALibraryChangesItsInputIndirectly() {
-    assertThatThrownBy(() -> requireFirstValueKept("add")).isInstanceOf(AssertionError.class);
+  void aCacheKeepsItsFirstValueIfALibraryChangesItsInputIndirectly() {
+    requireFirstValueKept("add");
+  }
+
+  @Test
+  void guavasViewsAreStillComputedOnACopyAndCachesOfItsCollectionsKeepTheirFirstValue()
+      throws URISyntaxException {
+    compare(
+        read("CachesOfGuava.java", jarOf(ImmutableList.class)),
+        List.of(
+            request("CachesOfGuava.open []", Expectation.COMMITS),
+            request("CachesOfGuava.views [\"s\"]", Expectation.COMMITS),
+            request("CachesOfGuava.firstCount [\"s\"]", Expectation.SHARES),
+            request("Store/s.change []", Expectation.COMMITS),
+            request("CachesOfGuava.views [\"s\"]", Expectation.COMMITS)));
   }
 
   private static void requireFirstValueKept(String change) {

@@ -1,0 +1,95 @@
+package baton.compiler.values;
+
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.SASTORE;
+
+import baton.compiler.application.Method;
+import baton.compiler.code.Instructions;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/**
+ * Follows the values of one method through copies and casts, to the instructions that made them. A
+ * parameter's source is a load, which is in no code, of its number. The receiver is number 0.
+ */
+final class OperandSources {
+  private final Method method;
+  private final Frame<SourceValue>[] frames;
+
+  OperandSources(Method method) {
+    this.method = method;
+    try {
+      frames = new Analyzer<>(new Sources()).analyze(method.owner().name, method.node());
+    } catch (AnalyzerException e) {
+      throw new IllegalStateException("the code of " + method + " is not valid", e);
+    }
+  }
+
+  /** Empty if the instruction is never reached, or has no such operand. */
+  Set<AbstractInsnNode> of(AbstractInsnNode instruction, int operand) {
+    Frame<SourceValue> frame = frames[method.node().instructions.indexOf(instruction)];
+    int depth = operandCount(instruction) - operand;
+    return frame == null || depth < 1 || operand < 0
+        ? Set.of()
+        : frame.getStack(frame.getStackSize() - depth).insns;
+  }
+
+  boolean worksOnNewObject(AbstractInsnNode instruction) {
+    return of(instruction, 0).stream().allMatch(source -> source.getOpcode() == NEW);
+  }
+
+  /** Of a call, a return, or an access to a field or an array. A lambda's are what it captures. */
+  static int operandCount(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    return switch (instruction) {
+      case MethodInsnNode call -> Instructions.operandCount(call);
+      case InvokeDynamicInsnNode lambda -> Type.getArgumentCount(lambda.desc);
+      default -> {
+        if (opcode == ARETURN || opcode == GETFIELD) {
+          yield 1;
+        }
+        yield opcode >= IASTORE && opcode <= SASTORE ? 3 : 2;
+      }
+    };
+  }
+
+  private static final class Sources extends SourceInterpreter {
+    private int parameterCount;
+
+    Sources() {
+      super(ASM9);
+    }
+
+    @Override
+    public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+      return new SourceValue(type.getSize(), new VarInsnNode(ALOAD, parameterCount++));
+    }
+
+    @Override
+    public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+      return value;
+    }
+
+    @Override
+    public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
+      return instruction.getOpcode() == CHECKCAST
+          ? value
+          : super.unaryOperation(instruction, value);
+    }
+  }
+}
