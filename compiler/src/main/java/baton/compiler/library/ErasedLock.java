@@ -9,6 +9,12 @@ import java.util.concurrent.locks.Lock;
 
 /** A request is already isolated from all others, so a lock never waits. See {@link LockHolds}. */
 public abstract class ErasedLock implements Lock, Serializable {
+  private final long batonLockId;
+
+  ErasedLock(long id) {
+    batonLockId = id;
+  }
+
   /** Its name is one that a subclass of the application's will not have. */
   int batonKind() {
     return LockHolds.EXCLUSIVE;
@@ -16,29 +22,27 @@ public abstract class ErasedLock implements Lock, Serializable {
 
   @Override
   public void lock() {
-    LockHolds.lock(batonKind());
+    LockHolds.lock(this, batonKind(), batonLockId);
   }
 
   @Override
   public void lockInterruptibly() {
-    LockHolds.lock(batonKind());
+    LockHolds.lock(this, batonKind(), batonLockId);
   }
 
   @Override
   public boolean tryLock() {
-    LockHolds.tryLock(batonKind());
-    return true;
+    return LockHolds.tryLock(this, batonKind(), batonLockId);
   }
 
   @Override
   public boolean tryLock(long time, TimeUnit unit) {
-    LockHolds.tryLock(batonKind());
-    return true;
+    return LockHolds.tryLock(this, batonKind(), batonLockId);
   }
 
   @Override
   public void unlock() {
-    LockHolds.unlock(batonKind());
+    LockHolds.unlock(this, batonKind(), batonLockId);
   }
 
   @Override

@@ -7,6 +7,10 @@ import java.util.concurrent.locks.ReadWriteLock;
 /** Takes the place of the JDK's class of this name. Nothing may ask who holds it. */
 public class ReentrantReadWriteLock implements ReadWriteLock, Serializable {
   public static class ReadLock extends ErasedLock {
+    ReadLock(long id) {
+      super(id);
+    }
+
     @Override
     int batonKind() {
       return LockHolds.READ;
@@ -14,18 +18,28 @@ public class ReentrantReadWriteLock implements ReadWriteLock, Serializable {
   }
 
   public static class WriteLock extends ErasedLock {
+    WriteLock(long id) {
+      super(id);
+    }
+
     @Override
     int batonKind() {
       return LockHolds.WRITE;
     }
   }
 
-  private final ReadLock readLock = new ReadLock();
-  private final WriteLock writeLock = new WriteLock();
+  private final ReadLock readLock;
+  private final WriteLock writeLock;
 
-  public ReentrantReadWriteLock() {}
+  public ReentrantReadWriteLock() {
+    long id = LockHolds.newId();
+    readLock = new ReadLock(id);
+    writeLock = new WriteLock(id);
+  }
 
-  public ReentrantReadWriteLock(boolean isFair) {}
+  public ReentrantReadWriteLock(boolean isFair) {
+    this();
+  }
 
   @Override
   public ReadLock readLock() {

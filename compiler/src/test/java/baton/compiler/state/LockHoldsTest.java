@@ -1,31 +1,59 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.steps.program.Program;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LockHoldsTest {
-  /** Expected to fail: this part of record-3 is in the README's known issues. */
-  @Test
-  void knownIssueUnlockingOneLockWhileAnotherIsHeldReturns() {
-    String source =
-        """
-        import java.util.concurrent.locks.*;
-        public class Main {
-          @Workflow public static String run() {
-            new ReentrantLock().lock();
-            new ReentrantLock().unlock();
-            return "returned";
+  private static final Program PROGRAM =
+      OneWorker.compile(
+          """
+          import java.util.concurrent.locks.*;
+          public class Main {
+            static final Lock FIRST = new ReentrantLock();
+            static final Lock SECOND = new ReentrantLock();
+            static Till till(String key) { return Entity.get(Till.class, key); }
+            @Workflow public static void open() { new Till("a"); new Till("b"); }
+            @Workflow public static void made() { new ReentrantLock().lock(); new ReentrantLock().unlock(); }
+            @Workflow public static void constants() { FIRST.lock(); SECOND.unlock(); }
+            @Workflow public static void stored() { till("a").lock.lock(); till("b").lock.unlock(); }
+            @Workflow public static String copies() {
+              till("a").lock.lock();
+              till("a").release();
+              return "released";
+            }
+            @Workflow public static String upgrades() {
+              ReadWriteLock one = new ReentrantReadWriteLock();
+              one.readLock().lock();
+              String tries = one.writeLock().tryLock() + " " + new ReentrantReadWriteLock().writeLock().tryLock();
+              one.readLock().unlock();
+              return tries;
+            }
+            @Workflow public static void leaks() { new ReentrantReadWriteLock().readLock().lock(); }
           }
-        }
-        """;
-    String reply = new OneWorker(OneWorker.compile(source), Map.of()).run("run", "[]");
-    assertThatThrownBy(
-            () ->
-                assertThat(reply)
-                    .containsAnyOf("IllegalMonitorStateException", "baton.Unsupported"))
-        .isInstanceOf(AssertionError.class);
+          class Till extends Entity {
+            final Lock lock = new ReentrantLock();
+            Till(String key) { super(key); }
+            void release() { lock.unlock(); }
+          }
+          """);
+
+  @ParameterizedTest
+  @CsvSource({
+    "made, does not hold",
+    "constants, does not hold",
+    "stored, does not hold",
+    "copies, released",
+    "upgrades, false true",
+    "leaks, still held"
+  })
+  void eachLockIsCountedByItself(String workflow, String expected) {
+    OneWorker worker = new OneWorker(PROGRAM, Map.of());
+    worker.run("open", "[]");
+    worker.store();
+    assertThat(worker.run(workflow, "[]")).contains(expected);
   }
 }

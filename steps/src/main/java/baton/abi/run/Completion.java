@@ -32,6 +32,12 @@ record Completion(Execution execution, Messages messages) {
       // A plain run would have failed before the workflow logged anything.
       return OutcomeFrame.aborted(execution, missing);
     }
+    if (ending instanceof Outcome.Committed && execution.transaction.locks.holdsAReadLock()) {
+      // A later request's tryLock would have to fail.
+      return withLog(
+          OutcomeFrame.aborted(
+              execution, execution.meter.unsupported("a read lock is still held at the end")));
+    }
     return withLog(ending instanceof Outcome.Committed ? pin(ending) : ending);
   }
 

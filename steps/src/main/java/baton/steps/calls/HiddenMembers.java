@@ -38,6 +38,11 @@ public final class HiddenMembers {
     return name.equals(TIMER) || name.equals(OUTBOX);
   }
 
+  /** Whether it is the field by which Baton tells one lock from another. */
+  static boolean isLockId(String name) {
+    return name.equals("batonLockId");
+  }
+
   /** Whether it is the class that holds the pending effects. */
   public static boolean isOutbox(Class<?> type) {
     return type.getName().equals("baton.compiler.library.Outbox");

@@ -184,7 +184,9 @@ public final class Shape {
     }
     collectFields(type.getSuperclass(), fields);
     for (Field field : type.getDeclaredFields()) {
-      if (!field.isSynthetic() && !Modifier.isStatic(field.getModifiers())) {
+      if (!field.isSynthetic()
+          && !HiddenMembers.isLockId(field.getName())
+          && !Modifier.isStatic(field.getModifiers())) {
         field.setAccessible(true);
         fields.put(field.getName(), field);
       }

@@ -170,7 +170,7 @@ public final class StateJson {
       json.writeStringField(Shape.TYPE_MEMBER, nameOf(owner.getClass()));
     }
     for (Map.Entry<String, Field> field : FIELDS.get(owner.getClass()).entrySet()) {
-      if (!HiddenMembers.isField(field.getKey())) {
+      if (!HiddenMembers.isField(field.getKey()) && !HiddenMembers.isLockId(field.getKey())) {
         json.writeFieldName(field.getKey());
         write(StoredClasses.read(field.getValue(), owner), field.getValue().getGenericType());
       }
