@@ -39,7 +39,7 @@ public class AtomicReference<V> implements Serializable {
   public final boolean compareAndSet(V expected, V next) {
     boolean isExpected = value == expected;
     if (isExpected) {
-      value = next;
+      set(next); // This keeps it from being pruned, for SureCompareAndSets.
     }
     return isExpected;
   }

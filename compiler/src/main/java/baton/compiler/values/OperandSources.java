@@ -3,6 +3,7 @@ package baton.compiler.values;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
@@ -53,14 +54,17 @@ final class OperandSources {
     return of(instruction, 0).stream().allMatch(source -> source.getOpcode() == NEW);
   }
 
-  /** Of a call, a return, or an access to a field or an array. A lambda's are what it captures. */
+  /**
+   * Of a call, a return, or an access to a variable, a field or an array. A lambda's are what it
+   * captures.
+   */
   static int operandCount(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
     return switch (instruction) {
       case MethodInsnNode call -> Instructions.operandCount(call);
       case InvokeDynamicInsnNode lambda -> Type.getArgumentCount(lambda.desc);
       default -> {
-        if (opcode == ARETURN || opcode == GETFIELD) {
+        if (opcode == ARETURN || opcode == ASTORE || opcode == GETFIELD) {
           yield 1;
         }
         yield opcode >= IASTORE && opcode <= SASTORE ? 3 : 2;
