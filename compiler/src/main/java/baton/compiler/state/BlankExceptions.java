@@ -8,8 +8,11 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.RETURN;
 
+import baton.abi.codec.Blank;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.code.Code;
 import java.util.List;
@@ -27,7 +30,25 @@ import org.objectweb.asm.tree.MethodNode;
 final class BlankExceptions {
   private static final String FIELD = "baton$isBlank";
 
+  static final String ASSERTION_ERROR = "java/lang/AssertionError";
+
   private BlankExceptions() {}
+
+  /**
+   * Calls the JDK's constructor from the root's blank one. {@code AssertionError} has none that
+   * takes a string, and the one that takes an object would turn a null into "null".
+   */
+  static void passMessage(ClassNode root, Code constructor) {
+    Type blank = Type.getType(Blank.class);
+    boolean isAssertion = root.superName.equals(ASSERTION_ERROR);
+    if (isAssertion) {
+      LabelNode hasMessage = new LabelNode();
+      constructor.load(blank, 1).call(Blank.class, "message").jump(IFNONNULL, hasMessage);
+      constructor.construct(root.superName).op(RETURN).add(hasMessage);
+    }
+    constructor.load(blank, 1).call(Blank.class, "message");
+    constructor.construct(root.superName, isAssertion ? Code.OBJECT : Code.STRING);
+  }
 
   /** The root's blank constructor has not called the JDK's yet. */
   static void skipOverrides(ClassNode root, Code constructor, Hierarchy hierarchy) {

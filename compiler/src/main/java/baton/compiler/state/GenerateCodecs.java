@@ -87,7 +87,9 @@ public final class GenerateCodecs {
   }
 
   private boolean canBeBlank(String base) {
-    if (hierarchy.isSubtype(base, THROWABLE)) {
+    if (base.equals(BlankExceptions.ASSERTION_ERROR)) {
+      return true;
+    } else if (hierarchy.isSubtype(base, THROWABLE)) {
       Method constructor = hierarchy.resolveMethod(base, "<init>", "(Ljava/lang/String;)V");
       return constructor.owner().name.equals(base) && constructor.is(ACC_PUBLIC | ACC_PROTECTED);
     }
@@ -101,10 +103,7 @@ public final class GenerateCodecs {
       constructor.load(BLANK, 1).construct(type.superName, BLANK);
     } else if (isThrowable) {
       BlankExceptions.skipOverrides(type, constructor, hierarchy);
-      constructor
-          .load(BLANK, 1)
-          .call(Blank.class, "message")
-          .construct(type.superName, Code.STRING);
+      BlankExceptions.passMessage(type, constructor);
       defineThrowable(type);
     } else {
       constructor.construct(type.superName);

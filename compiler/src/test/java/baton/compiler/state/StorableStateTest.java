@@ -1,13 +1,13 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a request has committed can be encoded, and reads back as it was. */
@@ -97,7 +97,7 @@ class StorableStateTest {
             String describe() {
               return switch (kept) {
                 case URI link -> link + " " + link.getScheme() + " " + link.getPath() + " " + link.getQuery();
-                case Reworded error -> error.getMessage();
+                case AssertionError error -> error.getMessage();
                 case Throwable outer -> "" + (outer.getCause().getSuppressed()[0] == outer);
                 case java.util.regex.Pattern pattern -> "" + pattern.matcher("Ab").matches();
                 default -> "" + kept;
@@ -140,15 +140,12 @@ class StorableStateTest {
     worker.store();
   }
 
-  /** Expected to fail: this is in the README's known issues. */
-  @Test
-  void knownIssueAnOwnAssertionErrorIsMadeAgainByItsConstructor() {
-    String reply = worker.run("keep", "[\"reworded\"]");
+  @ParameterizedTest
+  @CsvSource({"reworded, '\"a!\"'", "no message, null"})
+  void anOwnAssertionErrorIsNotMadeAgainByItsConstructor(String what, String message) {
+    assertThat(worker.run("keep", "[\"" + what + "\"]")).isEqualTo("null");
     worker.store();
-    String described = worker.run("describe", "[]");
-    assertThatThrownBy(
-            () -> assertThat(reply + described).containsAnyOf("cannot be stored", "\"a!\""))
-        .isInstanceOf(AssertionError.class);
+    assertThat(worker.run("describe", "[]")).isEqualTo(message);
   }
 
   @Test
@@ -168,7 +165,7 @@ class StorableStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target", "no message"})
+  @ValueSource(strings = {"locale", "class", "disk full", "bad day", "target"})
   void aValueThatWouldReadBackAsAnotherIsRefused(String what) {
     assertThat(worker.run("keep", "[\"" + what + "\"]")).contains("cannot be stored");
   }
