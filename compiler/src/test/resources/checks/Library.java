@@ -78,6 +78,7 @@ public class Library {
     new WeakHashMap<String, String>(); // B009
     new Hashtable<String, String>(); // B010
     World.reset(); // B010
+    new java.util.IllegalFormatConversionException('d', Object.class); // B010
     throw new OutOfMemoryError(); // B010
   }
 
