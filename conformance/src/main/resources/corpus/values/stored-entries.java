@@ -1,0 +1,86 @@
+/** A stored copy of a map's entry is its holder's own, unless somebody still has the map. */
+public class Main extends Boxes {
+  static class Parcel {
+    int scans;
+  }
+
+  static class Depot extends Entity {
+    Map<String, Parcel> byName = new HashMap<>(Map.of("x", new Parcel()));
+    Map.Entry<String, Parcel> entry;
+
+    Depot(String key) {
+      super(key);
+    }
+
+    Map.Entry<String, Parcel> first() {
+      return byName.entrySet().iterator().next();
+    }
+
+    Map<String, Parcel> release() {
+      Map<String, Parcel> all = byName;
+      byName = null;
+      return all;
+    }
+
+    void drop() {
+      byName = null;
+    }
+
+    void keep(Map.Entry<String, Parcel> given) {
+      entry = given;
+    }
+
+    void takeFrom(Depot other, String how) {
+      entry = other.first();
+      switch (how) {
+        case "dropped" -> other.drop();
+        case "moved" -> byName = other.release();
+        case "shared" -> byName = other.byName;
+        case "returned" -> {
+          other.keep(entry);
+          entry = null;
+        }
+        default -> {}
+      }
+    }
+
+    int change(boolean replaces) {
+      if (entry != null && replaces) {
+        Stream.of(entry).forEach(held -> held.setValue(new Parcel()));
+      }
+      return entry == null ? 0 : ++entry.getValue().scans;
+    }
+
+    int scans() {
+      return byName == null ? -1 : byName.get("x").scans;
+    }
+  }
+
+  @Workflow
+  public static void ship(String how) {
+    new Depot(how + " to").takeFrom(new Depot(how + " from"), how);
+  }
+
+  @Workflow
+  public static List<Integer> change(String how, boolean replaces) {
+    Depot from = Entity.get(Depot.class, how + " from");
+    Depot to = Entity.get(Depot.class, how + " to");
+    return List.of(to.change(replaces), from.change(replaces), to.scans(), from.scans());
+  }
+
+  // > Main.ship ["dropped"]
+  // > Main.change ["dropped", false]
+  // > Main.change ["dropped", true]
+  // > Main.ship ["kept"]
+  // > shares Main.change ["kept", false]
+  // > shares Main.change ["kept", true]
+  // > Main.ship ["moved"]
+  // > shares Main.change ["moved", false]
+  // > shares Main.change ["moved", true]
+  // > Main.ship ["shared"]
+  // > shares Main.change ["shared", false]
+  // > shares Main.change ["shared", true]
+  // > Main.ship ["returned"]
+  // > shares Main.change ["returned", false]
+  // > shares Main.change ["returned", true]
+}
