@@ -200,19 +200,19 @@ class PlainArgumentsTest {
     }
   }
 
-  /** Expected to fail, and in the README's known issues. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "Shop.amount [{\"cents\": 7, \"euros\": 1}]",
+        "Shop.amount {\"it\": null, \"other\": 1}",
+        "Shop.deep [{\"amount\": {}}]",
         "Shop.deep [{\"amounts\": {\"a\": [], \"a\": []}}]"
       })
-  void knownIssueThePlainTestkitAcceptsUnknownFieldsAndDuplicateKeys(String call) {
-    assertThatThrownBy(() -> new CompiledTestkit(PROGRAM, Mode.LOCAL).run(Call.parse(call)))
-        .hasMessageMatching(".*(is not one of|is given twice).*");
-
-    assertThatThrownBy(() -> assertThatThrownBy(() -> PLAIN.newTestkit().run(Call.parse(call))))
-        .isInstanceOf(AssertionError.class);
+  void unknownFieldsAndDuplicateKeysAreRefused(String call) {
+    for (Testkit testkit : testkits()) {
+      assertThatThrownBy(() -> testkit.run(Call.parse(call)))
+          .hasMessageMatching(".*(is not one of|is given twice).*");
+    }
   }
 
   /** Expected to fail, and in the README's known issues: 0.2.0 accepted both. */

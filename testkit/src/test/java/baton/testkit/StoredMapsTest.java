@@ -1,16 +1,13 @@
 package baton.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import org.junit.jupiter.api.Test;
 
-/** Both are expected to fail, and are in the README's known issues. */
 class StoredMapsTest {
   @Test
-  void knownIssueACopyOfAnEntryStaysFrozenThoughNobodyElseHoldsIt() {
+  void aCopyOfAnEntryThawsIfNobodyElseHoldsIt() {
     Testkit testkit =
         compiled(
             """
@@ -36,13 +33,11 @@ class StoredMapsTest {
 
     Reply reply = testkit.run(Call.on("Depot", "to", "scan"));
 
-    assertThatThrownBy(() -> assertThat(reply.json()).isEqualTo("1"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("a change to a shared Parcel");
+    assertThat(reply.json()).isEqualTo("1");
   }
 
   @Test
-  void knownIssueStateThrowsOnAConcurrentMapWhoseKeysCallEntitiesForTheirHash() {
+  void stateShowsAConcurrentMapWhoseKeysCallEntitiesForTheirHash() {
     Testkit testkit =
         compiled(
             """
@@ -55,14 +50,20 @@ class StoredMapsTest {
               }
               record Line(Item item) { @Override public int hashCode() { return item.code(); } }
               Map<Line, Long> stock = new java.util.concurrent.ConcurrentHashMap<>();
-              Shop(String key) { super(key); stock.put(new Line(new Item("tea")), 3L); }
+              Set<Line> seen = java.util.concurrent.ConcurrentHashMap.newKeySet();
+              Shop(String key) {
+                super(key);
+                stock.put(new Line(new Item("tea")), 3L);
+                seen.addAll(stock.keySet());
+              }
               @baton.Workflow public static void open() { new Shop("s"); }
             }
             """);
     testkit.run(Call.of("Shop", "open")).result();
 
-    assertThatThrownBy(() -> assertThatCode(testkit::state).doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class);
+    assertThat(testkit.state().get("Shop/s"))
+        .isEqualTo(
+            "{stock=map[Shop$Line{item=&Item/tea}: 3:Long], seen=set[Shop$Line{item=&Item/tea}]}");
   }
 
   private static Testkit compiled(String source) {

@@ -8,6 +8,7 @@ import baton.steps.calls.PlainClass;
 import baton.testkit.state.Fields;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -16,6 +17,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -63,15 +65,20 @@ public final class Arguments {
   /** The owner is the class that the call names, which may have inherited the method. */
   public Object[] read(Class<?> owner, Method method, String json)
       throws ReflectiveOperationException {
-    JsonNode given = Json.parse(json);
+    JsonNode given = Json.parseArguments(json);
     Parameter[] parameters = method.getParameters();
     if (given.isArray() && given.size() != parameters.length) {
       throw new IllegalArgumentException(
           method.getName() + " takes " + parameters.length + " arguments");
     }
+    List<String> names = Arrays.stream(parameters).map(Parameter::getName).toList();
+    requireKnownNames(given, names);
     Object[] values = new Object[parameters.length];
     for (int i = 0; i < values.length; i++) {
       JsonNode node = given.isArray() ? given.get(i) : given.path(parameters[i].getName());
+      if (node.isMissingNode()) {
+        throw new IllegalArgumentException("'" + names.get(i) + "' is missing");
+      }
       values[i] =
           value(
               node,
@@ -85,7 +92,7 @@ public final class Arguments {
 
   /** Reads what an effect of that class is answered with. */
   public Object readAnswer(Class<?> effect, String json) throws ReflectiveOperationException {
-    return value(Json.parse(json), types.argument(types.of(effect), Effect.class, 0));
+    return value(Json.parseArguments(json), types.argument(types.of(effect), Effect.class, 0));
   }
 
   public static Entity entity(Class<? extends Entity> type, String key)
@@ -135,12 +142,20 @@ public final class Arguments {
                   () ->
                       new IllegalArgumentException(
                           node + " has no @type that is a " + raw.getSimpleName()));
-      return record(node, types.subtype(type, variant));
+      return record(node.<ObjectNode>deepCopy().without("@type"), types.subtype(type, variant));
     } else if (Entity.class.isAssignableFrom(raw) || raw.isInterface()) {
       String[] name = node.asText().split("/", 2);
       return entity(entityClasses.apply(name[0]), name[1]);
     }
     return raw.isRecord() ? record(node, type) : plainObject(node, type);
+  }
+
+  private static void requireKnownNames(JsonNode node, List<String> names) {
+    for (Map.Entry<String, JsonNode> member : node.properties()) {
+      if (!names.contains(member.getKey())) {
+        throw new IllegalArgumentException("'" + member.getKey() + "' is not one of " + names);
+      }
+    }
   }
 
   private Object untyped(JsonNode node) throws ReflectiveOperationException {
@@ -195,6 +210,7 @@ public final class Arguments {
 
   private Object record(JsonNode node, JavaType type) throws ReflectiveOperationException {
     List<Field> fields = Fields.of(type.getRawClass());
+    requireKnownNames(node, fields.stream().map(Field::getName).toList());
     Object[] components = new Object[fields.size()];
     for (int i = 0; i < components.length; i++) {
       components[i] = value(node.path(fields.get(i).getName()), types.ofField(type, fields.get(i)));
@@ -209,6 +225,7 @@ public final class Arguments {
   private Object plainObject(JsonNode node, JavaType type) throws ReflectiveOperationException {
     List<Field> fields =
         Fields.of(type.getRawClass()).stream().filter(field -> !field.isSynthetic()).toList();
+    requireKnownNames(node, fields.stream().map(Field::getName).toList());
     SequencedMap<String, Object> given = new LinkedHashMap<>();
     for (Field field : fields) {
       if (node.has(field.getName())) {

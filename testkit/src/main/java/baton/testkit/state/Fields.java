@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 
 /** The instance fields that an application's classes declare. The JDK's are never opened. */
 public final class Fields {
+  private static final String CONCURRENT_MAP = "baton.library.ConcurrentHashMap";
+
   private static final ClassValue<List<Field>> BY_CLASS =
       new ClassValue<>() {
         @Override
@@ -72,9 +74,24 @@ public final class Fields {
     }
   }
 
-  static Object readNamed(String name, Object owner) {
+  /**
+   * What Baton's {@code ConcurrentHashMap}, or its set of keys, keeps its contents in. Null for
+   * anything else. Their own iterators hash each key, which may need a running request.
+   */
+  static Object tableOfConcurrent(Object value) {
+    for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
+      if (type.getName().equals(CONCURRENT_MAP)) {
+        return readNamed("entries", type, value);
+      } else if (type.getName().equals(CONCURRENT_MAP + "$KeySetView")) {
+        return ((Map<?, ?>) tableOfConcurrent(readNamed("map", type, value))).keySet();
+      }
+    }
+    return null;
+  }
+
+  static Object readNamed(String name, Class<?> declarer, Object owner) {
     try {
-      Field field = owner.getClass().getDeclaredField(name);
+      Field field = declarer.getDeclaredField(name);
       field.setAccessible(true);
       return read(field, owner);
     } catch (NoSuchFieldException e) {

@@ -131,6 +131,8 @@ public final class StateText {
 
   private void library(Object value) {
     switch (value) {
+      case Object compiled when Fields.tableOfConcurrent(compiled) instanceof Object table ->
+          library(table);
       case Optional<?> optional ->
           listed("Optional", optional.stream().toList(), true, this::value);
       case Set<?> set ->
@@ -152,7 +154,7 @@ public final class StateText {
       case Comparator<?> _ -> text.append("lambda");
       case AtomicReference<?> reference -> value(reference.get());
       case Object compiled when compiled.getClass().getSimpleName().equals("AtomicReference") ->
-          value(Fields.readNamed("value", compiled));
+          value(Fields.readNamed("value", compiled.getClass(), compiled));
       default -> text.append('<').append(value).append('>');
     }
   }
