@@ -16,7 +16,7 @@ arguments and on each other's results, in three JVMs with different identity has
 | `ZoneId.SHORT_IDS`, `getAvailableChronologies`, `getResolverFields` | sorted |
 | the hash of `DecimalFormatSymbols`, `CompactNumberFormat`, `ChronoPeriod`, a reversed comparator, a collector or a gatherer | zero |
 | the text of a parsed date, a collector, a gatherer, a formatter with `parseDefaulting`, or a lambda's class; `%h` | aborts |
-| a lambda's address in a failed cast, array store or format | removed |
+| a lambda's address in a failed cast, array store or format | removed; making an `IllegalFormatConversionException` by hand is refused |
 | `isProbablePrime` at a low certainty | tested at 100 |
 | the hash of an application's subclass of `Clock`, which only seemed to inherit one | zero |
 | the text of a stream's spliterator, or of an object of the JDK's that has a hash but no `toString`; the name of an array of lambdas | aborts |

@@ -9,7 +9,7 @@
 An `UncheckedIOException` that its cause refers to now reads back. The `Class` of a JDK lambda, and a `Locale` that would change, are refused when they are stored.
 So are a subclass of `UncheckedIOException` or `DateTimeParseException`, which read back as its parent, and an `InvocationTargetException`, which read back as its own cause.
 A pattern with comments that changes its flags by a group with white space in it is stored with the flags that it began with.
-An application's `AssertionError` without a message is refused if it would read back with one. Still open: such an error is made again by its constructor, which is tried on one sample only.
+An application's `AssertionError` was made again by its own constructor, which could reword the message. It now gets a blank constructor, like the application's other exceptions.
 
 A failure to decode is now `UnreadableState`. It aborts the request with `baton.Unsupported`, and leaves the bytes alone. `EffectDeliveries` skips that sender, and `baton pending` says why.
 The feed gives a line of the kind `unreadable` and goes on. An export must be whole or fail, so it names the entity and fails, unless `--allow-unreadable` lets it list such entities in a file of their own.

@@ -4,16 +4,21 @@
 
 **Cause.** `RecomputeCaches` skipped the write on any frozen object. That is right only if computing the value again gives the same, and a borrowed object may change.
 
-**Fix.** `StaleCaches` finds the user's caches whose inputs are changed by code that does not clear them. For those, the write to a borrowed object goes ahead:
+**Fix.** `StaleCaches` finds the caches, a library's too, whose inputs may be changed without clearing them. For those, the write to a borrowed object goes ahead:
 the owner stores the value, and on a copy the request aborts. Views, caches that are cleared, and caches of what never changes work as before.
 
-`FieldChanges` follows a collection from its field through getters, parameters, method references, views and elements. Where a class does clear its cache, a change
-by a private method or to another object counts if some workflow reaches it and nothing that clears. In a library only a plain setter counts, since its
-caches are mostly views, which must go on working.
+The first version followed only the user's own fields, and took any clearing for enough. Now:
 
-**Still open.** It is not a proof. It misses what a library changes in other ways, a collection that is changed through a second field or in a lambda that the JDK hands it to,
-and a workflow that clears the cache on only some of its paths. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
+- The inputs are all that the computation reads, also in a stored lambda, and in the `toString`, `hashCode` or `compareTo` that the JDK calls for it.
+- `FieldChanges` takes whatever a collection or a library's object holds or hands out for a part of it, and fields that may refer to one object share their changes.
+- A change is harmless only if every path through it clears the cache (`CacheClearing`), in its own method or in all of its callers.
 
-**Test.** `values/caches` and `values/caches-of-what-changes-elsewhere` in the construct suite, and `LibrariesTest`, which also shows what is open.
+**What was tried.** Applying that rule to Guava as it stands found `ImmutableMap.entrySet` stale, through calls that cannot happen. So a library's cached collection that is made from another of its collections is taken for a view.
+Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
-**Cost.** Such a request aborts even if the input would never have changed afterwards.
+**Still open.** It is not a proof. It does not tell one object of a class from another, so clearing the wrong one's cache passes for clearing. It also misses a cache that is filled between the clearing and the change,
+a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
+
+**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+
+**Cost.** Such a request aborts even if the input would never have changed afterwards. An application with Guava takes about a second longer to compile.

@@ -4,12 +4,13 @@
 
 **Cause.** Locks kept no count.
 
-**Fix.** A count in the lock would be a write, which a constant or a read-only workflow may not make. So the transaction counts the locks that it holds, by kind (`LockHolds`), and both cases abort with `baton.Unsupported`.
+**Fix.** A count in the lock would be a write, which a constant or a read-only workflow may not make. So each lock gets an ID when it is made, which its copies share, and the transaction counts its holds by that (`LockHolds`).
+Such a `tryLock` is false. Such an `unlock` aborts with `baton.Unsupported`, since an earlier request may have left the lock held. So does ending with a read lock held, which a later `tryLock` would have to see.
+The locks that 0.2.0 stored have no ID, and are counted together.
 
-**Still open.** The totals cannot tell two locks apart. Unlocking one while another of its kind is held still returns, and a lock that an earlier request left held counts as free.
+Three smaller things were fixed with it. `assert` never fired on a worker, and now does in the application's own classes. `AtomicReference.updateAndGet` aborted on a `BigDecimal`.
+So did a hand-written loop of `get` and `compareAndSet`, since an equal `BigDecimal` may be a copy. `SureCompareAndSets` now turns the call into a `set` where nothing in between sets any atomic reference.
 
-Two smaller things were fixed with it. `assert` never fired on a worker, and now does in the application's own classes. `AtomicReference.updateAndGet` aborted on a `BigDecimal`.
+**Test.** `LockHoldsTest`, `AtomicReferencesTest`, and `corpus/values/locks-atomics-and-assertions.java`.
 
-**Test.** `corpus/values/locks-atomics-and-assertions.java`, in `DifferentialTest`.
-
-**Cost.** `tryLock` on a write lock also aborts if the read lock that is held is another's. Three bytes in the messages of a transaction that holds a lock.
+**Cost.** Eight bytes in a stored lock, and ten in the messages of a transaction for each lock that it holds. It may hold 1,000.

@@ -6,4 +6,6 @@
 | The text of a `LimitExceeded` depended on placement. | The search for an array's owner, which only some placements need, could abort. It no longer can. | none |
 | A parameter with a cache, such as Lombok's lazy hash, was refused as an inner class. | `JsonForms` took every synthetic field for an outer instance. Only a final one is. | `values/caches` |
 | `reversed().replaceAll` and `removeIf` called back in the other order than the JDK. A part of a `Stack` outlived a `sort`. `Arrays.asList(...).removeIf` tested every element before it refused. | The stand-ins now follow the JDK, except for a part of a reversed list. | `callbacks/order-of-bulk-changes` |
+| `Testkit.plain` accepted unknown fields and duplicate keys. | Its reader never looked for them. It now refuses them, as a worker does. | `PlainArgumentsTest` |
+| The compiled `Testkit.state()` threw on a `ConcurrentHashMap` whose keys' `hashCode` calls entities. | That map's iterator hashes each key. The testkit now reads the table beneath it. | `StoredMapsTest` |
 | `Testkit.plain` showed later changes in a pending effect. | It wrote the JSON when asked. It now does so when the effect is sent, through `World.onSend`. | `PendingTest` |

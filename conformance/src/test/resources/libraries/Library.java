@@ -210,7 +210,9 @@ public class Library {
   public static final class Price {
     private final List<Integer> extras = new ArrayList<>();
     private int cents;
+    private int discount;
     private transient String quote;
+    private transient String quoteOfDiscount;
     private transient String quoteOfExtras;
 
     public void raise() {
@@ -219,6 +221,18 @@ public class Library {
 
     public void addExtra() {
       extras.add(1);
+    }
+
+    public void discount(Price other) {
+      discount++;
+      other.quoteOfDiscount = null;
+    }
+
+    public String quoteOfDiscount() {
+      if (quoteOfDiscount == null) {
+        quoteOfDiscount = "" + discount;
+      }
+      return quoteOfDiscount;
     }
 
     public String quote() {

@@ -26,6 +26,7 @@ public class UsesLibrary {
     public String changeThenQuote(String change) {
       price.raise();
       price.addExtra();
+      price.discount(new Price());
       return quote(price, change);
     }
   }
@@ -54,7 +55,11 @@ public class UsesLibrary {
   }
 
   static String quote(Price price, String change) {
-    return change.equals("raise") ? price.quote() : price.quoteOfExtras();
+    return switch (change) {
+      case "raise" -> price.quote();
+      case "add" -> price.quoteOfExtras();
+      default -> price.quoteOfDiscount();
+    };
   }
 
   @Workflow

@@ -132,6 +132,12 @@ class LibrariesTest {
             request("CachesOfGuava.views [\"s\"]", Expectation.COMMITS)));
   }
 
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueACacheForgetsItsFirstValueIfAnotherObjectsCacheIsClearedInstead() {
+    assertThatThrownBy(() -> requireFirstValueKept("discount")).isInstanceOf(AssertionError.class);
+  }
+
   private static void requireFirstValueKept(String change) {
     compare(
         read("UsesLibrary.java", library),
