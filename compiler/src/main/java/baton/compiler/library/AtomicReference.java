@@ -37,11 +37,13 @@ public class AtomicReference<V> implements Serializable {
   }
 
   public final boolean compareAndSet(V expected, V next) {
-    boolean isExpected = value == expected;
-    if (isExpected) {
-      set(next); // This keeps it from being pruned, for SureCompareAndSets.
-    }
-    return isExpected;
+    return value == expected && compareAndSet$sure(expected, next);
+  }
+
+  /** The compiler calls this instead where it has shown that the value is the expected one. */
+  public final boolean compareAndSet$sure(V expected, V next) {
+    value = next;
+    return true;
   }
 
   public final V compareAndExchange(V expected, V next) {

@@ -3,18 +3,13 @@ package baton.compiler.values;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
-import static org.objectweb.asm.Opcodes.ICONST_1;
-import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
-import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
-import static org.objectweb.asm.Opcodes.SWAP;
 
 import baton.compiler.application.Application;
 import baton.compiler.application.Field;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.Substitutes;
-import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import java.util.ArrayDeque;
@@ -66,11 +61,10 @@ public final class SureCompareAndSets {
     }
     OperandSources sources = new OperandSources(method);
     MethodFlow flow = new MethodFlow(method, hierarchy);
-    for (MethodInsnNode call : calls.stream().filter(c -> isSure(c, sources, flow)).toList()) {
-      Code set = new Code().op(SWAP, POP);
-      set.add(new MethodInsnNode(INVOKEVIRTUAL, call.owner, "set", "(Ljava/lang/Object;)V"));
-      Instructions.replace(method.node(), call, set.op(ICONST_1));
-    }
+    calls.stream()
+        .filter(call -> isSure(call, sources, flow))
+        .toList()
+        .forEach(call -> call.name = "compareAndSet$sure");
   }
 
   private boolean isSure(MethodInsnNode call, OperandSources sources, MethodFlow flow) {

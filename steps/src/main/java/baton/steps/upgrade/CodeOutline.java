@@ -159,7 +159,7 @@ final class CodeOutline {
 
   private void addCall(InvokeInstruction call) {
     String owner = call.owner().asInternalName();
-    String name = call.name().stringValue().replaceAll("\\$(body|split)", "");
+    String name = call.name().stringValue().replaceAll("\\$(body|split|sure)", "");
     if (owner.startsWith("baton/abi/charges/") && call.type().stringValue().endsWith("V")) {
       if (name.equals("bytes") || name.equals("turns")) {
         dropLast(CONSTANT); // The price.
