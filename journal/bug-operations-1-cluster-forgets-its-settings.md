@@ -16,8 +16,11 @@ A worker that is started by hand notes in its folder which kinds of protection i
 
 **Cost.** A cluster with tokens now uses TLS among its nodes, which was not measured, and `export`, `backup` and `restore` need the `--peer-` flags
 that `cluster up` prints. A folder of 0.2.0 has no record of variables, so its first `cluster up` still needs them.
+That cannot be mended: 0.2.0 writes nothing about a variable, so its folder is the same with a token and without, and a start without one must work. Such a start listens on loopback only, unless it is given `--open`.
 
 A log node's folder remembers `--peer-cert` in the same way as a worker's: `OwnFilesTest.aLogNodeThatHadACertificateDoesNotStartWithout`.
 
 **A bug of this fix.** The check of the promises flipped bits in a worker's files. The damaged lines of `baton-protections` were read as protections that were now missing, so every start was refused.
 Each line now has a checksum. Whole lines are still demanded, a damaged one demands only that there is some protection, and the file is written again. `ProtectionsTest` flips each bit in turn.
+
+So a damaged line was forgotten by a start that lacked that protection but had another. Each kind is now also the name of a file, `baton-protected-by.*`, which no damage to contents can change. The same test shows it.

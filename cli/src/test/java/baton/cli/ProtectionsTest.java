@@ -32,10 +32,22 @@ class ProtectionsTest {
     for (byte[] bytes : damaged) {
       Files.write(file, bytes);
       assertThatThrownBy(() -> new Protections().keepIn(folder)).isInstanceOf(UsageException.class);
+      assertThatThrownBy(() -> new Protections().with("TLS", true).keepIn(folder))
+          .hasMessageContaining("last served with a token;");
       both.keepIn(folder);
       assertThat(file).hasBinaryContent(whole);
     }
     assertThatThrownBy(() -> new Protections().with("TLS", true).keepIn(folder))
         .hasMessageContaining("last served with a token;");
+  }
+
+  @Test
+  void deletingTheRecordForgetsThem() throws IOException {
+    both.keepIn(folder);
+    Files.delete(folder.resolve("baton-protections"));
+    Protections one = new Protections().with("TLS", true);
+
+    one.keepIn(folder);
+    one.keepIn(folder);
   }
 }

@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  */
 public final class Protections {
   private static final String FILE = "baton-protections";
+  private static final String MARK_PREFIX = "baton-protected-by.";
 
   private final SortedSet<String> kinds = new TreeSet<>();
 
@@ -30,26 +31,56 @@ public final class Protections {
   }
 
   /**
-   * Refuses to go on with fewer than the folder has had. A damaged line must not keep a node out
-   * for good, so it shows only that there was some protection. The caller holds the folder's lock.
+   * Refuses to go on with fewer than the folder has had. Each kind is noted twice: as a line, and
+   * in the name of a file, which damage to contents cannot change. The caller holds the folder's
+   * lock.
    */
   public void keepIn(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     List<String> lines = kinds.stream().map(Protections::withChecksum).toList();
+    List<String> before = List.of();
     if (Files.exists(file)) {
-      List<String> before = Files.readAllLines(file, ISO_8859_1); // Which takes any bytes.
-      List<String> lost =
-          before.stream().flatMap(Protections::kindIn).filter(not(kinds::contains)).toList();
-      if (!lost.isEmpty() || kinds.isEmpty()) {
-        throw new UsageException(
-            "This folder was last served with %s; give the same again, or delete %s to go without."
-                .formatted(lost.isEmpty() ? "tokens or TLS" : String.join(" and ", lost), file));
-      } else if (before.equals(lines)) {
-        return;
+      before = Files.readAllLines(file, ISO_8859_1); // Which takes any bytes.
+      requireAll(
+          Stream.concat(before.stream().flatMap(Protections::kindIn), markedKinds(folder).stream()),
+          file);
+    } else { // The operator has chosen to go without.
+      for (String kind : markedKinds(folder)) {
+        Files.delete(markOf(kind, folder));
       }
     }
-    if (!kinds.isEmpty()) {
+    for (String kind : kinds) {
+      if (!Files.exists(markOf(kind, folder))) {
+        Files.writeString(markOf(kind, folder), kind + "\n");
+        DurableFiles.sync(folder);
+      }
+    }
+    if (!before.equals(lines)) {
       DurableFiles.replace(file, String.join("\n", lines) + "\n");
+    }
+  }
+
+  private void requireAll(Stream<String> earlierKinds, Path file) {
+    List<String> lost = earlierKinds.filter(not(kinds::contains)).distinct().toList();
+    if (!lost.isEmpty() || kinds.isEmpty()) {
+      throw new UsageException(
+          "This folder was last served with %s; give the same again, or delete %s to go without."
+              .formatted(lost.isEmpty() ? "tokens or TLS" : String.join(" and ", lost), file));
+    }
+  }
+
+  private static Path markOf(String kind, Path folder) {
+    return folder.resolve(MARK_PREFIX + kind.replace(' ', '_'));
+  }
+
+  private static List<String> markedKinds(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(each -> each.getFileName().toString())
+          .filter(name -> name.startsWith(MARK_PREFIX))
+          .map(name -> name.substring(MARK_PREFIX.length()).replace('_', ' '))
+          .sorted()
+          .toList();
     }
   }
 
