@@ -8,3 +8,5 @@
 it deployed.
 
 **Test.** `CompiledApplicationTest`.
+
+**A variant.** A source that appeared and vanished during the compilation left no stamp. The folders of the sources now count too.

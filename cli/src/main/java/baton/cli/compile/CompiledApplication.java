@@ -21,12 +21,15 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** An application's compiled jar, kept beside the data so that a restart need not compile again. */
 public record CompiledApplication(Path jar, String fingerprint) {
   private static final String PREFIX = "application-";
   private static final String OWN_FILES = PREFIX + "[0-9a-f]{24}\\.jar(\\.draft)?";
+  private static final String SOURCES = ".*\\.(java|kt|class)";
   private static final int MAX_ATTEMPTS = 10;
 
   interface Compilation {
@@ -76,7 +79,14 @@ public record CompiledApplication(Path jar, String fingerprint) {
   /** Unlike the fingerprint, these show an edit that has been undone. */
   private static List<String> writeStamps(Path application) throws IOException {
     List<String> stamps = new ArrayList<>();
-    for (Path file : filesIn(application)) {
+    Set<Path> watched = new TreeSet<>(filesIn(application));
+    // Only its folder shows a source that came and went, or a folder that was away.
+    for (Path file : List.copyOf(watched)) {
+      if (file.toString().matches(SOURCES) && !file.equals(application)) {
+        watched.add(file.toAbsolutePath().getParent());
+      }
+    }
+    for (Path file : watched) {
       boolean isUnix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
       stamps.add(file + " " + Files.getAttribute(file, isUnix ? "unix:ctime" : "lastModifiedTime"));
     }
@@ -164,7 +174,7 @@ public record CompiledApplication(Path jar, String fingerprint) {
     }
     try (Stream<Path> files = Files.walk(application, FileVisitOption.FOLLOW_LINKS)) {
       return files
-          .filter(file -> file.toString().matches(".*\\.(java|kt|class)"))
+          .filter(file -> file.toString().matches(SOURCES))
           .filter(Files::isRegularFile)
           .sorted()
           .toList();

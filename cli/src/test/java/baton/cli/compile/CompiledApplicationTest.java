@@ -33,4 +33,24 @@ class CompiledApplicationTest {
 
     assertThat(CompiledApplication.in(folder, sources, compilation).jar()).hasContent("lasting");
   }
+
+  @Test
+  void aSourceThatComesAndGoesWhileTheCompilerReadsIsNotKept() throws IOException {
+    Path sources = Files.createDirectory(folder.resolve("app"));
+    Path source = Files.writeString(sources.resolve("A.java"), "lasting");
+    Object written = Files.getLastModifiedTime(sources);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    CompiledApplication.Compilation compilation =
+        _ -> {
+          if (!isFirst.getAndSet(false)) {
+            return Files.readAllBytes(source);
+          }
+          do {
+            Files.delete(Files.createFile(sources.resolve("B.java")));
+          } while (Files.getLastModifiedTime(sources).equals(written));
+          return new byte[0];
+        };
+
+    assertThat(CompiledApplication.in(folder, sources, compilation).jar()).hasContent("lasting");
+  }
 }
