@@ -6,9 +6,12 @@ result that the client could not read threw `IllegalStateException`, like the wo
 **Cause.** JSON has no class where the declared one is concrete, and the client never asked whether a worker would build the same value from it.
 
 **Fix.** `Call.of` refuses what would arrive as something else. The client reads more forms of results, and throws `UnreadableResult` for the others.
-That includes an entity whose declared class is concrete and has a subclass in the same jar or folder.
 
-**Test.** `ClientJsonTest`.
+A result's JSON does not show a subclass, nor the milliseconds of a `Date`. Other clients read that form, so it stays, and the reply has a further member where it matters: `details`, by JSON pointer (`ResultDetails`).
+It is stored with the result, so a retry gets it too. It is there, if only empty, whenever a part's declared class has a subclass, so a reply without it is known to leave the class open.
+The client then throws `UnreadableResult` if that class has a subclass in the same jar or folder. The testkit's server gives details too.
 
-**Cost.** Such a result is refused even where it was of the declared class. Naming the class in the reply would have changed stored replies, and a
-form that other clients read. A subclass in another jar is not seen. A `Date` still cannot be read.
+**Test.** `ClientJsonTest`, `ResultDetailsTest` and `TestServerTest`.
+
+**Cost.** Code that 0.2.0 compiled gives no details, since its replies must replay as they were. So until the next deploy, and for the replies that it stored, such a result is unreadable even where it was of the declared class,
+and a subclass in another jar is not seen. Also unreadable: a map with a key that is an entity of a subclass, an entity in a `Map.Entry`, and a result whose details would take it past 16 MB.

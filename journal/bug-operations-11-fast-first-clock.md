@@ -7,8 +7,9 @@
 **Fix.** The server dates an ID no earlier than the log's latest batch. `baton call` looks its new ID up first, and dates another by the horizon if that one has expired.
 It does not try again after a 410 to the call itself, which may mean that the call has run.
 
-**Not fixed** for the Java client, which shows a call's ID before it has reached any cluster. `Expired` has the horizon, and `Call.withId` takes a later or an undated ID.
+The Java client makes a call's ID when it is first sent or asked for, and never changes it. Before it dates its first, it looks up an ID that has long expired, which gives it the horizon.
+Once it has seen a horizon in the future, there or in a 410, it dates new IDs past that (`RequestId`). An ID that the caller asks for before the process has heard from any cluster can still get a 410.
 
-**Test.** `ContractTest.anIdThatTheServerMakesIsNotOlderThanTheLog` and `ExactInputTest.aNewIdIsNotDatedBeforeTheHorizon`.
+**Test.** `ContractTest.anIdThatTheServerMakesIsNotOlderThanTheLog`, `ExactInputTest.aNewIdIsNotDatedBeforeTheHorizon`, and two in `BatonClientTest`.
 
-**Cost.** One more request in `baton call` without `--id`, and the gauge `baton_log_time_millis`.
+**Cost.** One more request in `baton call` without `--id` and for each `BatonClient`, and the gauge `baton_log_time_millis`.

@@ -68,7 +68,7 @@ public final class BatonClient implements AutoCloseable {
   private CompletableFuture<Reply> deliver(Call<?> call) {
     InFlightCall delivery =
         new InFlightCall(
-            call.id(),
+            call.requestId(),
             call.entryBytes(),
             traceHeaders.current(System.nanoTime()),
             settings.deadline);

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Serializable;
 import java.util.Arrays;
-import java.util.UUID;
+import java.util.Objects;
 
 /**
  * One request, with its ID. However often it is sent, it takes effect at most once.
@@ -20,13 +20,18 @@ import java.util.UUID;
  * @param <R> what the workflow returns
  */
 public final class Call<R> {
+  private final RequestId id;
+
+  /** Its entry in a batch, but for the ID. */
   private final ObjectNode entry;
+
   private final JavaType resultType;
 
   /** Where to look for the classes of exceptions, or null to look nowhere. */
   private final ClassLoader application;
 
-  private Call(ObjectNode entry, JavaType resultType, ClassLoader application) {
+  private Call(RequestId id, ObjectNode entry, JavaType resultType, ClassLoader application) {
+    this.id = id;
     this.entry = entry;
     this.resultType = resultType;
     this.application = application;
@@ -41,7 +46,8 @@ public final class Call<R> {
   public static Call<JsonNode> named(
       String className, String key, String method, JsonNode arguments) {
     JavaType anyJson = ClientJson.MAPPER.constructType(JsonNode.class);
-    return new Call<>(entry(className, key, method, arguments.deepCopy()), anyJson, null);
+    return new Call<>(
+        new RequestId(null), entry(className, key, method, arguments.deepCopy()), anyJson, null);
   }
 
   public static <R> Call<R> of(Workflows.Returning0<R> workflow) {
@@ -108,24 +114,29 @@ public final class Call<R> {
 
   /** The same call under an ID of your own, such as one that you keep across your own restarts. */
   public Call<R> withId(String id) {
-    return new Call<>(entry.deepCopy().put("id", id), resultType, application);
+    return new Call<>(new RequestId(Objects.requireNonNull(id)), entry, resultType, application);
   }
 
   /** The same call, with its result read as another type. That may be {@link JsonNode}. */
   public <T> Call<T> returning(Class<T> type) {
-    return new Call<>(entry, ClientJson.MAPPER.constructType(type), application);
+    return new Call<>(id, entry, ClientJson.MAPPER.constructType(type), application);
   }
 
   public String id() {
-    return entry.get("id").asText();
+    return id.text();
+  }
+
+  RequestId requestId() {
+    return id;
   }
 
   /** Its entry in a batch. */
   @Override
   public String toString() {
-    return entry.toString();
+    return ClientJson.MAPPER.createObjectNode().put("id", id()).setAll(entry).toString();
   }
 
+  /** Without the ID. */
   byte[] entryBytes() {
     try {
       return ClientJson.MAPPER.writeValueAsBytes(entry);
@@ -140,7 +151,9 @@ public final class Call<R> {
       throw new Aborted(reply).asOriginal(application);
     }
     try {
-      return (R) ClientJson.fromJson(reply.json().get("result"), resultType);
+      return (R)
+          ResultReader.fromJson(
+              reply.json().get("result"), reply.json().path("details"), resultType);
     } catch (RuntimeException e) { // It may be of a class that the caller takes for an abort.
       throw new UnreadableResult(reply, resultType.toCanonical(), e);
     }
@@ -155,6 +168,7 @@ public final class Call<R> {
     Entity target = workflow.target();
     String className = workflow.owner().getSimpleName();
     return new Call<>(
+        new RequestId(null),
         entry(
             className,
             target == null ? null : target.key(),
@@ -164,17 +178,9 @@ public final class Call<R> {
         workflow.owner().getClassLoader());
   }
 
-  /** A UUIDv7, whose date lets a cluster forget its reply in the end. */
-  private static String newId() {
-    UUID random = UUID.randomUUID();
-    long high =
-        System.currentTimeMillis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF);
-    return new UUID(high, random.getLeastSignificantBits()).toString();
-  }
-
   private static ObjectNode entry(String className, String key, String method, JsonNode arguments) {
     ObjectNode entry = ClientJson.MAPPER.createObjectNode();
-    entry.put("id", newId()).put("class", className);
+    entry.put("class", className);
     if (key != null) {
       entry.put("key", key);
     }

@@ -2,6 +2,7 @@ package baton.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -10,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,6 +34,8 @@ final class CallDispatcher {
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final long SHORTEST_TIMEOUT_MILLIS = 5_000;
   private static final Duration REST = Duration.ofSeconds(1);
+  private static final long HORIZON_TIMEOUT_MILLIS = 2_000;
+  private static final String OLDEST_ID = "00000000-0001-7000-8000-000000000000";
 
   private final ClientSettings settings;
   private final HttpClient http;
@@ -45,6 +49,9 @@ final class CallDispatcher {
 
   private final ArrayDeque<InFlightCall> waiting = new ArrayDeque<>();
   private int senders;
+
+  private final Object horizonLock = new Object();
+  private volatile boolean hasAskedForHorizon;
 
   CallDispatcher(ClientSettings settings) {
     this.settings = settings;
@@ -67,7 +74,29 @@ final class CallDispatcher {
 
   private void sendAll() {
     for (List<InFlightCall> batch; !(batch = nextBatch()).isEmpty(); ) {
+      if (!hasAskedForHorizon && batch.stream().anyMatch(call -> !call.requestId.isFixed())) {
+        askForHorizon();
+      }
       send(batch, rotation.pick());
+    }
+  }
+
+  /**
+   * Looks up an ID that has long expired, before this client dates its first. A 410 to a call would
+   * come too late, since it leaves open whether the call has run.
+   */
+  private void askForHorizon() {
+    synchronized (horizonLock) {
+      if (!hasAskedForHorizon) {
+        HttpRequest lookUp = settings.request(rotation.pick(), "/v1/requests/" + OLDEST_ID).build();
+        try {
+          RequestId.noteHorizon(
+              parse(exchange(lookUp, HORIZON_TIMEOUT_MILLIS).body()).path("horizon").asLong());
+        } catch (CompletionException unanswered) {
+          // The calls will find another worker, or report what is wrong.
+        }
+        hasAskedForHorizon = true;
+      }
     }
   }
 
@@ -161,7 +190,10 @@ final class CallDispatcher {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     for (InFlightCall delivery : batch) {
       body.write(body.size() == 0 ? '[' : ',');
-      body.writeBytes(delivery.entry);
+      body.writeBytes(
+          ("{\"id\":" + new TextNode(delivery.requestId.text()) + ",")
+              .getBytes(StandardCharsets.UTF_8));
+      body.write(delivery.entry, 1, delivery.entry.length - 1);
     }
     body.write(']');
     return body.toByteArray();

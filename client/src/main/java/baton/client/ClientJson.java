@@ -2,7 +2,6 @@ package baton.client;
 
 import baton.Entity;
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
@@ -16,24 +15,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.time.ZoneId;
-import java.util.AbstractMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /**
  * The contract's JSON forms, on the client's side. Jackson does the scalars. The rest is walked
@@ -110,144 +101,6 @@ final class ClientJson {
     return object;
   }
 
-  static Object fromJson(JsonNode json, JavaType type) {
-    try {
-      return read(json, type);
-    } catch (ReflectiveOperationException | JsonProcessingException e) {
-      throw new IllegalArgumentException(e.toString(), e);
-    }
-  }
-
-  private static Object read(JsonNode json, JavaType type)
-      throws ReflectiveOperationException, JsonProcessingException {
-    Class<?> raw = type.getRawClass();
-    if (raw == JsonNode.class) {
-      return json;
-    } else if (raw == Optional.class) {
-      return Optional.ofNullable(read(json, type.containedTypeOrUnknown(0)));
-    } else if (raw == OptionalInt.class) {
-      return json.isNull() ? OptionalInt.empty() : OptionalInt.of(json.asInt());
-    } else if (raw == OptionalLong.class) {
-      return json.isNull() ? OptionalLong.empty() : OptionalLong.of(json.asLong());
-    } else if (raw == OptionalDouble.class) {
-      return json.isNull()
-          ? OptionalDouble.empty()
-          : OptionalDouble.of(MAPPER.treeToValue(json, double.class));
-    } else if (json.isNull()) {
-      return null;
-    } else if (raw == BitSet.class) {
-      BitSet bits = new BitSet();
-      json.forEach(index -> bits.set(index.asInt()));
-      return bits;
-    } else if (raw == Map.Entry.class) {
-      return new AbstractMap.SimpleImmutableEntry<>(
-          read(json.get("key"), type.containedTypeOrUnknown(0)),
-          read(json.get("value"), type.containedTypeOrUnknown(1)));
-    } else if (type.isArrayType() || type.isCollectionLikeType() || raw == Iterable.class) {
-      return readElements(json, type);
-    } else if (type.isMapLikeType()) {
-      return readMap(json, type);
-    } else if (isTime(raw)) {
-      return ZoneId.class.isAssignableFrom(raw)
-          ? ZoneId.of(json.asText())
-          : raw.getMethod("parse", CharSequence.class).invoke(null, json.asText());
-    } else if (isJdk(raw) || raw.isEnum()) {
-      return MAPPER.treeToValue(json, type);
-    }
-    for (Class<?> variant : variantsOf(raw)) {
-      if (variant.getSimpleName().equals(json.path("@type").asText())) {
-        return readFields(json, MAPPER.getTypeFactory().constructSpecializedType(type, variant));
-      }
-    }
-    if (json.isObject() && !type.isRecordType() && hasOtherFields(json, raw)) {
-      throw new IllegalArgumentException("it has the fields of another class");
-    }
-    return json.isTextual() ? readEntity(json.asText(), type) : readFields(json, type);
-  }
-
-  private static boolean hasOtherFields(JsonNode json, Class<?> type) {
-    return json.size() > fields(type).size() && Subclasses.exist(type);
-  }
-
-  private static Object readElements(JsonNode json, JavaType type)
-      throws ReflectiveOperationException, JsonProcessingException {
-    List<Object> values = new ArrayList<>();
-    for (JsonNode element : json) {
-      values.add(read(element, content(type)));
-    }
-    if (type.isArrayType()) {
-      Object array = Array.newInstance(type.getRawClass().componentType(), values.size());
-      for (int i = 0; i < values.size(); i++) {
-        Array.set(array, i, values.get(i));
-      }
-      return array;
-    }
-    if (type.hasRawClass(Iterable.class)) {
-      return values;
-    } else if (type.hasRawClass(Set.class)) {
-      return new LinkedHashSet<>(values);
-    }
-    Collection<Object> collection = MAPPER.readValue("[]", type);
-    collection.addAll(values);
-    return collection;
-  }
-
-  private static Object readMap(JsonNode json, JavaType type)
-      throws ReflectiveOperationException, JsonProcessingException {
-    @SuppressWarnings("unchecked") // It is empty, and gets only what the type allows.
-    Map<Object, Object> map =
-        (Map<Object, Object>)
-            MAPPER.readValue(
-                "{}",
-                type.hasRawClass(EnumMap.class) ? type : MAPPER.constructType(type.getRawClass()));
-    if (json.isArray()) { // Its keys cannot be names.
-      for (JsonNode entry : json) {
-        map.put(read(entry.get("key"), key(type)), read(entry.get("value"), content(type)));
-      }
-    }
-    for (Map.Entry<String, JsonNode> entry : json.properties()) {
-      map.put(read(new TextNode(entry.getKey()), key(type)), read(entry.getValue(), content(type)));
-    }
-    return map;
-  }
-
-  /** JSON has only the simple class name, so it is looked for around the declared type. */
-  private static Object readEntity(String text, JavaType type) throws ClassNotFoundException {
-    Class<?> declared = type.getRawClass();
-    if (isConcreteEntity(type)) {
-      if (Subclasses.exist(declared)) {
-        throw new IllegalArgumentException(
-            "a key does not say whether it is one of that class or of a subclass; declare an abstract class or an interface");
-      }
-      return Entities.named(declared.asSubclass(Entity.class), text);
-    }
-    String[] classAndKey = text.split("/", 2);
-    String prefix = declared.getName();
-    prefix = prefix.substring(0, prefix.length() - declared.getSimpleName().length());
-    Class<?> found = Class.forName(prefix + classAndKey[0], false, declared.getClassLoader());
-    return Entities.named(found.asSubclass(Entity.class), classAndKey[1]);
-  }
-
-  private static Object readFields(JsonNode json, JavaType type)
-      throws ReflectiveOperationException, JsonProcessingException {
-    Map<Field, Object> values = new LinkedHashMap<>();
-    for (Field field : fields(type.getRawClass())) {
-      JsonNode given = json.has(field.getName()) ? json.get(field.getName()) : NullNode.instance;
-      values.put(field, read(given, typeOf(field, type)));
-    }
-    if (type.isRecordType()) {
-      Class<?>[] components = values.keySet().stream().map(Field::getType).toArray(Class<?>[]::new);
-      Constructor<?> canonical = type.getRawClass().getDeclaredConstructor(components);
-      canonical.setAccessible(true);
-      return canonical.newInstance(values.values().toArray());
-    }
-    Object object = Instantiator.of(type.getRawClass());
-    for (Map.Entry<Field, Object> entry : values.entrySet()) {
-      entry.getKey().set(object, entry.getValue());
-    }
-    return object;
-  }
-
   private static JsonNode fieldsToJson(Object value, JavaType declared) {
     JavaType type = declared;
     ObjectNode object = MAPPER.createObjectNode();
@@ -268,7 +121,7 @@ final class ClientJson {
     return object;
   }
 
-  private static List<Field> fields(Class<?> type) {
+  static List<Field> fields(Class<?> type) {
     if (type == null || isJdk(type)) {
       return new ArrayList<>();
     }
@@ -282,7 +135,7 @@ final class ClientJson {
     return fields;
   }
 
-  private static JavaType typeOf(Field field, JavaType owner) {
+  static JavaType typeOf(Field field, JavaType owner) {
     JavaType declaring = owner.findSuperType(field.getDeclaringClass());
     return MAPPER
         .getTypeFactory()
@@ -300,22 +153,22 @@ final class ClientJson {
     return values;
   }
 
-  private static JavaType content(JavaType type) {
+  static JavaType content(JavaType type) {
     if (type.hasRawClass(Iterable.class)) {
       return type.containedTypeOrUnknown(0);
     }
     return type.getContentType() == null ? TypeFactory.unknownType() : type.getContentType();
   }
 
-  private static JavaType key(JavaType type) {
+  static JavaType key(JavaType type) {
     return type.getKeyType() == null ? TypeFactory.unknownType() : type.getKeyType();
   }
 
-  private static boolean isConcreteEntity(JavaType type) {
+  static boolean isConcreteEntity(JavaType type) {
     return type.isTypeOrSubTypeOf(Entity.class) && !type.isAbstract();
   }
 
-  private static boolean isTime(Class<?> type) {
+  static boolean isTime(Class<?> type) {
     return type.getPackageName().equals("java.time") && !type.isEnum();
   }
 
@@ -327,7 +180,7 @@ final class ClientJson {
    * The records that a sealed interface permits, directly or not. Empty if it permits anything
    * else.
    */
-  private static List<Class<?>> variantsOf(Class<?> type) {
+  static List<Class<?>> variantsOf(Class<?> type) {
     List<Class<?>> variants = new ArrayList<>();
     for (Class<?> each :
         type.isInterface() && type.isSealed() ? type.getPermittedSubclasses() : new Class<?>[0]) {

@@ -15,9 +15,9 @@ final class InFlightCall {
   private static final long FIRST_BACKOFF_MILLIS = 10;
   private static final long LAST_BACKOFF_MILLIS = 1_000;
 
-  final String id;
+  final RequestId requestId;
 
-  /** Its entry in a batch. */
+  /** Its entry in a batch, but for the ID. */
   final byte[] entry;
 
   final Map<String, String> traceHeaders;
@@ -27,15 +27,17 @@ final class InFlightCall {
   private long backoffMillis = FIRST_BACKOFF_MILLIS;
   private boolean mayHaveRun;
 
-  InFlightCall(String id, byte[] entry, Map<String, String> traceHeaders, Duration deadline) {
+  InFlightCall(
+      RequestId requestId, byte[] entry, Map<String, String> traceHeaders, Duration deadline) {
     this.traceHeaders = traceHeaders;
-    this.id = id;
+    this.requestId = requestId;
     this.entry = entry;
     deadlineNanos = System.nanoTime() + deadline.toNanos();
   }
 
   /** Returns false if the reply is not final. */
   boolean accept(JsonNode reply) {
+    String id = requestId.text();
     String status = reply.path("status").asText();
     if (status.equals("rejected")) {
       String reason = reply.at("/error/type").asText();
@@ -45,6 +47,7 @@ final class InFlightCall {
       answer.completeExceptionally(
           isCertain ? new Rejected(reason, message) : new InDoubt(id, message));
     } else if (status.equals("expired") && id.equals(reply.path("id").asText())) {
+      RequestId.noteHorizon(reply.path("horizon").asLong());
       answer.completeExceptionally(
           new Expired(id, Instant.ofEpochMilli(reply.path("horizon").asLong())));
     } else if (status.matches("committed|aborted|read") && id.equals(reply.path("id").asText())) {
@@ -59,7 +62,7 @@ final class InFlightCall {
     long waitMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1);
     backoffMillis = Math.min(2 * backoffMillis, LAST_BACKOFF_MILLIS);
     if (waitMillis >= millisLeft()) {
-      answer.completeExceptionally(new InDoubt(id, problem));
+      answer.completeExceptionally(new InDoubt(requestId.text(), problem));
       return -1;
     }
     return waitMillis;

@@ -108,21 +108,36 @@ class BatonClientTest {
         .hasCauseInstanceOf(Aborted.class);
   }
 
-  /** The rest of operations-11 is in the README's known issues. */
   @Test
-  void knownIssueANewIdIsDatedBeforeAHorizonThatTheClientHasSeen() {
+  void aNewIdIsNotDatedBeforeAHorizonThatTheClientHasSeen() {
     long horizonMillis = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
     worker.script.add(
         new Scripted(
             200, "[{\"id\":$ID,\"status\":\"expired\",\"horizon\":" + horizonMillis + "}]"));
-    assertThatThrownBy(() -> client.call(Call.of(Shop::count, 1))).isInstanceOf(Expired.class);
+    Call<Integer> first = Call.of(Shop::count, 1);
+    assertThatThrownBy(() -> client.call(first)).isInstanceOf(Expired.class);
 
     client.call(Call.of(Shop::count, 2));
+    client.call(first);
 
-    UUID sent = UUID.fromString(worker.batches.get(1).at("/0/id").asText());
-    boolean hasExpired =
-        sent.version() == 7 && sent.getMostSignificantBits() >>> 16 < horizonMillis;
-    assertThatThrownBy(() -> assertThat(hasExpired).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(millisOfIdIn(1)).isGreaterThan(horizonMillis);
+    assertThat(worker.batches.get(2)).as("a retry keeps its ID").isEqualTo(worker.batches.get(0));
+  }
+
+  /** All clients share what they have seen, so this horizon is later than any other test's. */
+  @Test
+  void aClientsFirstIdIsNotDatedBeforeTheHorizon() {
+    worker.horizonMillis = Instant.parse("3999-01-01T00:00:00Z").toEpochMilli();
+
+    client.call(Call.of(Shop::count, 1));
+
+    assertThat(millisOfIdIn(0)).isGreaterThan(worker.horizonMillis);
+  }
+
+  private long millisOfIdIn(int batch) {
+    UUID sent = UUID.fromString(worker.batches.get(batch).at("/0/id").asText());
+    assertThat(sent.version()).isEqualTo(7);
+    return sent.getMostSignificantBits() >>> 16;
   }
 
   @Test

@@ -1,7 +1,6 @@
 package baton.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
@@ -12,6 +11,7 @@ import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,8 @@ class ClientJsonTest {
     JsonNode json = ClientJson.toJson(new Ok<>(Duration.ofSeconds(1)), type);
 
     assertThat(json).hasToString("{\"@type\":\"Ok\",\"value\":\"PT1S\"}");
-    assertThat(ClientJson.fromJson(json, type)).isEqualTo(new Ok<>(Duration.ofSeconds(1)));
+    assertThat(ResultReader.fromJson(json, json.path("details"), type))
+        .isEqualTo(new Ok<>(Duration.ofSeconds(1)));
   }
 
   static class Tariff {}
@@ -104,30 +105,37 @@ class ClientJsonTest {
     assertThat(resultOf("\"ann\"", Savings.class).key()).isEqualTo("ann");
   }
 
-  /** Expected to fail, and in the README's known issues: a reply has only the key. */
+  record Offer(List<Tariff> tariffs, Map<String, Account> owners, Date until) {}
+
   @Test
-  void knownIssueAnEntityWhoseDeclaredClassHasASubclassIsRead() {
-    assertThatThrownBy(
-            () ->
-                assertThatCode(() -> resultOf("\"ann\"", Account.class)).doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class);
+  void aReplysDetailsGiveTheClassesAndTheTimes() throws Exception {
+    String json =
+        """
+        {"tariffs": [{}, {}], "owners": {"a/b": "ann", "c": "ann"}, "until": "Thu Jan 01 00:00:01 UTC 1970"},
+        "details": {"/tariffs/1": "%s", "/owners/a~1b": "%s", "/until": "1234"}"""
+            .formatted(HalfPrice.class.getName(), Savings.class.getName());
+    Offer offer = resultOf(json, Offer.class);
+
+    assertThat(offer.tariffs()).hasExactlyElementsOfTypes(Tariff.class, HalfPrice.class);
+    assertThat(offer.owners().values()).hasExactlyElementsOfTypes(Savings.class, Account.class);
+    assertThat(offer.until()).hasTime(1234);
+    assertThat(resultOf("\"ann\", \"details\": {}", Account.class)).hasToString("Account/ann");
   }
 
-  /** Expected to fail, and in the README's known issues: a reply has only the fields. */
-  @Test
-  void knownIssueASubclassWithNoNewFieldsIsReadAsItsBaseClass() {
-    Object read;
-    try {
-      read = resultOf("{}", Tariff.class); // What a worker sends for a HalfPrice.
-    } catch (Exception refusal) {
-      read = refusal;
-    }
-    Object outcome = read;
+  record Owners(Map<Account, Long> sums) {}
 
-    assertThatThrownBy(
-            () -> assertThat(outcome).isInstanceOfAny(HalfPrice.class, UnreadableResult.class))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("$Tariff");
+  record Best(Map.Entry<String, Savings> entry) {}
+
+  @Test
+  void whatAReplyLeavesOpenIsNotGuessed() {
+    assertUnreadable("{}", Tariff.class); // What the code of 0.2.0 sends for a HalfPrice too.
+    assertUnreadable("\"Thu Jan 01 00:00:01 UTC 1970\"", Date.class);
+    assertUnreadable("{\"sums\": {\"ann\": 1}}, \"details\": {\"/sums\": null}", Owners.class);
+    assertUnreadable("{\"entry\": {\"key\": \"a\", \"value\": \"Savings/ann\"}}", Best.class);
+  }
+
+  private static void assertUnreadable(String json, Class<?> type) {
+    assertThatThrownBy(() -> resultOf(json, type)).isInstanceOf(UnreadableResult.class);
   }
 
   private static <T> T resultOf(String json, Class<T> type) throws Exception {

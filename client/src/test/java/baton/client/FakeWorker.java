@@ -26,11 +26,13 @@ final class FakeWorker implements AutoCloseable {
   final Map<Integer, String> traceparentsByArgument = new ConcurrentHashMap<>();
   volatile CountDownLatch gate = new CountDownLatch(0);
   volatile String authorization;
+  volatile long horizonMillis;
   private final HttpServer server;
 
   FakeWorker() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
     server.createContext("/v1/batch", this::handle);
+    server.createContext("/v1/requests", this::lookUp);
     server.start();
   }
 
@@ -57,6 +59,15 @@ final class FakeWorker implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void lookUp(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(410, 0);
+      exchange
+          .getResponseBody()
+          .write(("{\"horizon\":" + horizonMillis + "}").getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -1,6 +1,7 @@
 package baton.testkit;
 
 import baton.steps.calls.InternalCall;
+import baton.steps.calls.ResultDetails;
 import baton.testkit.json.Json;
 import baton.testkit.json.WrittenValue;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -39,20 +40,28 @@ public final class Reply {
 
   private final boolean isWordedByTheApplication;
 
+  /** The "details" of a worker's reply, or null. They play no part in equality either. */
+  private final JsonNode details;
+
   public Reply(boolean committed, String json) {
-    this(committed, json, null, false);
+    this(committed, json, null, null, false);
   }
 
   private Reply(
-      boolean committed, String json, WrittenValue written, boolean isWordedByTheApplication) {
+      boolean committed,
+      String json,
+      JsonNode details,
+      WrittenValue written,
+      boolean isWordedByTheApplication) {
     this.committed = committed;
     this.json = json;
+    this.details = details;
     this.written = written;
     this.isWordedByTheApplication = isWordedByTheApplication;
   }
 
   static Reply returning(WrittenValue result) {
-    return new Reply(true, result.json(), result, false);
+    return new Reply(true, result.json(), result.details(), result, false);
   }
 
   static Reply abortedBy(Throwable thrown) {
@@ -61,7 +70,7 @@ public final class Reply {
         message != null
             && isThrownByTheApplication(thrown)
             && !JVM_PHRASES.matcher(message).matches();
-    return new Reply(false, aborted(thrown.getClass().getName(), message).json, null, isOwn);
+    return new Reply(false, aborted(thrown.getClass().getName(), message).json, null, null, isOwn);
   }
 
   /** {@code Objects.requireNonNull} throws with its caller's words. */
@@ -75,9 +84,12 @@ public final class Reply {
   }
 
   public static Reply of(boolean committed, byte[] utf8Json) {
-    return InternalCall.isGap(committed, utf8Json)
-        ? GAP
-        : new Reply(committed, new String(utf8Json, StandardCharsets.UTF_8));
+    if (InternalCall.isGap(committed, utf8Json)) {
+      return GAP;
+    }
+    String body = new String(utf8Json, StandardCharsets.UTF_8);
+    JsonNode details = ResultDetails.detailsIn(body).map(Json::parse).orElse(null);
+    return new Reply(committed, ResultDetails.resultIn(body), details, null, false);
   }
 
   public static Reply aborted(String type, String message) {
@@ -87,6 +99,10 @@ public final class Reply {
 
   public boolean committed() {
     return committed;
+  }
+
+  JsonNode details() {
+    return details;
   }
 
   public String json() {

@@ -88,13 +88,15 @@ public final class TestServer implements AutoCloseable {
   private ObjectNode run(String id, Call call) {
     synchronized (testkit) {
       Reply reply = testkit.run(id, testkit.time(), call);
-      return Json.NODES
-          .objectNode()
-          .put("id", id)
-          .put("status", reply.committed() ? "committed" : "aborted")
-          .put("position", testkit.position())
-          .put("time", testkit.time().toEpochMilli())
-          .set(reply.committed() ? "result" : "error", Json.parse(reply.json()));
+      ObjectNode json =
+          Json.NODES
+              .objectNode()
+              .put("id", id)
+              .put("status", reply.committed() ? "committed" : "aborted")
+              .put("position", testkit.position())
+              .put("time", testkit.time().toEpochMilli())
+              .set(reply.committed() ? "result" : "error", Json.parse(reply.json()));
+      return reply.details() instanceof JsonNode details ? json.set("details", details) : json;
     }
   }
 

@@ -9,6 +9,7 @@ import baton.client.Rejected;
 import baton.compiler.application.ApplicationReader;
 import baton.testkit.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TestServerTest {
@@ -20,6 +21,12 @@ class TestServerTest {
       public class Till extends Entity {
         BigDecimal total = BigDecimal.ZERO;
         Till(String key) { super(key); }
+
+        static class Tariff {}
+        static class HalfPrice extends Tariff {}
+        @Workflow public static java.util.List<Tariff> tariffs() {
+          return java.util.List.of(new Tariff(), new HalfPrice());
+        }
 
         @Workflow public static BigDecimal add(BigDecimal amount) {
           Till till = Entity.find(Till.class, "t").orElseGet(() -> new Till("t"));
@@ -42,6 +49,23 @@ class TestServerTest {
       assertRejected(client, call("add", "[1]").withId("a"), "conflict");
       assertRejected(client, call("add", "[true]"), "malformed");
       assertRejected(client, call("subtract", "[1]"), "unknown");
+    }
+  }
+
+  @Test
+  void aReplyNamesTheSubclassesInItsResult() {
+    var application = ApplicationReader.fromSources(SOURCE);
+    for (Testkit testkit :
+        List.of(
+            new PlainApplication(application).newTestkit(),
+            new CompiledTestkit(Testkit.compile(application), Mode.REMOTE))) {
+      try (TestServer server = testkit.serve();
+          BatonClient client = BatonClient.connect(server.url())) {
+        JsonNode reply = client.replyTo(call("tariffs", "[]")).json();
+
+        assertThat(reply.get("result")).hasToString("[{},{}]");
+        assertThat(reply.get("details")).hasToString("{\"/1\":\"Till$HalfPrice\"}");
+      }
     }
   }
 

@@ -42,7 +42,7 @@ class UnmarkedJarsTest {
     return new OneWorker(Programs.load(jar), Map.of()).run("pay", "[{\"cents\": -5}]");
   }
 
-  private static byte[] unmarked(byte[] jar) {
+  static byte[] unmarked(byte[] jar) {
     String name = "shop/Main.class";
     JarLoader entries = new JarLoader(jar);
     ClassFile files = ClassFile.of();

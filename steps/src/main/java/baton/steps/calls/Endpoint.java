@@ -152,7 +152,7 @@ public final class Endpoint {
   }
 
   /**
-   * The JSON form of what the workflow returned, in UTF-8.
+   * The JSON form of what the workflow returned, in UTF-8, and then any {@link ResultDetails}.
    *
    * @throws ResultTooLarge if it is over {@code maxBytes}, or has a cycle
    */
@@ -162,7 +162,7 @@ public final class Endpoint {
 
   /** The same, written first into the caller's buffer as far as that has room. */
   public byte[] resultJson(Object value, int maxBytes, byte[] scratch) {
-    return ResultWriter.toJson(value, result, maxBytes, scratch);
+    return ResultWriter.toReplyBody(value, result, maxBytes, scratch);
   }
 
   @Override

@@ -41,14 +41,29 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       new JsonWriter.Fragment("null".getBytes(StandardCharsets.US_ASCII));
 
   private final JsonWriter out;
+
+  /** Null if none are needed. */
+  private final ResultDetails details;
+
   private int depth;
 
-  private ResultWriter(byte[] scratch, int maxBytes) {
+  private ResultWriter(byte[] scratch, int maxBytes, ResultDetails details) {
     out = new JsonWriter(scratch, maxBytes);
+    this.details = details;
+  }
+
+  /** The JSON, and then its {@link ResultDetails} if it needs any. */
+  static byte[] toReplyBody(Object result, Shape declared, int maxBytes, byte[] scratch) {
+    if (!declared.mayNeedDetails()) {
+      return toJson(result, declared, maxBytes, scratch);
+    }
+    ResultWriter writer = new ResultWriter(scratch, maxBytes, new ResultDetails(maxBytes));
+    writer.write(result, declared);
+    return writer.details.after(writer.out.toByteArray());
   }
 
   static byte[] toJson(Object result, Shape declared, int maxBytes, byte[] scratch) {
-    ResultWriter writer = new ResultWriter(scratch, maxBytes);
+    ResultWriter writer = new ResultWriter(scratch, maxBytes, null);
     writer.write(result, declared);
     return writer.out.toByteArray();
   }
@@ -62,7 +77,37 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
   @Override
   public void putObject(Member member, Object value) {
     out.raw(member.label);
-    write(value, member.shape());
+    writePart(member.name(), value, member.shape());
+  }
+
+  private void writePart(String name, Object value, Shape declared) {
+    enter(name);
+    write(value, declared);
+    leave();
+  }
+
+  private void writeElement(int index, Object value, Shape declared) {
+    enter(index);
+    write(value, declared);
+    leave();
+  }
+
+  private void enter(String name) {
+    if (details != null) {
+      details.enter(name);
+    }
+  }
+
+  private void enter(int index) {
+    if (details != null) {
+      details.enter(index);
+    }
+  }
+
+  private void leave() {
+    if (details != null) {
+      details.leave();
+    }
   }
 
   /** Takes the commonest values itself, which need no {@link Shape} of their own. */
@@ -72,6 +117,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       return;
     }
     requireRoomToNest();
+    if (details != null) {
+      details.noteValue(value, declared);
+    }
     if (value instanceof String text) {
       out.string(text);
     } else if (value instanceof Integer number) {
@@ -142,7 +190,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     out.mark('[');
     for (int i = 0, length = Array.getLength(array); i < length; i++) {
       separate(i);
-      write(Array.get(array, i), element);
+      writeElement(i, Array.get(array, i), element);
     }
     out.mark(']');
   }
@@ -153,13 +201,13 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
       List<?> list = (List<?>) values;
       for (int i = 0, size = list.size(); i < size; i++) {
         separate(i);
-        write(list.get(i), element);
+        writeElement(i, list.get(i), element);
       }
     } else {
       int index = 0;
       for (Object value : values) {
-        separate(index++);
-        write(value, element);
+        separate(index);
+        writeElement(index++, value, element);
       }
     }
     out.mark(']');
@@ -170,16 +218,23 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     for (Object key : map.keySet()) {
       isObject &= key != null && (canBeName(shapeOf(key, declared.key()).form) || isText(key));
     }
+    if (isObject && details != null && declared.key().hasSubclass) {
+      details.noteKeys(map.keySet(), declared.key());
+    }
     out.mark(isObject ? '{' : '[');
     int index = 0;
     for (Map.Entry<?, ?> entry : map.entrySet()) {
-      separate(index++);
+      separate(index);
       if (isObject) {
-        out.string(text(entry.getKey(), declared.key())).mark(':');
-        write(entry.getValue(), declared.element());
+        String name = text(entry.getKey(), declared.key());
+        out.string(name).mark(':');
+        writePart(name, entry.getValue(), declared.element());
       } else {
+        enter(index);
         entry(entry, declared.key(), declared.element());
+        leave();
       }
+      index++;
     }
     out.mark(isObject ? '}' : ']');
   }
@@ -193,9 +248,9 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
 
   private void entry(Map.Entry<?, ?> entry, Shape key, Shape value) {
     out.ascii("{\"key\":");
-    write(entry.getKey(), key);
+    writePart("key", entry.getKey(), key);
     out.ascii(",\"value\":");
-    write(entry.getValue(), value);
+    writePart("value", entry.getValue(), value);
     out.mark('}');
   }
 

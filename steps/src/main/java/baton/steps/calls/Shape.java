@@ -34,6 +34,9 @@ public final class Shape {
   /** Whether a value of it can hold no other value, and is no entity. */
   final boolean isScalar;
 
+  /** Whether a value's JSON does not show its class, although that need not be this one. */
+  final boolean hasSubclass;
+
   private volatile Shape element;
   private volatile Shape key;
   private volatile Shape usualInstance;
@@ -45,6 +48,7 @@ public final class Shape {
   private volatile Shapes.EntityClass entityClass;
   private volatile Constructor<?> constructor;
   private volatile PlainClass plainClass;
+  private volatile Boolean mayNeedDetails;
 
   Shape(Shapes shapes, Class<?> raw, List<Shape> arguments) {
     this.shapes = shapes;
@@ -52,6 +56,8 @@ public final class Shape {
     this.arguments = arguments;
     boxed = MethodType.methodType(raw).wrap().returnType();
     form = JsonKind.of(boxed, shapes.isApplicationClass(raw));
+    hasSubclass =
+        (form == JsonKind.ENTITY || form == JsonKind.PLAIN) && shapes.superclasses.contains(raw);
     isScalar =
         switch (form) {
           case OPTIONAL, ARRAY, COLLECTION, MAP, RECORD, PLAIN, ENTITY, SOME_ENTITY, OTHER -> false;
@@ -118,6 +124,13 @@ public final class Shape {
       variants = Collections.unmodifiableMap(found);
     }
     return variants;
+  }
+
+  boolean mayNeedDetails() {
+    if (mayNeedDetails == null) {
+      mayNeedDetails = ResultDetails.mayBeNeededFor(this);
+    }
+    return mayNeedDetails;
   }
 
   /** The names of an enum's constants. */

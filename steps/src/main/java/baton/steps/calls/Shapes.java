@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,9 @@ final class Shapes {
    */
   final boolean hasMarks;
 
+  /** The classes that another of the application's extends. Empty in a jar without marks. */
+  final Set<Class<?>> superclasses = new HashSet<>();
+
   private final Set<Class<?>> applicationClasses;
   private final Map<String, EntityClass> entityClasses = new HashMap<>();
   private final Map<Class<?>, Shape> bare = new ConcurrentHashMap<>();
@@ -41,6 +45,11 @@ final class Shapes {
     Map<String, EntityType> typesByName = new HashMap<>();
     types.forEach(type -> typesByName.put(type.name(), type));
     for (Class<?> candidate : classes) {
+      if (hasMarks
+          && candidate.getSuperclass() instanceof Class<?> parent
+          && applicationClasses.contains(parent)) {
+        superclasses.add(parent);
+      }
       if (JsonKind.of(candidate, true) == JsonKind.ENTITY) {
         String name = candidate.getSimpleName();
         if (typesByName.containsKey(name)) {

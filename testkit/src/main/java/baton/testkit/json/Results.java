@@ -12,9 +12,12 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Date;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,10 @@ import java.util.stream.Stream;
 public final class Results {
   private final DeclaredTypes types;
   private final List<JsonNode> specified = new ArrayList<>();
+  private final ObjectNode details = NODES.objectNode();
+
+  /** The names and indexes that lead to the part that is being written. */
+  private final Deque<Object> path = new ArrayDeque<>();
 
   public Results() {
     this(new DeclaredTypes());
@@ -49,7 +56,7 @@ public final class Results {
 
   public WrittenValue written(Object value, Type declared) {
     Results once = new Results(types);
-    return new WrittenValue(once.node(value, types.of(declared)), once.specified);
+    return new WrittenValue(once.node(value, types.of(declared)), once.specified, once.details);
   }
 
   private JsonNode specified(JsonNode node) {
@@ -57,7 +64,26 @@ public final class Results {
     return node;
   }
 
+  private JsonNode part(Object nameOrIndex, Object value, JavaType declared) {
+    path.addLast(nameOrIndex);
+    JsonNode part = node(value, declared);
+    path.removeLast();
+    return part;
+  }
+
+  private void noteDetail(String detail) {
+    StringBuilder pointer = new StringBuilder();
+    path.forEach(
+        step -> pointer.append('/').append(step.toString().replace("~", "~0").replace("/", "~1")));
+    details.put(pointer.toString(), detail);
+  }
+
   private JsonNode node(Object value, JavaType declared) {
+    if (value instanceof Date date) {
+      noteDetail(Long.toString(date.getTime()));
+    } else if (isOfSubclass(value, declared)) {
+      noteDetail(value.getClass().getName());
+    }
     return switch (value) {
       case null -> NODES.nullNode();
       case Boolean flag -> NODES.booleanNode(flag);
@@ -77,13 +103,26 @@ public final class Results {
       case BitSet bits -> array(bits.stream().boxed().toList(), types.of(Object.class));
       case Map.Entry<?, ?> entry when Fields.isJdk(entry) -> entry(entry);
       case Collection<?> elements -> array(elements, types.argument(declared, Iterable.class, 0));
-      case Map<?, ?> map -> map(map, types.argument(declared, Map.class, 1));
+      case Map<?, ?> map ->
+          map(map, types.argument(declared, Map.class, 0), types.argument(declared, Map.class, 1));
       case Object array when array.getClass().isArray() ->
           array(
               Fields.elements(array),
               declared.isArrayType() ? declared.getContentType() : types.of(Object.class));
       case Object text when Fields.isJdk(text) -> NODES.textNode(text.toString());
       default -> object(value, declared);
+    };
+  }
+
+  private static boolean isOfSubclass(Object value, JavaType declared) {
+    return switch (value) {
+      case null -> false;
+      case Enum<?> _, Record _, Collection<?> _, Map<?, ?> _ -> false;
+      case Entity _ when !isConcreteEntity(declared) -> false;
+      default ->
+          !Fields.isJdk(value)
+              && !value.getClass().isArray()
+              && value.getClass() != declared.getRawClass();
     };
   }
 
@@ -98,23 +137,29 @@ public final class Results {
 
   private JsonNode entry(Map.Entry<?, ?> entry) {
     ObjectNode object = NODES.objectNode();
-    object.set("key", node(entry.getKey(), types.of(Object.class)));
-    return object.set("value", node(entry.getValue(), types.of(Object.class)));
+    object.set("key", part("key", entry.getKey(), types.of(Object.class)));
+    return object.set("value", part("value", entry.getValue(), types.of(Object.class)));
   }
 
   private JsonNode array(Collection<?> elements, JavaType elementType) {
     ArrayNode array = NODES.arrayNode(elements.size());
-    elements.forEach(element -> array.add(node(element, elementType)));
+    elements.forEach(element -> array.add(part(array.size(), element, elementType)));
     return array;
   }
 
-  private JsonNode map(Map<?, ?> map, JavaType valueType) {
+  private JsonNode map(Map<?, ?> map, JavaType keyType, JavaType valueType) {
     ObjectNode object = NODES.objectNode();
     map.forEach(
-        (key, value) ->
-            object.set(
-                key instanceof Enum<?> constant ? constant.name() : String.valueOf(key),
-                node(value, valueType)));
+        (key, value) -> {
+          String name = key instanceof Enum<?> constant ? constant.name() : String.valueOf(key);
+          if (key instanceof Entity && isConcreteEntity(keyType)) {
+            name = ((Entity) key).key();
+            if (isOfSubclass(key, keyType)) {
+              noteDetail(null);
+            }
+          }
+          object.set(name, part(name, value, valueType));
+        });
     return isOrdered(map) ? specified(object) : object;
   }
 
@@ -135,7 +180,8 @@ public final class Results {
     for (Field field : Fields.of(value.getClass())) {
       if (!field.isSynthetic()) {
         object.set(
-            field.getName(), node(Fields.read(field, value), types.ofField(declared, field)));
+            field.getName(),
+            part(field.getName(), Fields.read(field, value), types.ofField(declared, field)));
       }
     }
     return object;

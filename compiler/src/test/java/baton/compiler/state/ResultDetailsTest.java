@@ -1,0 +1,53 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.steps.run.Programs;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A reply has beside its result what a Java client needs to make the same value. */
+class ResultDetailsTest {
+  private static final byte[] JAR =
+      OneWorker.jarOf(
+          """
+          public class Main {
+            static class Tariff {}
+            static class HalfPrice extends Tariff {}
+            static class Account extends Entity { Account(String key) { super(key); } }
+            static class Savings extends Account { Savings(String key) { super(key); } }
+            record Offer(List<Tariff> tariffs, Map<String, Account> owners) {}
+            record Plain(long cents) {}
+            @Workflow public static Offer offer() {
+              return new Offer(List.of(new Tariff(), new HalfPrice()), Map.of("a/b", new Savings("ann")));
+            }
+            @Workflow public static Account base() { return new Account("bob"); }
+            @Workflow public static Map<Account, Long> sums() { return Map.of(new Savings("cy"), 1L); }
+            @Workflow public static Map.Entry<String, Tariff> best() { return Map.entry("a", new HalfPrice()); }
+            @Workflow public static List<Date> dates() { return List.of(new Date(1234)); }
+            @Workflow public static Plain plain() { return new Plain(5); }
+          }
+          """);
+
+  @Test
+  void theResultKeepsItsFormAndTheDetailsFollow() {
+    assertThat(replyOf(JAR, "offer"))
+        .isEqualTo(
+            "{'tariffs':[{},{}],'owners':{'a/b':'ann'}}, 'details':"
+                + "{'/tariffs/1':'shop.Main$HalfPrice','/owners/a~1b':'shop.Main$Savings'}");
+    assertThat(replyOf(JAR, "base")).isEqualTo("'bob', 'details':{}");
+    assertThat(replyOf(JAR, "sums")).isEqualTo("{'cy':1}, 'details':{'':null}");
+    assertThat(replyOf(JAR, "best")).endsWith("'details':{'/value':'shop.Main$HalfPrice'}");
+    assertThat(replyOf(JAR, "dates")).endsWith("'details':{'/0':'1234'}");
+    assertThat(replyOf(JAR, "plain")).isEqualTo("{'cents':5}");
+  }
+
+  @Test
+  void theCodeOfVersion020RepliesAsItDid() {
+    assertThat(replyOf(UnmarkedJarsTest.unmarked(JAR), "base")).isEqualTo("'bob'");
+  }
+
+  private static String replyOf(byte[] jar, String workflow) {
+    return new OneWorker(Programs.load(jar), Map.of()).run(workflow, "[]").replace('"', '\'');
+  }
+}

@@ -1,0 +1,144 @@
+package baton.steps.calls;
+
+import baton.Entity;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Notes what the JSON of one result does not show: the class of a part that is of a subclass of its
+ * declared one, and the milliseconds of a {@link Date}. It is stored after the result, as the
+ * reply's next member, so the result keeps the form that every client knows: {@code "ann",
+ * "details":{"":"shop.Savings"}}.
+ */
+public final class ResultDetails {
+  /** No result has this in it, since a {@link JsonWriter} writes no space between tokens. */
+  private static final String START = ", \"details\":{";
+
+  /** A generic class may refer to ever larger types. */
+  private static final int MAX_SHAPES = 1_000;
+
+  /** The names and indexes that lead to the part that is being written. */
+  private final List<Object> path = new ArrayList<>();
+
+  private final int maxBytes;
+
+  /** Null until a part is met whose JSON alone leaves a doubt. */
+  private JsonWriter out;
+
+  ResultDetails(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** The code of 0.2.0 gives none, since its replies must replay as they were. */
+  static boolean mayBeNeededFor(Shape result) {
+    Set<Shape> seen = new HashSet<>();
+    Deque<Shape> open = new ArrayDeque<>(List.of(result));
+    while (result.shapes.hasMarks && !open.isEmpty()) {
+      Shape shape = open.remove();
+      if (shape.hasSubclass
+          || shape.raw == Date.class
+          || (shape.form == JsonKind.OTHER && !shape.shapes.superclasses.isEmpty())
+          || seen.size() > MAX_SHAPES) {
+        return true;
+      } else if (seen.add(shape)) {
+        open.addAll(shape.arguments);
+        switch (shape.form) {
+          case RECORD, PLAIN -> shape.fields().forEach(member -> open.add(member.shape()));
+          case SEALED -> open.addAll(shape.variants().values());
+          case COLLECTION, MAP -> open.add(shape.element());
+          default -> {}
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The result alone, from the body of a committed reply. */
+  public static String resultIn(String body) {
+    int end = body.lastIndexOf(START);
+    return end < 0 ? body : body.substring(0, end);
+  }
+
+  public static Optional<String> detailsIn(String body) {
+    int start = body.lastIndexOf(START);
+    return start < 0 ? Optional.empty() : Optional.of(body.substring(start + START.length() - 1));
+  }
+
+  void enter(Object nameOrIndex) {
+    path.add(nameOrIndex);
+  }
+
+  void leave() {
+    path.removeLast();
+  }
+
+  void noteValue(Object value, Shape declared) {
+    if (value instanceof Date date) {
+      begin();
+      add(Long.toString(date.getTime()));
+    } else if (isOfSubclass(value, declared)) {
+      add(value.getClass().getName());
+    }
+  }
+
+  /** No pointer leads to a member's name, so the whole map is marked as unknown. */
+  void noteKeys(Iterable<?> keys, Shape declared) {
+    for (Object key : keys) {
+      if (isOfSubclass(key, declared)) {
+        add(null);
+        return;
+      }
+    }
+  }
+
+  /** The client may know a part's type where this side does not, as in a map's entry. */
+  private boolean isOfSubclass(Object value, Shape declared) {
+    Class<?> type = value.getClass();
+    Set<Class<?>> superclasses = declared.shapes.superclasses;
+    boolean isInDoubt =
+        declared.hasSubclass
+            || (declared.form == JsonKind.OTHER
+                && !(value instanceof Entity || value instanceof Enum)
+                && (superclasses.contains(type) || superclasses.contains(type.getSuperclass())));
+    if (isInDoubt) {
+      begin();
+    }
+    return isInDoubt && type != declared.raw;
+  }
+
+  private void begin() {
+    if (out == null) {
+      out = new JsonWriter(64, Integer.MAX_VALUE - 64).ascii(START);
+    }
+  }
+
+  private void add(String detail) {
+    if (out.size() >= maxBytes) {
+      return;
+    }
+    StringBuilder pointer = new StringBuilder();
+    for (Object step : path) {
+      pointer.append('/').append(step.toString().replace("~", "~0").replace("/", "~1"));
+    }
+    out.ascii(out.size() > START.length() ? "," : "");
+    out.string(pointer.toString()).mark(':').string(detail);
+  }
+
+  /** A result that fits must commit, so the details are left out if they do not fit beside it. */
+  byte[] after(byte[] result) {
+    if (out == null || out.size() >= maxBytes - result.length) {
+      return result;
+    }
+    byte[] body = Arrays.copyOf(result, result.length + out.size() + 1);
+    System.arraycopy(out.array(), 0, body, result.length, out.size());
+    body[body.length - 1] = '}';
+    return body;
+  }
+}
