@@ -8,4 +8,7 @@
 
 **Test.** `OldCallsTest.aRetryOfWhatHasBecomeAReadGetsItsFirstReply` and `DeployTest.aWorkflowThatWasOnceLoggedIsRemembered`.
 
-**Cost.** Such a read takes a second batch. A workflow that became read-only while 0.2.0 ran is not in the list.
+**Cost.** Such a read takes a second batch.
+
+**Deploys of 0.2.0** kept no such list. A worker reads those versions from the log when it first gets a read with an ID, and looks up every such read until it has (`CodeVersionsTest`).
+After more than 64 of those deploys it always looks them up.

@@ -39,10 +39,16 @@ public record DeployHistory(
     SortedMap<Integer, Integer> first = new TreeMap<>(firstStored);
     storedKinds.stream().forEach(kind -> first.putIfAbsent(kind, version));
     SortedSet<String> logged = new TreeSet<>(loggedWorkflows);
-    replaced.workflows().stream()
-        .filter(workflow -> !workflow.isReadOnly())
-        .forEach(workflow -> logged.add(DeployChanges.nameOfWorkflow(workflow)));
+    logged.addAll(loggedWorkflowsOf(replaced));
     return new DeployHistory(version + 1, first, inDroppedFields, logged);
+  }
+
+  /** Each {@code Class.method} of that version that is not read-only. */
+  public static List<String> loggedWorkflowsOf(Catalogue catalogue) {
+    return catalogue.workflows().stream()
+        .filter(workflow -> !workflow.isReadOnly())
+        .map(DeployChanges::nameOfWorkflow)
+        .toList();
   }
 
   /** The kinds that had been stored when an earlier version was replaced. */

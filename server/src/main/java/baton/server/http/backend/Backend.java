@@ -17,6 +17,13 @@ public interface Backend {
   /** Whether it knows of earlier code. Like the program, that is current only after an answer. */
   boolean hasRunOtherCode();
 
+  /**
+   * Whether a version that 0.2.0 replaced may have logged the calls of that {@code Class.method}.
+   */
+  default boolean mayHaveLoggedUnrecorded(String workflow) {
+    return false;
+  }
+
   /** The workflows that may have read the calls at those positions. Fails if the log is away. */
   CompletableFuture<List<Catalogue>> cataloguesAt(List<Long> positions);
 

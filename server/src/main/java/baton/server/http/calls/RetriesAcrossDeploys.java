@@ -83,7 +83,8 @@ final class RetriesAcrossDeploys {
   private boolean mayRetryALoggedCall(int index) {
     return isRead(index)
         && entries[index].id() != null
-        && readWith.wasOnceLogged(entries[index].call().call());
+        && (readWith.wasOnceLogged(entries[index].call().call())
+            || backend.mayHaveLoggedUnrecorded(readWith.workflowOf(entries[index].call().call())));
   }
 
   private boolean isRead(int index) {
