@@ -17,3 +17,6 @@ and a factory such as `refunding(cents)`, whose result is now compared with what
 
 **Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. Nor is one that only a builder can make. A jar of 0.2.0 has no marks, and makes its arguments as before,
 since its log must replay alike. So the fix takes a deploy.
+
+**Why no runtime can fix that.** The log has only the compiled jar, and 0.2.0 left out a factory that no workflow calls. Give `Money` a private constructor and a factory `of` that refuses what is below 0,
+or else below 1: 0.2.0 compiles both sources to the same bytes, and `{"cents": 0}` must commit for one and abort for the other. Refusing every such argument would stop ordinary applications at the upgrade.

@@ -18,4 +18,11 @@ A cluster that 0.2.0 has already stopped in this way is not mended.
 
 **Variants.** A class that a dropped field held could be removed although a remaining field hid one too: in the other half of a map whose keys or values it held, or in a composed comparator.
 The next write then could not be encoded. Now a class must stay if a remaining field can hold such a view and any version's code may have kept one (`MapViews`), and a function must stay if one can hold a comparator.
-`StoredValuesTest.aClassMustStayIfARemainingFieldMayHideIt` shows it. An unchecked cast can still hide one, which `knownIssueAnUncheckedCastHidesADroppedClass` shows.
+`StoredValuesTest.aClassMustStayIfARemainingFieldMayHideIt` shows it.
+
+**An unchecked cast** could still hide one in any collection, and leaves no trace in the code. So types now only nominate what may go (`DroppedKinds`), and the state is the evidence.
+`StateSearch` decodes every entity of the review's snapshot with the new code, and refuses the deploy if one of those kinds lies outside a dropped field. The old code writes on meanwhile,
+so the next leader searches the deltas since then before it switches. If it finds one, or they are over 32 MB, the old code stays and the review is repeated, three times at most.
+The tests are `StoredValuesTest.anUncheckedCastHidesNoDroppedValue` and `StateSearchTest`.
+Only a deploy that removes or changes such a kind pays for this. It reads the whole state on one thread, within the deploy's minute, so a very large or busy cluster may have to keep the class.
+An entity in which a dropped field and a remaining one share an object counts as using all that it holds, until a purge has stored it anew. The logged jar has a new entry, `dropped-kinds`.

@@ -10,4 +10,9 @@ That is a logged transaction, so replay and standbys agree with it. If one fails
 **Test.** `StoredValuesTest.aRewriteLeavesOutDroppedValuesAndNothingElse`, and on a real process `FeedAndBackupTest.aPurgeRemovesADroppedField`.
 
 **Cost.** Each worker that purges the log decodes the whole state once for each version, if a field was ever dropped. Each rewrite takes a position and leaves a reply, like a wake.
-The body of a pending effect is text that was made when it was sent, and stays as it is.
+
+**A pending effect's body** is text that was made when it was sent, and the contract promises its receiver that text. A purge used to succeed although it held a dropped component.
+It now erases all else, and then fails and names the entity, until the effect has its answer. That takes a second pass over the state.
+The tests are `StoredValuesTest.aPendingEffectsBodyShowsItsDroppedComponent` and `FeedAndBackupTest.aPurgeFailsWhileAPendingEffectHoldsADroppedField`.
+
+`RewriteTest` runs rewrites among reads and writes on simulated workers, with crashes within batches and replays on other numbers of workers. It found no fault.

@@ -11,10 +11,18 @@ The methods that it calls are only named, so they may be edited or renamed. Each
 **Test.** `StoredValuesTest` and `RandomDeploysTest`. One case of `UpgradeTest` expected a refusal for a lambda that was added after a stored one, which is harmless. It now adds it before.
 
 **Cost.** A stored constant or lambda can never be edited: add another. Jars have a new entry, `stored-code`. Those of 0.2.0 lack it, so the first deploy over one compares the compiled code of its stored lambdas (`CodeOutline`).
-That does not follow renames, nor see two local variables change places. If it refuses a harmless edit, deploy the unchanged source first.
+That does not follow renames. It tells local variables apart by the table that `javac -g` writes, as Baton and Maven do by default. The size of a constant `Gatherer`'s window is found by running it.
+If it refuses a harmless edit, deploy the unchanged source first.
 The fields of a stored enum constant count as its contents, and so do the numbers from which one of the JDK's functions was made.
 
 **Variants.** These were still accepted, and each has a row in `StoredValuesTest`: another case in a stored lambda's switch over an enum, whose instruction holds only numbers (`EnumSwitch` now reads the names);
 another message or cause in a constant exception; other text in a constant `StringBuilder`; and an inner class that begins to use its enclosing object, which javac had left out of the stored ones.
 So was any edit to a stored Kotlin lambda, whose body is not marked as synthetic, and was taken for a method that the lambda calls.
 So was an edit to a property of a stored Kotlin `object`, which lies in a static field.
+
+**Harmless deploys that were refused.** A lambda is stored under a name that begins with its host's, so a host with `@Renamed` lost its lambdas. They now inherit its old names (`InheritOldNames`), and a renamed comparator keeps its order.
+And the first deploy over 0.2.0 took some of the compiler's new charges, such as those of `String.format`, for an edit. The tests are `theHostOfAStoredLambdaMayBeRenamed` and `CodeOutlineTest`.
+A method has no `@Renamed`, so one that makes a stored lambda must keep its name.
+
+**Still open** over 0.2.0's jar of classes that were built without `-g`: two local variables may change places unseen. We tried comparing every slot. The compiler's own temporaries then made 43 of 3,038 unchanged methods
+of the corpus look edited, and a cluster that had stored such a lambda could never deploy again. With the table, one of them differed, in a way that is now allowed for.

@@ -338,6 +338,41 @@ class FeedAndBackupTest {
     assertThat(exportedState(data)).isEqualTo(serialState(Long.MAX_VALUE));
   }
 
+  @Test
+  void aPurgeFailsWhileAPendingEffectHoldsADroppedField() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 600);
+    Path source = Tallies.writeSource(folder.resolve("next"), "two").resolve("Mailer.java");
+    String mailer =
+        """
+        import baton.*;
+        public class Mailer extends Entity implements Sender {
+          public record Mail(String to) implements Effect<Void> {}
+          Mailer(String key, String to) { super(key); send(new Mail(to)); }
+          @Workflow public static void mail(String to) { new Mailer("m", to); }
+        }
+        """;
+    run("deploy", Files.writeString(source, mailer).getParent(), "--url", url);
+    String email = "someone@example.org";
+    run("call", "Mailer.mail", email, "--url", url);
+    Files.writeString(
+        source, mailer.replace("Mail(String to)", "Mail()").replace("Mail(to)", "Mail()"));
+    run("deploy", source.getParent(), "--drop", "Mailer.Mail.to", "--url", url);
+
+    var refused = Commands.run("purge", "--url", url);
+    assertThat(refused.status()).isNotZero();
+    assertThat(refused.errors().toString()).contains("Mailer/m has a pending effect");
+
+    String effectId =
+        JSON.readTree(get("/v1/admin/entities/Mailer/m").body())
+            .findValue("$effects")
+            .findValue("id")
+            .asText();
+    run("answer", "Mailer/m", effectId, "--url", url);
+    run("purge", "--url", url);
+    assertThat(filesWith(email, data)).isZero();
+  }
+
   @AfterEach
   void kill() {
     dev.destroyForcibly().onExit().join();

@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -163,6 +162,9 @@ class StoredValuesTest {
           `` | c -> c + key().length() + 7 | + 7 => + 8
           `` | new LongUnaryOperator() { public long applyAsLong(long c) { return c - fee; } } | c - fee => fee - c
           static final LongUnaryOperator FEE = c -> c + 1000; | FEE | 1000 => 1200
+          `` | n -> { long a = n + 1; long b = n * 3; return a - b; } | a - b => b - a
+          `` | n -> { long a = 1; long b = 2; a = n; return a - b; } | a = n => b = n
+          `` | n -> { long a = 1; long b = 2; a = a + key().length(); return a - b; } | a - b => b - a
           """)
   void codeWithoutDigestsIsComparedAsItWasCompiled(String declarations, String value, String edit) {
     String source = holding(declarations, "LongUnaryOperator", value, "held.applyAsLong(1000)");
@@ -175,6 +177,44 @@ class StoredValuesTest {
         edited(
             source,
             "class Main { => class Main { @Workflow public static void added() { List.of(1).forEach(n -> {}); }"));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LongUnaryOperator | c -> c + n                                     | held.applyAsLong(1)
+          LongUnaryOperator | c -> c + n + rate                              | held.applyAsLong(1)
+          LongUnaryOperator | this::twice                                    | held.applyAsLong(1)
+          LongUnaryOperator | FEE                                            | held.applyAsLong(1)
+          Object            | new Object() { public String toString() { LongSupplier s = () -> n + rate; return "" + s.getAsLong(); } } | held
+          Set<Long>         | { Set<Long> s = new TreeSet<>((a, b) -> b.compareTo(a)); s.add(1L); s.add(n); return s; } | held
+          """)
+  void theHostOfAStoredLambdaMayBeRenamed(String type, String value, String shown) {
+    String host =
+        "static class Rules { static final LongUnaryOperator FEE = c -> c + 1; long rate = 7; long twice(long c) { return 2 * c; } %s make(long n) %s }"
+            .formatted(type, value.startsWith("{") ? value : "{ return " + value + "; }");
+    String source = holding(host, type, "new Rules().make(fee)", shown);
+    String renamed =
+        edited(
+            source,
+            "Rules => Terms && static class Terms => @Renamed(\"shop.Main$Rules\") static class Terms");
+    Deploys deploys = opened(source);
+    assertRefused(deploys.deploy(edited(source, "Rules => Terms")), "is gone");
+
+    assertAccepted(deploys, renamed);
+    assertAccepted(deploys, renamed + "class Added {}");
+  }
+
+  @Test
+  void aRenameOfItsHostHidesNoEditToAStoredLambda() {
+    String host = "static class Rules { static LongSupplier make() { return () -> 7; } }";
+    String source = holding(host, "LongSupplier", "Rules.make()", "held.getAsLong()");
+    String edits =
+        "Rules => Terms && static class Terms => @Renamed(\"shop.Main$Rules\") static class Terms && 7 => 8";
+
+    assertRefused(opened(source).deploy(edited(source, edits)), "Leave it as it was");
   }
 
   @Test
@@ -306,37 +346,87 @@ class StoredValuesTest {
     assertAccepted(deploys, withFields("", live, "live"), "Main.Item.old");
   }
 
-  /** This is in the README's known issues. */
-  @Test
-  void knownIssueAnUncheckedCastHidesADroppedClass() {
-    String fields =
-        "N old = new N(); List<String> live = (List<String>) (Object) List.of(new N());";
-    Deploys deploys = opened(withFields("record N() {}", fields, "live"));
-    List<String> obstacles =
-        deploys.deploy(withFields("", "List<String> live;", "live"), "Main.Item.old");
+  @ParameterizedTest(name = "{0}: {1}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          record N() {} | N old = new N(); | List.of(new N()) | `` | N is gone
+          record N() {} | N old = new N(); | List.of(new N()) | record N() {} | N is gone, changed or no longer made
+          static class N { int n; } | List<N> a = new ArrayList<>(List.of(new N())); | a | `` | N is gone
+          static class N extends RuntimeException {} | N old = new N(); | List.of(new N()) | `` | N is gone
+          enum C { FAX, MAIL } | C old = C.FAX; | List.of(C.FAX) | enum C { MAIL } | C.FAX is gone
+          """)
+  void anUncheckedCastHidesNoDroppedValue(
+      String before, String old, String hidden, String after, String reason) {
+    String fields = old + "List<String> live = (List<String>) (Object) " + hidden + ";";
+    Deploys deploys = opened(withFields(before, fields, "live"));
 
-    assertThatThrownBy(() -> assertRefused(obstacles, "N is gone"))
-        .isInstanceOf(AssertionError.class);
+    assertRefused(
+        deploys.deploy(
+            withFields(after, "List<String> live;", "live"), "Main.Item.old", "Main.Item.a"),
+        reason);
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueSwappedLocalsGoUnseenInALambdaThatVersion020Compiled() {
+  void aGatherersNumberIsSeenInCodeThatDidNotNoteIt() {
     String source =
         holding(
-            "",
-            "LongUnaryOperator",
-            "n -> { long a = n + 1; long b = n * 3; return a - b; }",
-            "held.applyAsLong(10)");
-    String swapped = edited(source, "a - b => b - a");
+            "static final Object PAGES = java.util.stream.Gatherers.windowFixed(2);",
+            "Object",
+            "PAGES",
+            "held != null");
     Deploys deploys = opened(source);
-    assertThat(deploys.deploy(swapped)).as("over this version's jar").isNotEmpty();
-    deploys.forgetDigests();
+    deploys.forgetCapturedNumbers();
 
-    List<String> obstacles = deploys.deploy(swapped);
+    assertRefused(deploys.deploy(edited(source, "(2) => (3)")), "PAGES has changed");
+    assertAccepted(deploys, source + "class Added {}");
+  }
 
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
-    assertThat(deploys.read("show", "[]")).as("it was -19").isEqualTo("19");
+  @Test
+  void aJarOfVersion020MustHaveTheCodeOfStoredObjects() {
+    String source =
+        holding(
+            "interface R { long of(); } record Half() implements R { public long of() { return 2; } } static LongSupplier wrap(R r) { return () -> r.of(); }",
+            "LongSupplier",
+            "wrap(new Half())",
+            "held.getAsLong()");
+    Deploys deploys = opened(source);
+
+    assertRefused(
+        deploys.deployWithoutDigests(edited(source, "new Half() => () -> 1")),
+        "Baton 0.2.0 compiled");
+    assertThat(deploys.deployWithoutDigests(source + "class Added {}")).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo("2");
+  }
+
+  @Test
+  void aPendingEffectsBodyShowsItsDroppedComponent() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Order("a"); }
+        }
+        record Mail(String to, String note) implements Effect<String> { public void onAnswer(String answer) {} }
+        class Order extends Entity implements Sender {
+          String note = "n";
+          Order(String key) { super(key); send(new Mail("a@x", "hi")); }
+        }
+        """;
+    Deploys deploys = opened(source);
+    source = edited(source, "String note = \"n\"; => ");
+    assertThat(deploys.deploy(source, "Order.note")).isEmpty();
+    assertThat(deploys.sendsDroppedValues("Order", "a")).isFalse();
+
+    assertThat(deploys.deploy(edited(source, "String to, =>  && \"a@x\", => "), "Mail.to"))
+        .isEmpty();
+    assertThat(deploys.purged("Order", "a")).as("a body never changes").contains("a@x");
+    assertThat(deploys.sendsDroppedValues("Order", "a")).isTrue();
+
+    deploys.answerEffects("Order", "a", "\"sent\"");
+    assertThat(deploys.sendsDroppedValues("Order", "a")).isFalse();
+    assertThat(deploys.purged("Order", "a")).doesNotContain("a@x");
   }
 
   @Test

@@ -15,10 +15,14 @@ import baton.steps.program.Program;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 
 /**
  * Has each entity stored anew whose bytes still hold the value of a dropped field. Bases and
@@ -34,6 +38,8 @@ final class DroppedValueRemover {
 
   /** Only another deploy can make more work. */
   private BlobRef doneFor;
+
+  private BlobRef noSenderFor;
 
   DroppedValueRemover(EngineThread engine, LogReader reader) {
     this.engine = engine;
@@ -51,26 +57,70 @@ final class DroppedValueRemover {
     doneFor = head.code().blobRef();
   }
 
+  /**
+   * An entity with a pending effect whose body holds a dropped field, as {@code Class/key}. The
+   * receiver must get the body that was sent, so no rewrite removes that.
+   */
+  synchronized Optional<String> findSender() {
+    LogHead head = reader.head();
+    if (head.code().blobRef().equals(noSenderFor)) {
+      return Optional.empty();
+    }
+    // The snapshot may be older than the last answer.
+    Optional<String> sender =
+        senderIn(head).flatMap(_ -> senderIn(reader.awaitSnapshot().orElse(head)));
+    noSenderFor = sender.isEmpty() ? head.code().blobRef() : null;
+    return sender;
+  }
+
+  private Optional<String> senderIn(LogHead head) {
+    Program program = reader.program(head.code());
+    Set<String> senders = new LinkedHashSet<>();
+    if (program.newDroppedValueTest().isPresent()) {
+      Program.StateTest test = program.newDroppedComponentTest();
+      forEachWrite(
+          head,
+          (name, change) -> {
+            String entity = name.typeName() + "/" + name.key();
+            senders.remove(entity);
+            if (!change.isDeletion() && test.test(name.typeName(), name.key(), change.value())) {
+              senders.add(entity);
+            }
+          });
+    }
+    return senders.stream().findFirst();
+  }
+
   private void rewriteAll(LogHead head, Program.StateTest holdsDroppedValues) {
-    RetainedSnapshots snapshots = new RetainedSnapshots(reader, head.snapshot());
     List<InternalCall> waiting = new ArrayList<>();
+    forEachWrite(
+        head,
+        (name, change) -> {
+          if (!change.isDeletion()
+              && holdsDroppedValues.test(name.typeName(), name.key(), change.value())) {
+            waiting.add(new InternalCall.Rewrite(name.typeName(), name.key()));
+          }
+          if (waiting.size() == MAX_AT_ONCE) {
+            runAll(waiting);
+          }
+        });
+    runAll(waiting);
+  }
+
+  /** Visits the changes to entities that make up the snapshot, oldest first. */
+  private void forEachWrite(LogHead head, BiConsumer<StateKey, Change> visitor) {
+    RetainedSnapshots snapshots = new RetainedSnapshots(reader, head.snapshot());
     snapshots.forEachIndex(
         index -> {
           for (SnapshotPart part : index.parts()) {
             for (Change change : snapshots.changes(index, part)) {
               StateKey name = StateKey.decode(change.key());
-              if (name.isEntity()
-                  && !change.isDeletion()
-                  && holdsDroppedValues.test(name.typeName(), name.key(), change.value())) {
-                waiting.add(new InternalCall.Rewrite(name.typeName(), name.key()));
-              }
-              if (waiting.size() == MAX_AT_ONCE) {
-                runAll(waiting);
+              if (name.isEntity()) {
+                visitor.accept(name, change);
               }
             }
           }
         });
-    runAll(waiting);
   }
 
   /** Empties the list. A rewrite may run twice, so each try has a new ID. */

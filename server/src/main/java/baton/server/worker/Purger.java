@@ -10,6 +10,7 @@ import baton.server.files.PurgeableLog;
 import baton.server.http.backend.Admin;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -56,8 +57,16 @@ final class Purger {
         .start(
             () -> {
               try {
+                // It is looked for first, but holds up no other erasure.
+                Optional<String> sender =
+                    includesLog ? droppedValues.findSender() : Optional.empty();
                 String aboutLog = includesLog ? purgeLog() : "";
                 purgeStore();
+                if (sender.isPresent()) {
+                  throw new IllegalStateException(
+                      sender.get()
+                          + " has a pending effect whose body holds a dropped field. Purge again once it has its answer, which `baton answer` can give.");
+                }
                 result.complete(aboutLog + name + " has purged its store.");
               } catch (InterruptedException | RuntimeException failure) {
                 result.completeExceptionally(

@@ -3,14 +3,20 @@ package baton.simulator.cluster;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.steps.program.Program;
 import baton.steps.upgrade.AcceptedLosses;
+import baton.steps.upgrade.DroppedKinds;
 import baton.steps.upgrade.Review;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
 record SimulatedReleases(List<Program> programs) implements ProgramLoader {
   static final byte[] INCOMPATIBLE = {0, 0};
+  private static final int LONGEST_PLAIN_CODE = 4;
 
   static byte[] codeOf(int release) {
     return new byte[] {(byte) release};
@@ -26,9 +32,25 @@ record SimulatedReleases(List<Program> programs) implements ProgramLoader {
     return new byte[] {(byte) release, 2, 2, 2};
   }
 
+  /** Code that is safe only if no entity holds the kind 0 outside its dropped fields. */
+  static byte[] droppingAKind(int release) {
+    return new byte[] {(byte) release, 3, 3, 3};
+  }
+
+  /** Code that is longer than any of those has its {@link DroppedKinds} after the first byte. */
   @Override
   public Program load(byte[] code) {
-    return programs.get(code[0]);
+    Program program = programs.get(code[0]);
+    if (code.length <= LONGEST_PLAIN_CODE) {
+      return program;
+    }
+    byte[] dropped = Arrays.copyOfRange(code, 1, code.length);
+    return (Program)
+        Proxy.newProxyInstance(
+            Program.class.getClassLoader(),
+            new Class<?>[] {Program.class},
+            (_, method, arguments) ->
+                method.getName().equals("resource") ? dropped : method.invoke(program, arguments));
   }
 
   @Override
@@ -43,8 +65,19 @@ record SimulatedReleases(List<Program> programs) implements ProgramLoader {
   /** Every other release is amended, as a jar is that takes over a dictionary. */
   @Override
   public Review review(
-      byte[] presentCode, byte[] nextCode, BitSet storedKinds, AcceptedLosses consent) {
+      byte[] presentCode,
+      byte[] nextCode,
+      BitSet storedKinds,
+      long snapshotNumber,
+      AcceptedLosses consent) {
+    if (Arrays.equals(nextCode, droppingAKind(nextCode[0]))) {
+      DroppedKinds dropped = new DroppedKinds(new TreeMap<>(Map.of(0, "Note")), snapshotNumber);
+      byte[] bytes = dropped.toBytes();
+      byte[] logged = ByteBuffer.allocate(1 + bytes.length).put(nextCode[0]).put(bytes).array();
+      return new Review(List.of(), List.of(), logged, dropped);
+    }
     byte[] logged = nextCode[0] % 2 == 0 ? nextCode : new byte[] {nextCode[0], presentCode[0]};
-    return new Review(List.of(), obstacles(presentCode, nextCode, storedKinds), logged);
+    return new Review(
+        List.of(), obstacles(presentCode, nextCode, storedKinds), logged, DroppedKinds.NONE);
   }
 }

@@ -59,10 +59,10 @@ final class MigratingCodec extends ClassCodec {
   void readBody(ValueReader in, Object object) {
     readInherited(in, object);
     for (Member member : stored.members()) {
-      Field field = fields.get(member.name());
-      set(object, field, read(in, member.type()));
-      if (field == null) {
-        in.noteDropped();
+      if (fields.get(member.name()) instanceof Field field) {
+        set(object, field, read(in, member.type()));
+      } else {
+        in.drop(() -> read(in, member.type()));
       }
     }
     for (InitialValue initial : initialValues) {
@@ -73,12 +73,9 @@ final class MigratingCodec extends ClassCodec {
     in.noteMigration();
   }
 
-  /** A null field is one that is gone. */
   private static void set(Object object, Field field, Object value) {
     try {
-      if (field != null) {
-        field.set(object, value);
-      }
+      field.set(object, value);
     } catch (IllegalAccessException | IllegalArgumentException e) {
       throw new MalformedBytes("what is stored does not fit " + field + ": " + e.getMessage());
     }

@@ -22,6 +22,7 @@ public final class StoredTypes {
   private final Set<Class<?>> components = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Set<String> referenced = new HashSet<>();
   private final Map<String, Object> constants = new TreeMap<>();
+  private final Map<Integer, String> namesByNumber = new TreeMap<>();
 
   /**
    * The numbers are those of the {@link TypeDictionary}. Any that later versions added are ignored.
@@ -41,6 +42,7 @@ public final class StoredTypes {
   /** What this version no longer has was lost by an earlier deploy, and is left out. */
   private void add(int number, TypeDescription description, TypeCodec codec) {
     Sort sort = description.sort();
+    namesByNumber.put(number, description.name());
     if (codec instanceof ClassCodec layout && layout.type != null) {
       layouts.computeIfAbsent(layout.type, _ -> new BitSet()).set(number);
       classNames.put(description.name(), layout.type);
@@ -67,6 +69,11 @@ public final class StoredTypes {
   private void addValue(Class<?> type) {
     classes.add(type);
     classesOfValues.add(type);
+  }
+
+  /** The name that each kind is stored under. */
+  public Map<Integer, String> namesByNumber() {
+    return Collections.unmodifiableMap(namesByNumber);
   }
 
   /** Whether an object of exactly this class has been stored with its fields. */

@@ -12,7 +12,7 @@ import java.util.function.LongPredicate;
 public final class ValueReader {
   private static final int SEEN_CAPACITY = 256;
 
-  private record Waiting(TypeCodec codec, Object value) {}
+  private record Waiting(TypeCodec codec, Object value, boolean isInDroppedField) {}
 
   final CodecTable codecs;
   final EntityStubs stubs;
@@ -34,6 +34,9 @@ public final class ValueReader {
   private long valueCount;
   private long heapBytes;
 
+  /** Null unless a deploy is searching the state. */
+  private KindCensus census;
+
   public ValueReader(CodecTable codecs, EntityStubs stubs) {
     this.codecs = codecs;
     this.stubs = stubs;
@@ -43,6 +46,11 @@ public final class ValueReader {
   public ValueReader thawing(LongPredicate names) {
     thaws = names;
     return this;
+  }
+
+  /** Has that census count what is read from now on. */
+  public void countIn(KindCensus census) {
+    this.census = census;
   }
 
   /** Reads the mark of a map's entry, which is zero unless it is frozen. */
@@ -102,7 +110,12 @@ public final class ValueReader {
     ValueReader apart =
         new ValueReader(codecs, stubs).begin(new ByteReader(storedForm), MarkWord.IN_STATE);
     apart.stored = true;
-    return apart.readValue();
+    apart.census = census == null ? null : new KindCensus();
+    Object value = apart.readValue();
+    if (census != null) {
+      census.include(apart.census);
+    }
+    return value;
   }
 
   /** Says that the value which is being read would now be written in another form. */
@@ -115,8 +128,23 @@ public final class ValueReader {
     return hasDropped;
   }
 
-  void noteDropped() {
+  /** Passes over the value of a field that is gone. */
+  void drop(Runnable reading) {
     hasDropped = true;
+    boolean wasInDroppedField = isInDroppedField();
+    setInDroppedField(true);
+    reading.run();
+    setInDroppedField(wasInDroppedField);
+  }
+
+  private boolean isInDroppedField() {
+    return census != null && census.isInDroppedField;
+  }
+
+  private void setInDroppedField(boolean isInside) {
+    if (census != null) {
+      census.isInDroppedField = isInside;
+    }
   }
 
   void noteMigration() {
@@ -222,9 +250,12 @@ public final class ValueReader {
   }
 
   private Object readAgain() {
-    Object value = seen[bytes.readBelow(seenCount)];
+    int number = bytes.readBelow(seenCount);
+    Object value = seen[number];
     if (value instanceof String text) {
       lastString = text;
+    } else if (census != null) {
+      census.metAgain(number);
     }
     return value;
   }
@@ -239,6 +270,9 @@ public final class ValueReader {
     boolean hasIdentity = codec.hasIdentity;
     if (hasIdentity) {
       remember(null);
+      if (census != null) {
+        census.numbered(number);
+      }
     }
     depth++;
     Object value = codec.readHead(this);
@@ -249,7 +283,7 @@ public final class ValueReader {
     }
     boolean hasBody = codec.hasBody;
     if (hasBody && depth >= ValueWriter.DEEPEST_BODY) {
-      waiting.add(new Waiting(codec, value));
+      waiting.add(new Waiting(codec, value, isInDroppedField()));
     } else if (hasBody) {
       readBody(codec, value);
     } else if (depth == 0) {
@@ -269,6 +303,7 @@ public final class ValueReader {
   private void readWaiting() {
     depth++;
     for (Waiting next = waiting.poll(); next != null; next = waiting.poll()) {
+      setInDroppedField(next.isInDroppedField);
       next.codec.readBody(this, next.value);
     }
     depth--;
@@ -280,6 +315,9 @@ public final class ValueReader {
     }
     TypeCodec codec = codecs.codecStoredAs(tag);
     hasEarlierName |= tag >= Tags.FIRST_OWN && codec.storedTag != tag;
+    if (census != null) {
+      census.met(tag);
+    }
     return codec;
   }
 }

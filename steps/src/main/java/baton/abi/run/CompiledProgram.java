@@ -1,6 +1,7 @@
 package baton.abi.run;
 
 import baton.Deletable;
+import baton.Entity;
 import baton.Sender;
 import baton.Timed;
 import baton.abi.ConstantEntity;
@@ -32,10 +33,12 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** A loaded jar. Nothing in it changes after loading, but for the note of what it has stored. */
@@ -216,10 +219,43 @@ public final class CompiledProgram implements Program {
       return Optional.empty();
     }
     StepRunner reader = new StepRunner(this, null);
-    Map<String, EntityType> types = new HashMap<>();
-    entityTypes.forEach(type -> types.put(type.name(), type));
+    Map<String, EntityType> types = typesByName();
     return Optional.of(
         (typeName, key, state) -> reader.holdsDroppedValues(types.get(typeName), key, state));
+  }
+
+  @Override
+  public StateTest newDroppedComponentTest() {
+    StepRunner reader = new StepRunner(this, null);
+    Map<String, EntityType> types = typesByName();
+    Set<String> dropped = new HashSet<>();
+    codecs
+        .retired()
+        .counts()
+        .forEach(
+            (className, fields) -> {
+              // An effect's body has only the key of an entity.
+              if (!Entity.class.isAssignableFrom(codecs.classNamed(className))) {
+                dropped.addAll(fields.keySet());
+              }
+            });
+    return (typeName, key, state) ->
+        !dropped.isEmpty()
+            && types.get(typeName).hasPending()
+            && reader.sendsAnyOf(dropped, types.get(typeName), key, state);
+  }
+
+  @Override
+  public KindReader newLiveKindReader() {
+    StepRunner reader = new StepRunner(this, null);
+    Map<String, EntityType> types = typesByName();
+    return (typeName, key, state) -> reader.liveKindsIn(types.get(typeName), key, state);
+  }
+
+  private Map<String, EntityType> typesByName() {
+    Map<String, EntityType> types = new HashMap<>();
+    entityTypes.forEach(type -> types.put(type.name(), type));
+    return types;
   }
 
   @Override

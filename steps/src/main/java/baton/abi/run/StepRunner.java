@@ -5,6 +5,7 @@ import baton.Entity;
 import baton.LimitExceeded;
 import baton.abi.EntityType;
 import baton.abi.codec.CompiledEntity;
+import baton.abi.codec.KindCensus;
 import baton.abi.codec.Unencodable;
 import baton.abi.meter.Meter;
 import baton.abi.values.BorrowedOriginals;
@@ -21,7 +22,9 @@ import baton.steps.UnreadableState;
 import baton.steps.calls.HiddenState;
 import baton.steps.calls.StateJson;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Runs one frame's step after another, until the transaction ends or must go elsewhere. */
@@ -338,6 +341,22 @@ final class StepRunner implements Runner {
     execution.meter.begin(Limits.DEFAULT);
     var _ = decode(type, key, state);
     return execution.values.hasDecodedDroppedValues();
+  }
+
+  /** Whether a pending effect's body has a member of one of those names that it would now lack. */
+  boolean sendsAnyOf(Set<String> names, EntityType type, String key, byte[] state) {
+    execution.meter.begin(Limits.DEFAULT);
+    Entity entity = decode(type, key, state);
+    return asCurrent(
+        () -> HiddenState.hasBodyWithLostMember(entity, names, execution.program.catalogue()));
+  }
+
+  BitSet liveKindsIn(EntityType type, String key, byte[] state) {
+    KindCensus census = new KindCensus();
+    execution.values.countDecodedIn(census);
+    execution.meter.begin(Limits.DEFAULT);
+    var _ = decode(type, key, state, null);
+    return census.liveKinds();
   }
 
   private <T> T asCurrent(Supplier<T> work) {

@@ -3,12 +3,16 @@ package baton.steps.calls;
 import baton.EffectIds;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
+import baton.steps.Limits;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
 import java.lang.reflect.Field;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Reads the fields that the compiler has added to one entity class for its timer and its effects.
@@ -59,6 +63,37 @@ public final class HiddenState {
                           id, effect.getClass().getSimpleName(), outbox.bodies().get(id))));
     }
     return effects;
+  }
+
+  /** Whether a body has more members of one of those names than its effect would now be given. */
+  public static boolean hasBodyWithLostMember(
+      Entity entity, Set<String> names, Catalogue catalogue) {
+    if (outboxOf(entity) instanceof Outbox outbox) {
+      for (Map.Entry<String, Object> effect : outbox.effects().entrySet()) {
+        String body = outbox.bodies().get(effect.getKey());
+        if (names.stream().anyMatch(name -> countMembers(body, name) > 0)) {
+          String now = presentBodyOf(effect.getValue(), catalogue);
+          if (names.stream().anyMatch(name -> countMembers(body, name) > countMembers(now, name))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Empty if it has none, so that every dropped name counts. */
+  private static String presentBodyOf(Object effect, Catalogue catalogue) {
+    try {
+      return new String(
+          catalogue.jsonOf(effect, Limits.DEFAULT.valueBytes()), StandardCharsets.UTF_8);
+    } catch (RuntimeException unwritable) {
+      return "";
+    }
+  }
+
+  private static int countMembers(String json, String name) {
+    return json.split(Pattern.quote('"' + name + "\":"), -1).length - 1;
   }
 
   @SuppressWarnings("unchecked")

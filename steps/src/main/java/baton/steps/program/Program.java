@@ -64,6 +64,24 @@ public interface Program {
   }
 
   /**
+   * Finds the stored forms with a pending effect whose body holds a dropped field. A body never
+   * changes, so only the effect's answer removes that.
+   */
+  default StateTest newDroppedComponentTest() {
+    return (_, _, _) -> false;
+  }
+
+  /** For one thread. It throws if it cannot decode the state. */
+  interface KindReader {
+    BitSet kindsIn(String typeName, String key, byte[] state);
+  }
+
+  /** Finds which of the {@link #storedKinds} a stored form holds outside its dropped fields. */
+  default KindReader newLiveKindReader() {
+    return (_, _, _) -> new BitSet();
+  }
+
+  /**
    * The classes and constants that this program's runners have encoded into stored forms so far, by
    * numbers that later versions keep. Any thread may call it.
    */

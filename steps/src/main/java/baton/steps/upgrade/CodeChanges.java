@@ -1,14 +1,22 @@
 package baton.steps.upgrade;
 
+import baton.Entity;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import baton.abi.jar.JarLoader;
 import baton.steps.upgrade.StoredCode.Body;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.StringEntry;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Decides whether the code that an old object ran is still what it would run. */
 record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode) {
+  private static final String LEFT_OUT = " was left out, since this version makes no such object";
+
   /**
    * Whether an object of one class may be taken for one of the other. A class with a name of its
    * own is known by that, and its methods may be edited. One that has only a number is known by its
@@ -22,7 +30,7 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     Body now = nextCode.bodies().get(candidate.getName());
     return was != null && now != null
         ? was.isSameAs(now)
-        : outlineOf(type).equals(outlineOf(candidate));
+        : shapeOf(type).equals(shapeOf(candidate)) && CodeOutline.areSame(type, candidate);
   }
 
   /** Without the digests, which 0.2.0 did not record, a rename in its code looks like an edit. */
@@ -33,6 +41,31 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
   boolean isNoLongerMade(Class<?> type, Class<?> successor) {
     return nextCode.unmade().contains(successor.getName())
         && !oldCode.unmade().contains(type.getName());
+  }
+
+  /**
+   * A jar of 0.2.0 does not list the classes that it never makes. But the methods that it has left
+   * out show in their aborts, and none may be missing that a stored object has now.
+   */
+  boolean losesMethodsToAnOldJar(Class<?> type, Class<?> successor) {
+    return !nextCode.isKnown()
+        && !Entity.class.isAssignableFrom(type)
+        && !leftOutOf(type).containsAll(leftOutOf(successor));
+  }
+
+  private static Set<String> leftOutOf(Class<?> type) {
+    Set<String> aborts = new HashSet<>();
+    if (type != null && type.getClassLoader() instanceof JarLoader jar) {
+      byte[] bytes = jar.entry(type.getName().replace('.', '/') + ".class");
+      for (PoolEntry entry : ClassFile.of().parse(bytes).constantPool()) {
+        if (entry instanceof StringEntry text && text.stringValue().endsWith(LEFT_OUT)) {
+          aborts.add(text.stringValue());
+        }
+      }
+      aborts.addAll(leftOutOf(type.getSuperclass()));
+      Arrays.stream(type.getInterfaces()).forEach(each -> aborts.addAll(leftOutOf(each)));
+    }
+    return aborts;
   }
 
   /** Local classes of one name, in different methods, differ only in a number too. */
@@ -53,16 +86,15 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     return type.getName().replaceFirst("\\$[0-9]+([^$]*)$", "\\$#$1");
   }
 
-  private static List<Object> outlineOf(Class<?> type) {
-    return type.getClassLoader() instanceof JarLoader jar
+  private static List<Object> shapeOf(Class<?> type) {
+    return type.getClassLoader() instanceof JarLoader
         ? List.of(
             type.getSuperclass().getName(),
             Arrays.stream(type.getInterfaces())
                 .map(Class::getName)
                 .filter(name -> !name.startsWith("baton."))
                 .toList(),
-            StoredClasses.fieldsOf(type).keySet(),
-            CodeOutline.of(type, jar::entry))
+            StoredClasses.fieldsOf(type).keySet())
         : List.of(type);
   }
 }

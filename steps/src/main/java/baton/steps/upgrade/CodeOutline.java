@@ -1,9 +1,11 @@
 package baton.steps.upgrade;
 
+import baton.abi.jar.JarLoader;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -15,11 +17,14 @@ import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
@@ -28,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,21 +48,47 @@ final class CodeOutline {
   private static final Pattern BOOKKEEPING =
       Pattern.compile("baton/abi/(run|values|journal|meter)/.*");
   private static final Pattern NUMBERED = Pattern.compile(".*\\$[0-9]+");
+  private static final String EXECUTION = "baton/abi/run/Execution";
+  private static final String BARRIERS = "baton/abi/values/Barriers";
   private static final String CONSTANT = "constant ";
+  private static final String VARIABLE = "variable ";
 
   private final Function<String, byte[]> entries;
   private final List<String> words = new ArrayList<>();
   private final Set<String> seen = new HashSet<>();
 
+  /** Where in the words the last exception handler began. */
+  private int handlerStart = Integer.MAX_VALUE;
+
   private CodeOutline(Function<String, byte[]> entries) {
     this.entries = entries;
   }
 
-  /** The function gives the entries of the class's jar by name. */
-  static List<String> of(Class<?> type, Function<String, byte[]> entries) {
-    CodeOutline outline = new CodeOutline(entries);
+  /** Variables are compared only if both jars list which are the author's, as javac -g does. */
+  static boolean areSame(Class<?> type, Class<?> other) {
+    List<String> own = of(type);
+    List<String> others = of(other);
+    return own.stream().anyMatch(CodeOutline::isVariable)
+            && others.stream().anyMatch(CodeOutline::isVariable)
+        ? own.equals(others)
+        : withoutVariables(own).equals(withoutVariables(others));
+  }
+
+  private static List<String> of(Class<?> type) {
+    if (!(type.getClassLoader() instanceof JarLoader jar)) {
+      return List.of();
+    }
+    CodeOutline outline = new CodeOutline(jar::entry);
     outline.addCodeOf(type.getName().replace('.', '/'));
     return outline.words;
+  }
+
+  private static boolean isVariable(String word) {
+    return word.startsWith(VARIABLE);
+  }
+
+  private static List<String> withoutVariables(List<String> words) {
+    return words.stream().filter(word -> !isVariable(word)).toList();
   }
 
   /** Null unless the class is in the jar. */
@@ -99,12 +131,26 @@ final class CodeOutline {
                 .mapToInt(type -> TypeKind.from(type).slotSize())
                 .sum()
             + (method.flags().has(AccessFlag.STATIC) ? 0 : 1);
+    Set<Integer> variables = variablesOf(code);
+    CodeElement previous = null;
     for (CodeElement element : code) {
+      boolean isAdded = isOfSuspension(previous);
       switch (element) {
-        case LoadInstruction load when load.slot() < parameterSlots -> addParameter(load.slot());
+        case Instruction _ when isAdded -> {}
+        case LoadInstruction load when load.slot() < parameterSlots ->
+            addLoad("parameter " + load.slot());
+        case LoadInstruction load when variables.contains(load.slot()) ->
+            addLoad(VARIABLE + load.slot());
+        case StoreInstruction store when variables.contains(store.slot()) ->
+            words.add(VARIABLE + "set " + store.slot());
         case ConstantInstruction constant -> words.add(CONSTANT + constant.constantValue());
         case OperatorInstruction operator -> words.add(operator.opcode().name());
-        case IncrementInstruction increment -> words.add("+" + increment.constant());
+        case IncrementInstruction increment -> {
+          words.add("+" + increment.constant());
+          if (variables.contains(increment.slot())) {
+            words.add(VARIABLE + "set " + increment.slot());
+          }
+        }
         case BranchInstruction branch when !branch.opcode().name().startsWith("GOTO") ->
             words.add(branch.opcode().name());
         case LookupSwitchInstruction lookup -> addCases(lookup.cases());
@@ -115,15 +161,26 @@ final class CodeOutline {
         case FieldInstruction access -> addField(access);
         case InvokeInstruction call -> addCall(call);
         case InvokeDynamicInstruction call -> words.add(call.name() + " " + call.bootstrapArgs());
+        case ThrowInstruction _ -> endHandler(previous);
         default -> {}
       }
+      previous = element instanceof Instruction ? element : previous;
     }
   }
 
-  /** The compiler loads a parameter once more for each check that it adds. */
-  private void addParameter(int slot) {
-    dropLast("parameter " + slot);
-    words.add("parameter " + slot);
+  /** The slots of those that the source declares. The compiler puts its own in higher ones. */
+  private static Set<Integer> variablesOf(CodeModel code) {
+    return code.elementStream()
+        .filter(LocalVariable.class::isInstance)
+        .map(variable -> ((LocalVariable) variable).slot())
+        .collect(Collectors.toSet());
+  }
+
+  /** The compiler loads a parameter or a variable once more for each check that it adds. */
+  private void addLoad(String word) {
+    if (words.isEmpty() || !words.getLast().equals(word)) {
+      words.add(word);
+    }
   }
 
   private void addCases(List<SwitchCase> cases) {
@@ -160,10 +217,18 @@ final class CodeOutline {
   private void addCall(InvokeInstruction call) {
     String owner = call.owner().asInternalName();
     String name = call.name().stringValue().replaceAll("\\$(body|split|sure)", "");
-    if (owner.startsWith("baton/abi/charges/") && call.type().stringValue().endsWith("V")) {
+    if (isCharge(call)) {
       if (name.equals("bytes") || name.equals("turns")) {
         dropLast(CONSTANT); // The price.
       }
+    } else if (owner.equals(EXECUTION) && name.matches("afterTailCall|push")) {
+      dropLast(name.equals("push") ? "<init>" : CONSTANT); // A step's frame, or its number.
+    } else if (name.equals("desiredAssertionStatus")) {
+      words.add(CONSTANT + 1); // Which later compilers put in its place.
+    } else if (owner.equals("baton/abi/charges/Printing") && name.startsWith("of")) {
+      words.add("toString");
+    } else if (owner.equals(BARRIERS) && name.equals("rethrowIfFinal")) {
+      handlerStart = words.size();
     } else if (StoredCode.isLambdaBody(name) && find(owner) instanceof ClassModel host) {
       addCodeOf(host, name, call.type().stringValue());
     } else if (name.startsWith("baton$set$")) {
@@ -173,6 +238,39 @@ final class CodeOutline {
         addClass(call.owner());
       }
       words.add(name);
+    }
+  }
+
+  /** One that returns an object hands back an operand, or a wrapper around it. */
+  private static boolean isCharge(InvokeInstruction call) {
+    String owner = call.owner().asInternalName();
+    return (owner.startsWith("baton/abi/charges/")
+            && call.type().stringValue().matches(".*\\)(V|Ljava/lang/Object;)"))
+        || (owner.startsWith("baton/abi/")
+            && call.name().stringValue().matches("sizeBefore|closeHandler"));
+  }
+
+  /**
+   * The branch to where a method suspends follows one, and the value that it then returns the
+   * other.
+   */
+  private static boolean isOfSuspension(CodeElement element) {
+    return switch (element) {
+      case FieldInstruction access ->
+          access.owner().asInternalName().equals(EXECUTION)
+              && access.name().equalsString("suspended");
+      case InvokeInstruction call ->
+          call.owner().asInternalName().equals(EXECUTION) && call.name().equalsString("push");
+      case null, default -> false;
+    };
+  }
+
+  /** The compiler adds a handler that only notes what a JDK method wrote before it threw. */
+  private void endHandler(CodeElement beforeThrow) {
+    if (beforeThrow instanceof InvokeInstruction call
+        && call.owner().asInternalName().equals(BARRIERS)
+        && call.name().stringValue().endsWith("Writing")) {
+      words.subList(Math.min(handlerStart, words.size()), words.size()).clear();
     }
   }
 

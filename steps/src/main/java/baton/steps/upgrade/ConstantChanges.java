@@ -27,6 +27,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +37,8 @@ import java.util.stream.Stream;
  * give that name or place to another value, and only the contents can show it.
  */
 final class ConstantChanges {
+  private static final int MAX_WINDOW = 1 << 24;
+
   private record Pair(Object was, Object now) {}
 
   private final ClassMapping mapping;
@@ -61,7 +64,9 @@ final class ConstantChanges {
             (name, was) -> {
               Object now = mapping.next().constantNamed(name);
               if (dropped.includeAllOf(name, was)) {
-                return;
+                if (mapping.next().constantNames().get(name) == null || !areAlike(was, now)) {
+                  dropped.noteChanged(name);
+                }
               } else if (now == null || !areAlike(was, now)) {
                 obstacles.add(describeChange(name, was, now));
               } else if (successors.putIfAbsent(now, name) instanceof String other
@@ -169,7 +174,9 @@ final class ConstantChanges {
       return type == now.getClass()
           && textOf(was).equals(textOf(now))
           && pairCaptures(captures, mapping.next().capturesOf(now))
-          && adjustedDates(was).equals(adjustedDates(now));
+          && adjustedDates(was).equals(adjustedDates(now))
+          && (!mayHideAWindow(was, captures, mapping.next().capturesOf(now))
+              || windowOf(was) == windowOf(now));
     }
     // A stand-in equals the constant that has its name, whatever they hold.
     return (!(was instanceof Tracked) && was.equals(now)) || textOf(was).equals(textOf(now));
@@ -184,6 +191,25 @@ final class ConstantChanges {
 
   private static List<?> withoutNumbers(List<?> captures) {
     return captures.stream().filter(each -> !(each instanceof Integer)).toList();
+  }
+
+  /** A gatherer that was made from nothing that its jar has noted is one of the JDK's windows. */
+  private static boolean mayHideAWindow(Object function, List<?> was, List<?> now) {
+    return function instanceof Gatherer
+        && now != null
+        && Stream.of(was, now).anyMatch(parts -> parts.size() == 1);
+  }
+
+  /** This shows its size, even in a jar of 0.2.0. */
+  @SuppressWarnings("unchecked") // A window takes anything.
+  private static int windowOf(Object gatherer) {
+    Object first =
+        Stream.<Object>generate(() -> "")
+            .limit(MAX_WINDOW)
+            .gather((Gatherer<Object, ?, ?>) gatherer)
+            .findFirst()
+            .orElseThrow();
+    return first instanceof List<?> window ? window.size() : 0;
   }
 
   /** These show the number in "the second Monday", even in a jar of 0.2.0. */

@@ -27,7 +27,8 @@ import java.util.function.ToLongFunction;
  * value stays in its object's bytes and is still decoded, but nothing can reach it.
  *
  * <p>Types can lie, through a view or an unchecked cast. So it is not enough that no remaining
- * field fits a class: a dropped field must also explain how it came to be stored.
+ * field fits a class: a dropped field must also explain how it came to be stored. And what is
+ * excused here becomes the deploy's {@link DroppedKinds}, for which the state is searched.
  */
 final class DroppedValues {
   private static final List<Class<?>> ORDERING =
@@ -46,6 +47,9 @@ final class DroppedValues {
 
   /** Every class that the type of a remaining field of a stored class names. */
   private final Set<Class<?>> remaining = new HashSet<>();
+
+  /** The stored names of what the next version lacks or has changed. */
+  private final Set<String> excused = new HashSet<>();
 
   DroppedValues(Version old, ClassMapping mapping, StoredTypes stored) {
     this.stored = stored;
@@ -81,8 +85,23 @@ final class DroppedValues {
     return StoredClasses.namesOf(type).stream().anyMatch(names::contains);
   }
 
-  boolean includeAllOf(Class<?> type) {
-    return mayInclude(type) && canBeLost(type);
+  /** Whether the next version may do without that class. If so, it is noted. */
+  boolean excuse(Class<?> type) {
+    boolean mayGo = mayInclude(type) && canBeLost(type);
+    if (mayGo) {
+      stored.classNames().entrySet().stream()
+          .filter(name -> name.getValue() == type)
+          .forEach(name -> excused.add(name.getKey()));
+    }
+    return mayGo;
+  }
+
+  void noteChanged(String constantName) {
+    excused.add(constantName);
+  }
+
+  boolean isExcused(String storedName) {
+    return excused.contains(storedName);
   }
 
   boolean includeAllOf(String constantName, Object constant) {

@@ -56,8 +56,17 @@ record OrderChanges(
 
   private Stream<String> changesOf(Source source, Class<?> key) {
     return Stream.concat(
-        source.parts().stream().flatMap(part -> changesOf(part, part)),
+        source.parts().stream().flatMap(part -> changesOf(part, successorOf(part))),
         source.mayBeNatural() ? naturalChanges(key) : Stream.empty());
+  }
+
+  /** A part is a class, or a static field of one, and that class may have been renamed. */
+  private String successorOf(String part) {
+    int end = mapping.isOld(mapping.old().classNamed(part)) ? part.length() : part.lastIndexOf('.');
+    Class<?> type = mapping.old().classNamed(part.substring(0, Math.max(0, end)));
+    return mapping.isOld(type) && mapping.successor(type) instanceof Class<?> successor
+        ? successor.getName() + part.substring(end)
+        : part;
   }
 
   private Stream<String> naturalChanges(Class<?> key) {

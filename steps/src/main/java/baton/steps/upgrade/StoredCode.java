@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
   public static final String RESOURCE = "META-INF/baton/stored-code";
 
+  private static final StoredCode UNKNOWN = new StoredCode(Set.of(), Map.of());
+
   /**
    * The code of a class that has no name of its own, and so can be recognised only by its code.
    *
@@ -34,6 +36,11 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
           && IntStream.range(0, uses.size())
               .noneMatch(i -> Collections.disjoint(uses.get(i), other.uses.get(i)));
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A later jar may have nothing to record.
+  boolean isKnown() {
+    return this != UNKNOWN;
   }
 
   /** Kotlin calls it {@code make$lambda$0}, and does not mark it as synthetic. */
@@ -55,12 +62,12 @@ public record StoredCode(Set<String> unmade, Map<String, Body> bodies) {
     return out.toByteArray();
   }
 
-  /** Null stands for a jar of 0.2.0, of which nothing is known. */
+  /** No bytes stand for a jar of 0.2.0, which gives {@link #UNKNOWN}. */
   public static StoredCode fromBytes(byte[] bytes) {
-    StoredCode code = new StoredCode(new TreeSet<>(), new TreeMap<>());
-    if (bytes == null) {
-      return code;
+    if (bytes == null || bytes.length == 0) {
+      return UNKNOWN;
     }
+    StoredCode code = new StoredCode(new TreeSet<>(), new TreeMap<>());
     ByteReader in = new ByteReader(bytes);
     for (int left = in.readCount(); left > 0; left--) {
       code.unmade.add(in.readString());

@@ -31,11 +31,17 @@ import java.util.function.Supplier;
  * <p>A review is valid only for the code that it replaces, and for the kinds (classes and
  * constants) that had been stored by then. The switch happens only if both are still the same. If
  * more kinds have been stored, the review is repeated. That ends, since an application has only so
- * many.
+ * many. The review is also repeated if the switch was put off by its {@link StateSearch}.
  */
 final class Deployment {
+  private static final int MAX_SEARCHES = 3;
+
   /** {@code code} is null if nothing is to be deployed. */
-  private record Verdict(DeployResult result, DeployedCode code) {}
+  private record Verdict(DeployResult result, DeployedCode code, boolean hasSearched) {
+    Verdict(DeployResult result) {
+      this(result, null, false);
+    }
+  }
 
   private final Telemetry telemetry;
   private final Log log;
@@ -53,6 +59,10 @@ final class Deployment {
   /** Null while a review is under way. */
   private Verdict accepted;
 
+  /** The generation whose leader was asked to switch to the accepted code, or null. */
+  private Long askedIn;
+
+  private int missedSwitchCount;
   private boolean done;
 
   Deployment(
@@ -90,7 +100,7 @@ final class Deployment {
     if (replaced == null) {
       // No switch will check a dry run again, so it waits to learn what recent requests stored.
       if (!request.isDryRun() || latest.position() >= askedAtPosition) {
-        startReview(present, presentBytes, latest.storedKinds().toBitSet());
+        startReview(present, presentBytes, latest);
       }
     } else if (accepted == null) {
       return;
@@ -100,8 +110,11 @@ final class Deployment {
     } else if (!present.blobRef().equals(replaced)) {
       finish(DeployResult.refused("Another deploy came first."));
     } else if (latest.storedKinds().size() > accepted.code.storedKindCount()) {
-      startReview(present, presentBytes, latest.storedKinds().toBitSet());
+      startReview(present, presentBytes, latest);
+    } else if (accepted.hasSearched && askedIn != null && askedIn != roster.generation()) {
+      searchAgain(present, presentBytes, latest);
     } else if (reminder.isDue(reminderMillis)) {
+      askedIn = roster.generation();
       frameSender.send(
           roster.member(BroadcastTree.LEADER),
           new WireFrame.Deploy(roster.generation(), replaced, accepted.code));
@@ -114,11 +127,23 @@ final class Deployment {
     callback.accept(result);
   }
 
-  private void startReview(DeployedCode present, byte[] presentBytes, BitSet storedKinds) {
+  /** Each try pauses the cluster, so there are few. */
+  private void searchAgain(DeployedCode present, byte[] presentBytes, Snapshot latest) {
+    if (++missedSwitchCount < MAX_SEARCHES) {
+      startReview(present, presentBytes, latest);
+    } else {
+      finish(
+          DeployResult.refused(
+              "The state changes too fast to show that only dropped fields hold the classes and constants that this deploy removes. Keep them, or deploy at a quieter time."));
+    }
+  }
+
+  private void startReview(DeployedCode present, byte[] presentBytes, Snapshot latest) {
+    askedIn = null;
     replaced = present.blobRef();
     accepted = null;
     jobs.insist(
-        _ -> review(present, presentBytes, storedKinds),
+        _ -> review(present, presentBytes, latest),
         verdict -> {
           if (verdict.code == null) {
             finish(verdict.result);
@@ -129,30 +154,38 @@ final class Deployment {
   }
 
   /** Runs in a job. */
-  private Verdict review(DeployedCode present, byte[] presentBytes, BitSet storedKinds) {
+  private Verdict review(DeployedCode present, byte[] presentBytes, Snapshot latest) {
+    BitSet storedKinds = latest.storedKinds().toBitSet();
     String hash = ProgramCache.hashOf(request.code());
     if (hash.equals(present.givenHash())) {
-      return new Verdict(new DeployResult(List.of(), Optional.empty(), true), null);
+      return new Verdict(new DeployResult(List.of(), Optional.empty(), true));
     }
     Review review;
     try {
-      review = programLoader.review(presentBytes, request.code(), storedKinds, request.consent());
+      review =
+          programLoader.review(
+              presentBytes, request.code(), storedKinds, latest.number(), request.consent());
     } catch (RuntimeException e) {
-      return new Verdict(DeployResult.refused(cannotLoad(e)), null);
+      return new Verdict(DeployResult.refused(cannotLoad(e)));
     }
     Optional<String> refusal =
         joined(review.obstacles())
             .or(() -> refusalAfterAncestorsOf(present, review.code(), storedKinds));
+    boolean searches = refusal.isEmpty() && !review.dropped().names().isEmpty();
+    if (searches) {
+      refusal = new StateSearch(log, programLoader.load(review.code())).obstacleIn(latest);
+    }
     DeployResult result = new DeployResult(review.changes(), refusal, false);
     if (refusal.isPresent() || request.isDryRun()) {
-      return new Verdict(result, null);
+      return new Verdict(result);
     }
     return new Verdict(
         result,
         new DeployedCode(
             Blobs.write(log, Streams.CODE, review.code()),
             DeployedCode.joinHashes(hash, ProgramCache.hashOf(review.code())),
-            storedKinds.cardinality()));
+            storedKinds.cardinality()),
+        searches);
   }
 
   /**

@@ -1,6 +1,7 @@
 package baton.engine.cluster.membership;
 
 import baton.engine.cluster.code.ProgramCache;
+import baton.engine.cluster.code.StateSearch;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -122,11 +124,30 @@ public final class LeaderElect {
         // If that holds a kind which the review did not know of, the deploy is reviewed again.
         Snapshot last = logState.snapshot().orElseThrow();
         if (logState.manifests().isEmpty()
-            && last.storedKinds().size() == plan.code().storedKindCount()) {
-          code = code.replacedBy(plan.code(), last.position());
+            && last.storedKinds().size() == plan.code().storedKindCount()
+            && !plan.code().hash().equals(code.hash())) {
+          switchCodeIfSafe(plan, last);
+        } else {
+          record(plan.assignments());
         }
-        record(plan.assignments());
       }
+    }
+  }
+
+  /** Whoever deploys asks again if the old code stays. */
+  private void switchCodeIfSafe(Roster plan, Snapshot last) {
+    Consumer<Boolean> proceed =
+        isSafe -> {
+          code = isSafe ? code.replacedBy(plan.code(), last.position()) : code;
+          record(plan.assignments());
+        };
+    // Every member has loaded it while warming up.
+    Optional<StateSearch> search =
+        programCache.get(plan.code()).map(next -> new StateSearch(log, next.program()));
+    if (search.isPresent() && search.get().isNeeded()) {
+      jobs.attempt(() -> search.get().allowsSwitchAt(last), proceed, () -> proceed.accept(false));
+    } else {
+      proceed.accept(search.isPresent());
     }
   }
 

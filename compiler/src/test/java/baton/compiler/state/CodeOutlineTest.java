@@ -1,0 +1,59 @@
+package baton.compiler.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The first deploy over stored lambdas that 0.2.0 itself compiled. If the unchanged source is
+ * refused, no deploy can pass, so teach {@code CodeOutline} what the compiler now adds.
+ */
+class CodeOutlineTest {
+  private static final String SHOWN = "[-19, 10a, 10, 4]";
+
+  private final String source = new String(resource("Lambdas.txt"), UTF_8);
+  private final String swapped = source.replace("a - b", "b - a");
+
+  CodeOutlineTest() throws IOException {}
+
+  @Test
+  void theUnchangedSourceIsAccepted() throws IOException {
+    for (String jar : List.of("lambdas.jar", "lambdas-without-g.jar")) {
+      Deploys deploys = opened(jar);
+
+      assertThat(deploys.deploy(source)).isEmpty();
+      assertThat(deploys.read("show", "[]")).isEqualTo(SHOWN);
+    }
+  }
+
+  @Test
+  void swappedLocalsAreRefused() throws IOException {
+    assertThat(opened("lambdas.jar").deploy(swapped)).isNotEmpty();
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueSwappedLocalsGoUnseenInClassesWithoutDebugTables() throws IOException {
+    List<String> obstacles = opened("lambdas-without-g.jar").deploy(swapped);
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private static Deploys opened(String jar) throws IOException {
+    Deploys deploys = new Deploys(resource(jar));
+    deploys.write("open", "[]");
+    assertThat(deploys.read("show", "[]")).isEqualTo(SHOWN);
+    return deploys;
+  }
+
+  private static byte[] resource(String name) throws IOException {
+    try (InputStream in = CodeOutlineTest.class.getResourceAsStream("0.2.0/" + name)) {
+      return in.readAllBytes();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.port.LifecycleEvent;
+import baton.steps.program.Program;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A deploy that removes the class of a dropped field searches the state for it. */
+class StateSearchTest extends ClusterFixture {
+  private final List<Optional<String>> verdicts = new ArrayList<>();
+
+  @Test
+  void aDeployIsRefusedForWhatTheStateHolds() {
+    findTheKindInEveryEntity();
+    form(3);
+    serveFor(5 * SECOND);
+    eventLoop.runFor(5 * SECOND);
+
+    deployAndWait();
+
+    assertRefused();
+    assertThat(notices).doesNotContain(LifecycleEvent.PLANNED_CHANGE);
+  }
+
+  /** The review sees an empty state, and only the switch's snapshot has the entities. */
+  @Test
+  void aDeployIsRefusedForWhatWasWrittenAfterItsReview() {
+    cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
+    findTheKindInEveryEntity();
+    form(3);
+    serveFor(5 * SECOND);
+
+    deployAndWait();
+
+    assertRefused();
+    assertThat(notices).contains(LifecycleEvent.PLANNED_CHANGE);
+  }
+
+  @Test
+  void aDeployThatFindsNothingTakesEffectUnderLoad() {
+    form(3);
+    clients.sendOver(4 * SECOND);
+    eventLoop.runFor(2 * SECOND);
+
+    deployAndWait();
+
+    assertThat(verdicts).containsExactly(Optional.empty());
+    assertThat(oracle.hasRun(1)).isTrue();
+    assertThat(clients.openCount()).isZero();
+  }
+
+  private void deployAndWait() {
+    DeployRequest request = new DeployRequest(SimulatedReleases.droppingAKind(1));
+    machineOf(1)
+        .process()
+        .orElseThrow()
+        .post(worker -> worker.deploy(request, result -> verdicts.add(result.refusal())));
+    eventLoop.runFor(10 * SECOND);
+  }
+
+  private void assertRefused() {
+    assertThat(verdicts).hasSize(1);
+    assertThat(verdicts.getFirst().orElse("")).contains("Note is gone");
+    assertThat(oracle.hasRun(1)).isFalse();
+    assertThat(cluster.isWhole()).isTrue();
+  }
+
+  private void findTheKindInEveryEntity() {
+    Program program = programs.get(1);
+    Program.KindReader reader = (_, _, _) -> BitSet.valueOf(new long[] {1});
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("newLiveKindReader")
+                ? reader
+                : method.invoke(program, arguments);
+    programs.set(
+        1,
+        (Program)
+            Proxy.newProxyInstance(
+                Program.class.getClassLoader(), new Class<?>[] {Program.class}, handler));
+  }
+}
