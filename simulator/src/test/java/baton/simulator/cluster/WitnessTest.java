@@ -14,6 +14,8 @@ import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.LocalSnapshotStore;
+import baton.engine.cluster.storage.Witness;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import java.util.ArrayList;
@@ -174,6 +176,24 @@ class WitnessTest {
     serve(witness, 0);
     assertThat(state()).isEqualTo(before);
     assertThat(witness.disk.setAside).containsOnlyKeys(staging);
+  }
+
+  /** One job reads the log again while another takes the disk over. */
+  @Test
+  void aSecondLookAtItsOwnLogDoesNotNeedTheCopy() {
+    long own = latest().clusterId();
+    Runnable pointItBack = cluster.log.copy();
+    markTheLogAsRestored();
+    serve(witness, 1);
+    pointItBack.run();
+    Log log = cluster.log.connect(() -> false, () -> {});
+    Witness check =
+        new LocalSnapshotStore(1 << 20, null, null, () -> null, log, witness.disk, () -> {})
+            .witness();
+
+    check.readLog("worker");
+    witness.disk.dropSetAside(own);
+    assertThat(check.readLog("worker").snapshot()).contains(latest());
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 
 /**
@@ -49,7 +50,8 @@ public final class Witness {
 
   private final Object codeLock = new Object();
 
-  private volatile boolean hasAcceptedLog;
+  /** The cluster whose log has passed a check in this process. */
+  private volatile OptionalLong acceptedId = OptionalLong.empty();
 
   Witness(Log log, Disk disk) {
     this.log = log;
@@ -91,10 +93,10 @@ public final class Witness {
   }
 
   private ControlLogState accepted(ControlLogState logState, String worker) {
-    if (!hasAcceptedLog || logState.snapshot().isEmpty()) {
+    if (acceptedId.isEmpty()) {
       requireNoObjection(logState, worker);
     }
-    hasAcceptedLog = true;
+    logState.snapshot().ifPresent(latest -> acceptedId = OptionalLong.of(latest.clusterId()));
     logState.code().ifPresent(this::heardOf);
     return logState;
   }
@@ -193,14 +195,16 @@ public final class Witness {
       return held.map(state -> new Objection(state, "the log is empty"));
     }
     Snapshot latest = logState.snapshot().get();
-    // Back at its own log, a worker answers for what it had set aside of that.
-    return held.filter(state -> state.clusterId() == latest.clusterId())
-        .or(() -> disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode))
-        .or(() -> held)
-        .flatMap(
-            state ->
-                whyNotOf(state, latest, logState.timeline())
-                    .map(reason -> new Objection(state, reason)));
+    Optional<HeldState> judged = held.filter(state -> state.clusterId() == latest.clusterId());
+    // Only at first, since another job then takes the disk over for this cluster.
+    if (judged.isEmpty() && !acceptedId.equals(OptionalLong.of(latest.clusterId()))) {
+      // Back at its own log, a worker answers for what it had set aside of that.
+      judged = disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode).or(() -> held);
+    }
+    return judged.flatMap(
+        state ->
+            whyNotOf(state, latest, logState.timeline())
+                .map(reason -> new Objection(state, reason)));
   }
 
   private Optional<String> whyNotOf(HeldState held, Snapshot latest, Timeline timeline) {
