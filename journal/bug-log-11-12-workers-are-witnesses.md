@@ -12,7 +12,7 @@ It appends nothing to the control stream, so an empty log can still be restored 
 
 - A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the store is emptied as before.
   That log may be a copy for staging, and nothing in it says so. So the store's files are first linked into a folder beside it, with their stamp. Back at its own log, the worker checks that stamp, and only then drops the copy.
-  A purge deletes copies, or it would leave erased values behind. At eight the worker stops, since any of them may be the one that matters.
+  A purge empties copies, or it would leave erased values behind, but keeps their stamps. At eight the worker stops, since any of them may be the one that matters.
   At first that went for any such log, so a worker that met the log of an abandoned restore erased newer data and joined it. A restored cluster's ID now
   exceeds the key by the time of the restore, and a disk gives way only to a later one. A wrong clock costs a refusal.
 - Workers meet only through the log, so at first one on an empty disk founded a cluster while its peers refused. They now note `Objections` in the catalog of an

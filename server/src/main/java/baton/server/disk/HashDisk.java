@@ -217,7 +217,7 @@ public final class HashDisk implements Disk, Closeable {
     while (compactAStepTowards(end)) {
       Thread.sleep(1); // The lock is not fair, and snapshots must not wait for all of this.
     }
-    guard(setAside::dropAll);
+    guard(setAside::emptyAll);
     guard(() -> folder.noteFullCompaction(began));
     lastFullCompaction = began;
   }

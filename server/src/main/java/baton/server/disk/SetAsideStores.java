@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -33,7 +34,12 @@ record SetAsideStores(Path store) {
    */
   Path add(long clusterId, byte[] note, Path openFile, long openBytes) throws IOException {
     Path copy = pathOf(clusterId);
-    List<Path> others = all().stream().filter(other -> !other.equals(copy)).toList();
+    List<Path> others = new ArrayList<>();
+    for (Path other : all()) {
+      if (!other.equals(copy) && !CacheFolder.filesIn(other, CacheFolder.OWN_FILES).isEmpty()) {
+        others.add(other);
+      }
+    }
     if (others.size() >= MAX_COPIES) {
       throw new FatalException(
           ("The log was restored, and this worker has already set aside the state of %d earlier"
@@ -67,9 +73,10 @@ record SetAsideStores(Path store) {
     delete(pathOf(clusterId));
   }
 
-  void dropAll() throws IOException {
+  /** The notes stay. They hold no data, and let the worker return to those clusters. */
+  void emptyAll() throws IOException {
     for (Path copy : all()) {
-      delete(copy);
+      empty(copy);
     }
     delete(named(DRAFT));
   }
@@ -110,14 +117,18 @@ record SetAsideStores(Path store) {
     }
   }
 
+  private static void empty(Path copy) throws IOException {
+    for (Path file : CacheFolder.filesIn(copy, CacheFolder.OWN_FILES)) {
+      Files.delete(file);
+    }
+  }
+
   /** The note goes last, so that the next purge finds what a crash has left. */
   private static void delete(Path copy) throws IOException {
     if (!Files.isDirectory(copy)) {
       return;
     }
-    for (Path file : CacheFolder.filesIn(copy, CacheFolder.OWN_FILES)) {
-      Files.delete(file);
-    }
+    empty(copy);
     Files.deleteIfExists(copy.resolve(NOTE));
     if (CacheFolder.filesIn(copy, ".*").isEmpty()) {
       Files.delete(copy);

@@ -43,7 +43,7 @@ class SetAsideTest {
   }
 
   @Test
-  void noCopyMakesWayForAnotherButAPurgeDeletesThemAll() throws Exception {
+  void noCopyMakesWayForAnotherButAPurgeLeavesOnlyTheirNotes() throws Exception {
     try (HashDisk disk = open(folder.resolve("store"))) {
       for (int cluster = 0; cluster < SetAsideStores.MAX_COPIES; cluster++) {
         disk.setAside(cluster, NOTE);
@@ -56,7 +56,12 @@ class SetAsideTest {
       Path mine = Files.createFile(Path.of(disk.setAside(-1, NOTE)).resolve("mine"));
 
       disk.compactAll();
-      assertThat(CacheFolder.filesIn(folder, "store-.*")).containsExactly(mine.getParent());
+      for (Path copy : CacheFolder.filesIn(folder, "store-.*")) {
+        assertThat(CacheFolder.filesIn(copy, ".*")).isSubsetOf(mine, copy.resolve("set-aside"));
+      }
+      assertThat(disk.noteOfSetAside(1)).hasValue(NOTE);
+      disk.setAside(-2, NOTE);
+      disk.dropSetAside(-1);
       assertThat(CacheFolder.filesIn(mine.getParent(), ".*")).containsExactly(mine);
     }
   }
