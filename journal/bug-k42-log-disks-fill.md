@@ -9,8 +9,8 @@ So just before a base is committed it has at most three states from the spare ba
 Beside that come twice `minBytesBetweenBases`, a partly trimmed file of 64 MB for each of twelve streams, the code of every deploy, and whatever `keepFeedSeconds` keeps.
 
 The bound has one hole. A base begins again after a change of generation, and what had been written of it stays until the log is trimmed past it. So a cluster whose generations are always shorter than a base never trims.
-That run wrote no base, so it did not meet this.
+That run wrote no base, so it did not meet this. It is open: to resume a base, the log would have to record each finished part, since the next generation has other owners.
 
 **Fix.** None to the code. [The sizing](../docs/operations.md#sizing) now has these terms.
 
-**Test.** `BasesTest.theLogStaysWithinAMultipleOfTheState`, with keys that do not compress: under twice a state that only grows, and under eight times one that is overwritten.
+**Test.** `BasesTest.theLogStaysWithinAMultipleOfTheState`, with keys that do not compress: under twice a state that only grows, and under eight times one that is overwritten. A test beside it shows the hole.

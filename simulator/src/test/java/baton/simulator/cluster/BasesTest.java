@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.cluster.control.ControlLogState;
@@ -100,16 +101,48 @@ class BasesTest {
     all.set(0, Partitions.COUNT);
 
     for (int i = 0; i < 3_000; i++) {
-      byte[] key = new byte[750];
-      new SplittableRandom(i % keyCount).nextBytes(key);
-      byte[] message = RelayProgram.message(i, List.of(Base64.getEncoder().encodeToString(key)));
-      Submission call = new Submission.Call("call-" + i, message);
-      machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
-      eventLoop.runFor(SECOND / 20);
+      post(machine, i, i % keyCount);
       if (i >= 500 && i % 10 == 0) {
         assertThat(cluster.log.keptBytes()).isLessThan(maxRatio * machine.disk.lastingBytes(all));
       }
     }
+  }
+
+  /** In the README's known issues. */
+  @Test
+  void knownIssueALogIsNeverTrimmedWhileEachBaseIsInterrupted() {
+    Settings settings =
+        Settings.DEFAULT
+            .with("minBytesBetweenBases", 4_096)
+            .with("trimMillis", 100)
+            .with("maxUncutBytes", 64 << 10)
+            .with("baseBytesPerSecond", 64 << 10);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            eventLoop, settings, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+    SimulatedMachine machine = cluster.addMachine();
+    for (int i = 0; i < 1_800; machine.stop()) {
+      machine.start();
+      assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+      for (int end = i + 24; i < end; i++) {
+        post(machine, i, i % 200);
+      }
+    }
+    Snapshot last =
+        ControlLogState.read(cluster.log.connect(() -> false, () -> {})).snapshot().orElseThrow();
+
+    assertThatThrownBy(() -> assertThat(last.base().number()).isPositive())
+        .isInstanceOf(AssertionError.class);
+    assertThat(last.bytesSinceBase()).as("a base is long due").isGreaterThan(6 * 200 * 1_000);
+  }
+
+  private void post(SimulatedMachine machine, int number, int keyNumber) {
+    byte[] key = new byte[750];
+    new SplittableRandom(keyNumber).nextBytes(key);
+    byte[] message = RelayProgram.message(number, List.of(Base64.getEncoder().encodeToString(key)));
+    Submission call = new Submission.Call("call-" + number, message);
+    machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
+    eventLoop.runFor(SECOND / 20);
   }
 
   /** Each gets a snapshot of its own. */
