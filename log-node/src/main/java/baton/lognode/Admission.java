@@ -5,7 +5,9 @@ import baton.lognode.folder.KafkaFolder;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
+import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.io.IOException;
@@ -13,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -25,16 +29,22 @@ import org.slf4j.LoggerFactory;
 /**
  * The waits of a starting node, which cannot tell whether its disk is an old one: before its
  * controller may vote ({@link RejoinCheck}), and before its broker may run ({@link ReplicaCheck}).
+ * It hears every other node, or else the one that holds its {@link Pledge}.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
   private static final int ASK_MILLIS = 200;
+  private static final NodeStatus UNHEARD =
+      new NodeStatus(
+          "", RaftPosition.NONE, Election.NONE, false, false, false, LogNodeHealth.ABSENT,
+          new Holdings(Map.of(), Set.of()));
 
   private final LogNodeSettings settings;
   private final KafkaFolder folder;
   private final Peers peers;
+  private final Pledges pledges;
   private volatile Map<StreamId, Replica> replicas = Map.of();
   private volatile Set<StreamId> behind = Set.of();
   private volatile long writtenMillis;
@@ -44,7 +54,11 @@ final class Admission {
 
   private RaftPosition mark = RaftPosition.NONE;
 
-  Admission(LogNodeSettings settings, KafkaFolder folder, Peers peers) {
+  /** Present if the third node has not been heard. That one then counts as an empty disk. */
+  private OptionalInt voucher = OptionalInt.empty();
+
+  Admission(LogNodeSettings settings, KafkaFolder folder, Peers peers, Pledges pledges) {
+    this.pledges = pledges;
     this.settings = settings;
     this.folder = folder;
     this.peers = peers;
@@ -80,6 +94,16 @@ final class Admission {
       rejoinCheck = rejoinCheck.loweredTo(nodes);
     }
     mark = rejoinCheck.mark();
+    if (voucher.isPresent()) {
+      LOG.info("Log node {} vouches for this one, so it starts without the third", voucher.getAsInt());
+      pledges.admittedBy(voucher.getAsInt(), mark);
+    } else {
+      pledges.admitted(mark);
+    }
+  }
+
+  boolean isVouchedFor() {
+    return voucher.isPresent();
   }
 
   private String whyNoVote() {
@@ -97,9 +121,7 @@ final class Admission {
     // A broker in doubt that starts while it is still listed as a leader begins its old epoch
     // again, at the end of a shortened replica. Kafka then forgets where the epoch before began.
     boolean inDoubt = folder.isBrokerInDoubt();
-    for (int polls = 1;
-        hasTheOnlyCutRecords() || ((inDoubt || !behind.isEmpty()) && !isBarred(kafka.image()));
-        polls++) {
+    for (int polls = 1; !isHarmless(kafka.image(), inDoubt); polls++) {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
         LOG.warn("{}", whyNoBroker());
       }
@@ -114,6 +136,19 @@ final class Admission {
     behind = Set.of();
   }
 
+  private boolean isHarmless(MetadataImage image, boolean inDoubt) {
+    if (voucher.isEmpty()) {
+      return !hasTheOnlyCutRecords(behind) && ((!inDoubt && behind.isEmpty()) || isBarred(image));
+    }
+    // Only Kafka can tell whether the voucher's copy of a stream is complete. If it is, the voucher
+    // comes to lead it. If not, nobody does until the third node is back.
+    Map<StreamId, Leadership> streams = LeaderElector.leaderships(image);
+    behind = Set.copyOf(streams.keySet());
+    Set<StreamId> leaderless = new HashSet<>(behind);
+    leaderless.removeIf(stream -> streams.get(stream).leader() == voucher.getAsInt());
+    return !hasTheOnlyCutRecords(leaderless) && isBarred(image);
+  }
+
   private Map<StreamId, Replica> withoutCuts() {
     Map<StreamId, Replica> plain = new HashMap<>(replicas);
     plain.replaceAll((_, replica) -> replica.with(Cut.NONE));
@@ -121,15 +156,15 @@ final class Admission {
   }
 
   /** While this node says so, no node leads those streams. */
-  private boolean hasTheOnlyCutRecords() {
-    return behind.stream()
+  private boolean hasTheOnlyCutRecords(Set<StreamId> streams) {
+    return streams.stream()
         .anyMatch(
             stream ->
                 !holdings().of(stream).cut().equals(Cut.NONE) && check().longest(stream).isEmpty());
   }
 
   private String whyNoBroker() {
-    return hasTheOnlyCutRecords()
+    return hasTheOnlyCutRecords(behind)
         ? "Records that may have been acknowledged, and that no other log node has, are in this node's damaged-* files, so the log does not serve. Bring back a disk that has them, or to go on without them, delete %s and start this node again."
             .formatted(folder.cutsFile())
         : "Waiting for a controller to keep this node from leading with what it lacks";
@@ -148,10 +183,25 @@ final class Admission {
 
   /** Also mends whatever the answers show to be wrong with this folder. */
   private void hearAll() throws Exception {
-    for (int polls = 0; !settle(peers.hearAll(), polls % POLLS_BETWEEN_REMINDERS == 0); polls++) {
+    for (int polls = 0; !settle(answers(), polls % POLLS_BETWEEN_REMINDERS == 0); polls++) {
       Thread.sleep(POLL_MILLIS);
     }
     behind = check().behind(settings.self());
+  }
+
+  private List<NodeStatus> answers() throws IOException, InterruptedException {
+    // A disk without a vote makes no majority with the voucher, so it needs the third in any case.
+    boolean isVoting = folder.isVoting();
+    List<Optional<NodeStatus>> heard =
+        peers.hearAll(peer -> isVoting && pledges.isVouchedForBy(peer));
+    voucher =
+        heard.contains(Optional.empty())
+            ? settings.others().stream()
+                .filter(node -> heard.get(node).isPresent())
+                .mapToInt(node -> node)
+                .findFirst()
+            : OptionalInt.empty();
+    return heard.stream().map(answer -> answer.orElse(UNHEARD)).toList();
   }
 
   /** False if the nodes must be heard again. */
@@ -205,7 +255,9 @@ final class Admission {
       latest.add(answers.get(node).orElse(nodes.get(node)));
     }
     nodes = latest;
-    behind = check().behind(settings.self());
+    if (voucher.isEmpty()) {
+      behind = check().behind(settings.self());
+    }
   }
 
   private boolean replaceReplicasThatLostTheirStart() throws IOException {

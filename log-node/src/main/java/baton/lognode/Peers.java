@@ -4,9 +4,11 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.PeerTls;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +17,7 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
+  private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
   static final int PATIENT_MILLIS = 2_000;
 
   /** Empty if it does not answer in time. With certificates, no stranger can answer for it. */
@@ -37,13 +40,34 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
     return nodes;
   }
 
-  /** Waits for each of them, for as long as it takes. */
-  List<NodeStatus> hearAll() throws IOException, InterruptedException {
-    List<NodeStatus> nodes = new ArrayList<>();
-    for (int node = 0; node < settings.nodes().size(); node++) {
-      nodes.add(node == settings.self() ? own.status() : hear(node));
+  boolean refuses(int node, int timeoutMillis) {
+    return StatusServer.refuses(settings.statusServer(node), timeoutMillis);
+  }
+
+  /**
+   * Waits for each of them, for as long as it takes, unless another vouches for this node.
+   *
+   * @return empty for those that have not answered
+   */
+  List<Optional<NodeStatus>> hearAll(Predicate<NodeStatus> vouches)
+      throws IOException, InterruptedException {
+    List<Optional<NodeStatus>> heard = askAll(PATIENT_MILLIS);
+    long remindedNanos = System.nanoTime();
+    while (heard.contains(Optional.empty())
+        && settings.others().stream().flatMap(node -> heard.get(node).stream()).noneMatch(vouches)) {
+      if (System.nanoTime() - remindedNanos >= REMINDER_NANOS) {
+        remindedNanos = System.nanoTime();
+        remindOf(heard.indexOf(Optional.empty()));
+      }
+      Thread.sleep(POLL_MILLIS);
+      List<Optional<NodeStatus>> later = askAll(PATIENT_MILLIS);
+      for (int node = 0; node < heard.size(); node++) {
+        if (later.get(node).isPresent()) {
+          heard.set(node, later.get(node));
+        }
+      }
     }
-    return nodes;
+    return heard;
   }
 
   NodeStatus hear(int node) throws InterruptedException {
@@ -53,12 +77,16 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
         return answer.get();
       }
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
-        LOG.warn(
-            "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
-                + " it, on an empty folder if need be, or restart this one with --trust-disk.",
-            settings.nodes().get(node));
+        remindOf(node);
       }
       Thread.sleep(POLL_MILLIS);
     }
+  }
+
+  private void remindOf(int node) {
+    LOG.warn(
+        "Waiting for the log node at {}, which may know of writes that this disk lacks. Start"
+            + " it, on an empty folder if need be, or restart this one with --trust-disk.",
+        settings.nodes().get(node));
   }
 }

@@ -57,8 +57,8 @@ final class RunningKafka {
     Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "kafka-shutdown"));
   }
 
-  void startController() {
-    controller.startup();
+  void startController(RaftFilter filter) {
+    filter.installDuring(controller::startup, broker.sharedServer());
   }
 
   /** Returns once the broker takes requests. */

@@ -1,5 +1,7 @@
 package baton.server.kafka.status;
 
+import java.util.Optional;
+
 /**
  * What a log node says about itself.
  *
@@ -7,6 +9,7 @@ package baton.server.kafka.status;
  * @param running whether Kafka has been started on it
  * @param voting false from the loss of its disk until it has a vote again
  * @param serving whether it votes, and its broker takes requests
+ * @param pledge empty from a node of 0.2.0, and in a log of more than three nodes
  */
 public record NodeStatus(
     String clusterId,
@@ -16,7 +19,20 @@ public record NodeStatus(
     boolean voting,
     boolean serving,
     LogNodeHealth health,
-    Holdings holdings) {
+    Holdings holdings,
+    Optional<PledgeStatus> pledge) {
+  public NodeStatus(
+      String clusterId,
+      RaftPosition position,
+      Election election,
+      boolean running,
+      boolean voting,
+      boolean serving,
+      LogNodeHealth health,
+      Holdings holdings) {
+    this(clusterId, position, election, running, voting, serving, health, holdings, Optional.empty());
+  }
+
   /** As a node of 0.2.0 gives it. */
   public NodeStatus(
       String clusterId,

@@ -3,6 +3,7 @@ package baton.server.kafka.status;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.NodeStatus.Election;
+import baton.server.kafka.status.PledgeStatus.Receipt;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -11,12 +12,14 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A {@link NodeStatus} as bytes. New fields go at the end, where older nodes ignore them. */
 final class StatusCodec {
   private static final int MAGIC = 0x42_57_49_31;
   private static final int HOLDINGS_FOLLOW = 1;
+  private static final int PLEDGE_FOLLOWS = 1;
   private static final int MAX_STREAMS = 10_000;
 
   private StatusCodec() {}
@@ -38,6 +41,10 @@ final class StatusCodec {
     if (status.holdings().known()) {
       out.writeByte(HOLDINGS_FOLLOW);
       write(status.holdings(), out);
+      out.writeBoolean(status.pledge().isPresent());
+      if (status.pledge().isPresent()) {
+        write(status.pledge().get(), out);
+      }
     }
     return bytes.toByteArray();
   }
@@ -55,7 +62,37 @@ final class StatusCodec {
         in.readBoolean(),
         in.readBoolean(),
         new LogNodeHealth(in.readBoolean(), in.readInt()),
-        in.read() == HOLDINGS_FOLLOW ? readHoldings(in) : Holdings.UNKNOWN);
+        in.read() == HOLDINGS_FOLLOW ? readHoldings(in) : Holdings.UNKNOWN,
+        in.read() == PLEDGE_FOLLOWS ? Optional.of(readPledge(in)) : Optional.empty());
+  }
+
+  private static void write(PledgeStatus pledge, DataOutputStream out) throws IOException {
+    out.writeLong(pledge.serial());
+    out.writeInt(pledge.holder());
+    out.writeInt(pledge.missing().size());
+    for (int node : pledge.missing()) {
+      out.writeInt(node);
+    }
+    out.writeInt(pledge.receipts().size());
+    for (Map.Entry<Integer, Receipt> receipt : pledge.receipts().entrySet()) {
+      out.writeInt(receipt.getKey());
+      out.writeLong(receipt.getValue().serial());
+      out.writeBoolean(receipt.getValue().held());
+    }
+  }
+
+  private static PledgeStatus readPledge(DataInputStream in) throws IOException {
+    long serial = in.readLong();
+    int holder = in.readInt();
+    Set<Integer> missing = new HashSet<>();
+    for (int left = readCount(in); left > 0; left--) {
+      missing.add(in.readInt());
+    }
+    Map<Integer, Receipt> receipts = new HashMap<>();
+    for (int left = readCount(in); left > 0; left--) {
+      receipts.put(in.readInt(), new Receipt(in.readLong(), in.readBoolean()));
+    }
+    return new PledgeStatus(serial, holder, missing, receipts);
   }
 
   private static void write(Holdings holdings, DataOutputStream out) throws IOException {

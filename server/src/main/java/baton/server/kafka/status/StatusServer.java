@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayDeque;
@@ -63,6 +64,16 @@ public final class StatusServer {
       return Optional.of(StatusCodec.read(new BufferedInputStream(socket.getInputStream())));
     } catch (IOException unreachable) {
       return Optional.empty();
+    }
+  }
+
+  /** Whether the node's host says that nothing listens there, as when the process has died. */
+  public static boolean refuses(Address address, int timeoutMillis) {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.resolve(), timeoutMillis);
+      return false;
+    } catch (IOException failure) {
+      return failure instanceof ConnectException;
     }
   }
 

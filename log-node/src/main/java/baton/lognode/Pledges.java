@@ -1,0 +1,193 @@
+package baton.lognode;
+
+import baton.server.kafka.status.NodeStatus;
+import baton.server.kafka.status.PledgeStatus;
+import baton.server.kafka.status.PledgeStatus.Receipt;
+import baton.server.kafka.status.RaftPosition;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the other two nodes. While one of them is down, it exchanges a {@link Pledge} with the
+ * other, so that either can restart. No record depends on whether a node is rightly taken for down.
+ * A log of more than three nodes has no pledges: it serves on while one is down and one waits.
+ */
+final class Pledges {
+  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
+  private static final int POLL_MILLIS = 100;
+  private static final int ASK_MILLIS = 500;
+  private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * A node that is only cut off could replace either of the others at once, and a pledge prevents
+   * that. So short cuts get none. A node that has died must hear both others anyway.
+   */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final int self;
+  private final Peers peers;
+  private final RaftFilter filter;
+  private final Supplier<Optional<RaftPosition>> position;
+  private final SecureRandom serials = new SecureRandom();
+  private final Map<Integer, HeldPledge> held = new HashMap<>();
+  private final Map<Integer, NodeStatus> latest = new HashMap<>();
+  private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
+  private final Set<Integer> missing;
+  private final boolean isEnabled;
+  private Pledge pledge;
+  private long changedNanos = System.nanoTime();
+  private volatile Optional<PledgeStatus> status = Optional.empty();
+
+  /**
+   * @param position empty until this node's controller runs
+   */
+  Pledges(Peers peers, RaftFilter filter, Supplier<Optional<RaftPosition>> position) {
+    this.peers = peers;
+    this.filter = filter;
+    this.position = position;
+    self = peers.settings().self();
+    isEnabled = peers.settings().nodes().size() == Pledge.NODE_COUNT;
+    missing = new HashSet<>(peers.settings().others());
+    pledge = Pledge.atStart(self, serials.nextLong());
+    publish();
+  }
+
+  void start() {
+    if (isEnabled) {
+      for (int peer : peers.settings().others()) {
+        Watches.repeated("pledges-" + peer, POLL_MILLIS, () -> poll(peer));
+      }
+    }
+  }
+
+  /** Read it before the position and the election that go with it. */
+  Optional<PledgeStatus> status() {
+    return status;
+  }
+
+  synchronized boolean isVouchedForBy(NodeStatus peer) {
+    return isEnabled && pledge.isVouchedForBy(peer);
+  }
+
+  synchronized void admitted(RaftPosition mark) {
+    pledge = pledge.admitted(mark, serials.nextLong());
+    publish();
+  }
+
+  synchronized void admittedBy(int peer, RaftPosition mark) {
+    pledge = pledge.admittedBy(peer, mark, serials.nextLong());
+    publish();
+  }
+
+  synchronized void trusted() {
+    pledge = pledge.trusted(serials.nextLong());
+    publish();
+  }
+
+  /** One thread for each peer, so that its answers are taken in order. */
+  private void poll(int peer) throws InterruptedException {
+    long askedNanos = System.nanoTime();
+    Optional<NodeStatus> answer = peers.askQuickly(peer, ASK_MILLIS);
+    if (answer.isPresent() && peers.tls().isPresent()) {
+      if (isNothingNew(peer, answer.get())) {
+        return; // That saves a handshake, and a stranger gains nothing by it.
+      }
+      answer = peers.ask(peer, Peers.PATIENT_MILLIS);
+    }
+    if (answer.isPresent()) {
+      heard(peer, answer.get());
+    } else {
+      missed(peer, askedNanos, peers.refuses(peer, ASK_MILLIS));
+    }
+  }
+
+  private synchronized boolean isNothingNew(int peer, NodeStatus answer) {
+    return missing.isEmpty()
+        && silentSinceNanos.isEmpty()
+        && pledge.ignored().isEmpty()
+        && answer.pledge().equals(latest.get(peer).pledge());
+  }
+
+  private synchronized void missed(int peer, long askedNanos, boolean isRefused) {
+    long sinceNanos = silentSinceNanos.computeIfAbsent(peer, _ -> askedNanos);
+    if (isRefused || System.nanoTime() - sinceNanos >= SILENCE_NANOS) {
+      missing.add(peer);
+      publish();
+    }
+  }
+
+  private synchronized void heard(int peer, NodeStatus answer) throws InterruptedException {
+    latest.put(peer, answer);
+    missing.remove(peer);
+    silentSinceNanos.remove(peer);
+    Optional<RaftPosition> own = position.get();
+    HeldPledge before = held.getOrDefault(peer, HeldPledge.NONE);
+    HeldPledge after = before.heard(self, answer, own.filter(at -> at.reaches(pledge.mark())));
+    held.put(peer, after);
+    if (after.receipt().held() && !before.receipt().held()) {
+      LOG.info("Log node {} is down; this node can now vouch for {}", pledge.besides(peer), peer);
+    }
+    pledge = pledge.heard(peer, answer);
+    if (own.isPresent()) {
+      reconsider(peer, own.get());
+    }
+    publish();
+  }
+
+  private void reconsider(int peer, RaftPosition own) throws InterruptedException {
+    int holder = pledge.holder();
+    if (holder >= 0) {
+      int third = pledge.besides(holder);
+      RaftPosition theirs = missing.contains(third) ? RaftPosition.NONE : latest.get(third).position();
+      if (!isMissedByBoth(third, holder) && pledge.canBeRecalled(own, theirs)) {
+        pledge = pledge.recalled(serials.nextLong());
+        changedNanos = System.nanoTime();
+      }
+    } else if (isMissedByBoth(pledge.besides(peer), peer)
+        && latest.get(peer).pledge().isPresent()
+        && latest.get(peer).running()
+        && latest.get(peer).voting()
+        && pledge.canBeGivenTo(peer, own)) {
+      Pledge given = pledge.givenTo(peer, serials.nextLong());
+      filter.ignore(given.ignored());
+      filter.awaitEffect();
+      pledge = given;
+    } else if (pledge.ignored().contains(peer)
+        && System.nanoTime() - changedNanos >= REMINDER_NANOS) {
+      changedNanos = System.nanoTime();
+      LOG.warn(
+          "Waiting for the log node at {}, which may vouch for this one, before working with log"
+              + " node {}. Start it, on an empty folder if need be. If it has stopped for good and"
+              + " this disk is current, you can restart this node with --trust-disk instead.",
+          peers.settings().nodes().get(pledge.besides(peer)),
+          peer);
+    }
+  }
+
+  private boolean isMissedByBoth(int third, int peer) {
+    return missing.contains(third)
+        && Optional.ofNullable(latest.get(peer))
+            .flatMap(NodeStatus::pledge)
+            .map(theirs -> theirs.missing().contains(third))
+            .orElse(true);
+  }
+
+  private void publish() {
+    if (isEnabled) {
+      filter.ignore(pledge.ignored());
+      Map<Integer, Receipt> receipts = new HashMap<>();
+      held.forEach((peer, theirs) -> receipts.put(peer, theirs.receipt()));
+      status =
+          Optional.of(
+              new PledgeStatus(pledge.serial(), pledge.holder(), Set.copyOf(missing), receipts));
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package baton.lognode;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import kafka.raft.KafkaRaftManager;
+import kafka.server.SharedServer;
+import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
+import org.apache.kafka.common.message.EndQuorumEpochRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchSnapshotRequestData;
+import org.apache.kafka.common.message.VoteRequestData;
+import org.apache.kafka.common.metrics.KafkaMetric;
+import org.apache.kafka.common.metrics.MetricsReporter;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.RaftMessage;
+import org.apache.kafka.raft.RaftMessageQueue;
+import org.apache.kafka.raft.RaftResponse;
+import org.apache.kafka.raft.RaftUtil;
+
+/**
+ * Has this node's controller ignore some of the others, which is how it keeps a {@link Pledge}.
+ * Kafka's Raft client takes every request and response from one queue, on one thread. This stands
+ * in for that queue, and makes those nodes look unreachable.
+ */
+final class RaftFilter implements RaftMessageQueue {
+  private record Entry(RaftMessage message, CompletableFuture<RaftMessage> future)
+      implements QueueEntry {}
+
+  private final AtomicLong polls = new AtomicLong();
+  private volatile RaftMessageQueue queue;
+  private volatile Set<Integer> ignored = Set.of();
+
+  void ignore(Set<Integer> nodes) {
+    ignored = nodes;
+  }
+
+  /** With the controller running: returns once it has done with the last message from them. */
+  void awaitEffect() throws InterruptedException {
+    for (long before = polls.get(); polls.get() == before; ) {
+      queue.wakeup();
+      Thread.sleep(1);
+    }
+  }
+
+  /**
+   * Starts the controller with the filter in place, or fails. There is no hook between the making
+   * of the Raft client and the start of its thread, but it adds metrics in between.
+   */
+  void installDuring(Runnable start, SharedServer server) {
+    Installer installer = new Installer(Thread.currentThread(), server, this);
+    server.metrics().addReporter(installer);
+    start.run();
+    server.metrics().removeReporter(installer);
+    if (queue == null) {
+      throw new IllegalStateException("The controller could not keep a pledge.");
+    }
+  }
+
+  private record Installer(Thread starter, SharedServer server, RaftFilter filter)
+      implements MetricsReporter {
+    @Override
+    public void metricChange(KafkaMetric metric) {
+      if (Thread.currentThread().equals(starter)
+          && server.raftManager() != null
+          && filter.queue == null) {
+        try {
+          var field = RunningKafka.opened(KafkaRaftClient.class, "messageQueue");
+          Object client = server.raftManager().client();
+          RaftMessageQueue plain = (RaftMessageQueue) field.get(client);
+          var driver = RunningKafka.opened(KafkaRaftManager.class, "clientDriver");
+          if (!((Thread) driver.get(server.raftManager())).isAlive()) {
+            field.set(client, filter.around(plain));
+          }
+        } catch (ReflectiveOperationException failure) {
+          throw new IllegalStateException(failure);
+        }
+      }
+    }
+
+    @Override
+    public void init(List<KafkaMetric> metrics) {}
+
+    @Override
+    public void metricRemoval(KafkaMetric metric) {}
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
+  }
+
+  RaftFilter around(RaftMessageQueue plain) {
+    queue = plain;
+    return this;
+  }
+
+  @Override
+  public Optional<QueueEntry> poll(long timeoutMillis) {
+    polls.incrementAndGet();
+    return queue.poll(timeoutMillis).flatMap(entry -> filtered(entry, ignored));
+  }
+
+  private static Optional<QueueEntry> filtered(QueueEntry entry, Set<Integer> ignored) {
+    if (ignored.isEmpty()) {
+      return Optional.of(entry);
+    }
+    RaftMessage message = entry.message();
+    if (message instanceof RaftResponse.Inbound response) {
+      // A bootstrap server has a negative ID, so it may be any of the nodes.
+      if (response.source().id() >= 0 && !ignored.contains(response.source().id())) {
+        return Optional.of(entry);
+      }
+      RaftMessage failure =
+          new RaftResponse.Inbound(message.correlationId(), refusal(message), response.source());
+      return Optional.of(new Entry(failure, entry.future()));
+    }
+    if (sendersOf(message.data()).noneMatch(ignored::contains)) {
+      return Optional.of(entry);
+    }
+    entry.future().complete(new RaftResponse.Outbound(message.correlationId(), refusal(message)));
+    return Optional.empty();
+  }
+
+  /** The other requests neither vote nor acknowledge. They ask, or append like any client. */
+  private static Stream<Integer> sendersOf(ApiMessage request) {
+    return switch (request) {
+      case FetchRequestData fetch -> Stream.of(FetchRequest.replicaId(fetch));
+      case FetchSnapshotRequestData fetch -> Stream.of(fetch.replicaId());
+      case VoteRequestData vote ->
+          vote.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .map(VoteRequestData.PartitionData::replicaId);
+      case BeginQuorumEpochRequestData begin ->
+          begin.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .map(BeginQuorumEpochRequestData.PartitionData::leaderId);
+      case EndQuorumEpochRequestData end ->
+          end.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .map(EndQuorumEpochRequestData.PartitionData::leaderId);
+      default -> Stream.empty();
+    };
+  }
+
+  private static ApiMessage refusal(RaftMessage message) {
+    return RaftUtil.errorResponse(
+        ApiKeys.forId(message.data().apiKey()), Errors.BROKER_NOT_AVAILABLE);
+  }
+
+  @Override
+  public CompletionStage<RaftMessage> add(RaftMessage message) {
+    return queue.add(message);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  @Override
+  public void wakeup() {
+    queue.wakeup();
+  }
+}
