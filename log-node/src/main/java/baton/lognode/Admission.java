@@ -38,7 +38,13 @@ final class Admission {
   private static final int ASK_MILLIS = 200;
   private static final NodeStatus UNHEARD =
       new NodeStatus(
-          "", RaftPosition.NONE, Election.NONE, false, false, false, LogNodeHealth.ABSENT,
+          "",
+          RaftPosition.NONE,
+          Election.NONE,
+          false,
+          false,
+          false,
+          LogNodeHealth.ABSENT,
           new Holdings(Map.of(), Set.of()));
 
   private final LogNodeSettings settings;
@@ -95,7 +101,8 @@ final class Admission {
     }
     mark = rejoinCheck.mark();
     if (voucher.isPresent()) {
-      LOG.info("Log node {} vouches for this one, so it starts without the third", voucher.getAsInt());
+      LOG.info(
+          "Log node {} vouches for this one, so it starts without the third", voucher.getAsInt());
       pledges.admittedBy(voucher.getAsInt(), mark);
     } else {
       pledges.admitted(mark);

@@ -54,7 +54,9 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
     List<Optional<NodeStatus>> heard = askAll(PATIENT_MILLIS);
     long remindedNanos = System.nanoTime();
     while (heard.contains(Optional.empty())
-        && settings.others().stream().flatMap(node -> heard.get(node).stream()).noneMatch(vouches)) {
+        && settings.others().stream()
+            .flatMap(node -> heard.get(node).stream())
+            .noneMatch(vouches)) {
       if (System.nanoTime() - remindedNanos >= REMINDER_NANOS) {
         remindedNanos = System.nanoTime();
         remindOf(heard.indexOf(Optional.empty()));

@@ -146,7 +146,8 @@ final class Pledges {
     int holder = pledge.holder();
     if (holder >= 0) {
       int third = pledge.besides(holder);
-      RaftPosition theirs = missing.contains(third) ? RaftPosition.NONE : latest.get(third).position();
+      RaftPosition theirs =
+          missing.contains(third) ? RaftPosition.NONE : latest.get(third).position();
       if (!isMissedByBoth(third, holder) && pledge.canBeRecalled(own, theirs)) {
         pledge = pledge.recalled(serials.nextLong());
         changedNanos = System.nanoTime();

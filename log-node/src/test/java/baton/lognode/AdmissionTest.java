@@ -10,9 +10,12 @@ import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
+import baton.server.kafka.status.PledgeStatus;
+import baton.server.kafka.status.PledgeStatus.Receipt;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StatusServer;
 import baton.server.net.Address;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +24,9 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,35 +35,52 @@ import org.junit.jupiter.api.io.TempDir;
 class AdmissionTest {
   @TempDir Path root;
 
-  /** Expected to fail: log-13 is in the README's known issues. */
-  @Test
-  void knownIssueANodeRestartsWhileAnotherIsDown() throws Exception {
+  LogNodeSettings settings;
+
+  @BeforeEach
+  void choosePorts() {
     int first = LogNodes.freePorts(3 * LogNodePorts.COUNT);
     List<Address> addresses =
         IntStream.range(0, 3)
             .mapToObj(node -> Address.loopback(first + node * LogNodePorts.COUNT))
             .toList();
-    LogNodeSettings settings = new LogNodeSettings(addresses, 0, root, new Properties());
-    KafkaFolder folder = new KafkaFolder(root);
-    Files.writeString(folder.identityFile(), "cluster.id=cluster\n");
-    Peers peers = new Peers(settings, Optional.empty(), () -> status(false));
-    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true));
+    settings = new LogNodeSettings(addresses, 0, root, new Properties());
+  }
 
-    FutureTask<Void> vote =
-        new FutureTask<>(
-            () -> {
-              new Admission(settings, folder, peers).awaitVote();
-              return null;
-            });
-    Thread.ofPlatform().daemon().start(vote);
-    assertThatThrownBy(() -> assertThat(vote).succeedsWithin(1, SECONDS))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void aNodeRestartsWhileAnotherIsDownIfTheThirdHoldsItsPledge() throws Exception {
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true, true));
+    assertThat(awaitVote()).succeedsWithin(30, SECONDS);
+  }
 
-    StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> status(false));
+  /** That peer may have been cut off, while this node and the absent one went on. */
+  @Test
+  void aPeerThatHasMerelyRunThroughoutIsNotEnough() throws Exception {
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true, false));
+    FutureTask<Void> vote = awaitVote();
+    assertThatThrownBy(() -> vote.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+
+    StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> status(false, false));
     vote.get();
   }
 
-  private static NodeStatus status(boolean serving) {
+  private FutureTask<Void> awaitVote() throws IOException {
+    KafkaFolder folder = new KafkaFolder(root);
+    Files.writeString(folder.identityFile(), "cluster.id=cluster\n");
+    Peers peers = new Peers(settings, Optional.empty(), () -> status(false, false));
+    Pledges pledges = new Pledges(peers, new RaftFilter(), Optional::empty);
+    FutureTask<Void> vote =
+        new FutureTask<>(
+            () -> {
+              new Admission(settings, folder, peers, pledges).awaitVote();
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(vote);
+    return vote;
+  }
+
+  private static NodeStatus status(boolean serving, boolean holdsPledge) {
+    Map<Integer, Receipt> receipts = Map.of(0, new Receipt(7, holdsPledge));
     return new NodeStatus(
         "cluster",
         new RaftPosition(4, 90),
@@ -67,6 +89,7 @@ class AdmissionTest {
         true,
         serving,
         LogNodeHealth.ABSENT,
-        new Holdings(Map.of(), Set.of()));
+        new Holdings(Map.of(), Set.of()),
+        Optional.of(new PledgeStatus(1, PledgeStatus.NOBODY, Set.of(2), receipts)));
   }
 }

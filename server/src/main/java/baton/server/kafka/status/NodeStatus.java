@@ -30,7 +30,16 @@ public record NodeStatus(
       boolean serving,
       LogNodeHealth health,
       Holdings holdings) {
-    this(clusterId, position, election, running, voting, serving, health, holdings, Optional.empty());
+    this(
+        clusterId,
+        position,
+        election,
+        running,
+        voting,
+        serving,
+        health,
+        holdings,
+        Optional.empty());
   }
 
   /** As a node of 0.2.0 gives it. */

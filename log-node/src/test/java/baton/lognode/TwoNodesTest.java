@@ -1,0 +1,139 @@
+package baton.lognode;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.server.kafka.status.PledgeStatus;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Restarts while a third node is down: a sample, on real nodes, of what {@link PledgeTest} tries in
+ * full. {@code -Dbaton.seed=N} and {@code -Dbaton.rounds=N} choose another.
+ */
+@Timeout(600)
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
+class TwoNodesTest {
+  private enum Disk {
+    INTACT,
+    OLD,
+    DAMAGED
+  }
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  LogNodes nodes;
+  Writers writers;
+
+  @BeforeEach
+  void start() throws Exception {
+    nodes = new LogNodes(folder);
+    nodes.startAll();
+    writers = new Writers(nodes.settings());
+    writers.awaitProgress();
+    nodes.awaitInSync(0, 1, 2);
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+    writers.close();
+  }
+
+  @Test
+  void eitherOfTwoRestartsWhileTheThirdIsDown() throws Exception {
+    Random random = new Random(Long.getLong("baton.seed", 1));
+    List<Integer> parts = new ArrayList<>(List.of(0, 1, 2));
+    Collections.shuffle(parts, random);
+    int gone = parts.removeFirst();
+    nodes.kill(gone);
+    for (int round = 0; round < Integer.getInteger("baton.rounds", 3); round++) {
+      Collections.reverse(parts);
+      int restarted = parts.getFirst();
+      Disk disk = Disk.values()[round % Disk.values().length];
+      System.out.printf("%d is down, and %d comes back %s%n", gone, restarted, disk);
+      writers.awaitProgress();
+      nodes.awaitInSync(Collections.min(parts), Collections.max(parts));
+      awaitVouching(parts.getLast(), restarted);
+      if (disk == Disk.OLD) {
+        nodes.copyDisk(restarted);
+        writers.awaitProgress();
+      }
+      Thread.sleep(random.nextInt(300));
+      nodes.kill(restarted);
+      switch (disk) {
+        case INTACT -> {}
+        case OLD -> nodes.restoreDisk(restarted);
+        case DAMAGED -> nodes.damageDisk(restarted);
+      }
+      nodes.start(restarted);
+      nodes.awaitServing(restarted);
+      writers.assertNothingLost();
+    }
+    nodes.start(gone);
+    nodes.awaitServing(gone);
+    nodes.awaitInSync(0, 1, 2);
+    awaitNoPledge(parts.getFirst(), parts.getLast());
+    nodes.kill(parts.getFirst()); // The third node makes a majority again.
+    writers.assertNothingLost();
+    assertThat(nodes.output()).doesNotContain("lacks the committed records");
+  }
+
+  /** To nodes 0 and 1 this looks just like a restart of 1 while 2 is down. */
+  @Test
+  void aNodeDecidesNothingBehindTheBackOfItsVoucher() throws Exception {
+    nodes.signal(2, "STOP");
+    writers.awaitProgress();
+    nodes.awaitInSync(0, 1);
+    awaitVouching(0, 1);
+    nodes.copyDisk(1);
+    nodes.signal(0, "STOP");
+    nodes.signal(2, "CONT");
+    FutureTask<Void> progress =
+        new FutureTask<>(
+            () -> {
+              writers.awaitProgress();
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(progress);
+    assertThatThrownBy(() -> progress.get(8, SECONDS)).isInstanceOf(TimeoutException.class);
+
+    nodes.kill(1, 2);
+    nodes.restoreDisk(1);
+    nodes.signal(0, "CONT");
+    nodes.start(1);
+    nodes.awaitServing(1);
+    writers.assertNothingLost();
+  }
+
+  private void awaitVouching(int voucher, int node) throws InterruptedException {
+    while (!pledgeOf(voucher).receiptFor(node).held()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private void awaitNoPledge(int holder, int node) throws InterruptedException {
+    while (pledgeOf(holder).receiptFor(node).held()) {
+      Thread.sleep(50);
+    }
+    Thread.sleep(1_000); // The node hears of it at its next poll.
+  }
+
+  private PledgeStatus pledgeOf(int node) throws InterruptedException {
+    return nodes.status(node).pledge().orElseThrow();
+  }
+}
