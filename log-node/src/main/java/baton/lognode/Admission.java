@@ -95,6 +95,10 @@ final class Admission {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
         LOG.warn("{}", whyNoVote());
       }
+      if (voucher.isPresent() && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
+        // The voucher cannot elect another leader by itself, so this node ends its own epoch.
+        folder.beginEpoch(nodes.get(voucher.getAsInt()).election().epoch() + 1);
+      }
       Thread.sleep(POLL_MILLIS);
       hearAll();
       rejoinCheck = rejoinCheck.loweredTo(nodes);

@@ -80,7 +80,7 @@ public record RejoinCheck(int self, RaftPosition mark) {
    * it leading. Kafka crashes on learning that, so such a node waits until the others have a new
    * leader.
    */
-  private static boolean hasForgottenThatItLeads(int node, List<NodeStatus> nodes) {
+  static boolean hasForgottenThatItLeads(int node, List<NodeStatus> nodes) {
     Election own = nodes.get(node).election();
     return nodes.stream()
         .map(NodeStatus::election)

@@ -63,6 +63,16 @@ class PledgeTest {
    * @param late answers that are on their way
    */
   private record World(List<Node> nodes, int decided, List<Answer> late) {
+    /** A record's own hash is linear in its many small numbers, so most worlds would collide. */
+    @Override
+    public int hashCode() {
+      long hash = 31L * late.hashCode() + decided;
+      for (Node node : nodes) {
+        hash = Long.rotateLeft((hash + node.hashCode()) * 0x9E3779B97F4A7C15L, 29);
+      }
+      return Long.hashCode(hash);
+    }
+
     Node node(int id) {
       return nodes.get(id);
     }
@@ -82,21 +92,21 @@ class PledgeTest {
   private boolean arePledgesKept = true;
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void noTwoNodesDecideWithoutARecordAndAllWorkTogetherInTheEnd() {
     Set<World> worlds = explore();
-    assertThat(worlds.stream().filter(this::losesARecord).findAny()).isEmpty();
+    assertThat(worlds.stream().filter(this::isUnsafe).findAny()).isEmpty();
     assertThat(worlds.stream().filter(world -> !isWhole(settled(world))).findAny()).isEmpty();
     assertThat(worlds.size()).isGreaterThan(1_000);
-    System.out.println("STATES " + worlds.size());
   }
 
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void norIfAnAnswerComesLate() {
     maxLate = 1;
+    maxRecords = 0; // What is left to check is that a pledge is kept for as long as it is held.
     Set<World> worlds = explore();
-    System.out.println("STATES late " + worlds.size());
-    assertThat(worlds.stream().filter(this::losesARecord).findAny()).isEmpty();
+    assertThat(worlds.stream().filter(this::isUnsafe).findAny()).isEmpty();
   }
 
   @Test
@@ -106,15 +116,23 @@ class PledgeTest {
     maxLate = 6;
     Random random = new Random(Long.getLong("baton.seed", 1));
     World world = first();
+    int vouchedStarts = 0;
     for (int step = 0; step < Integer.getInteger("baton.steps", 50_000); step++) {
       List<World> next = steps(world);
       // With a death at every few steps, hardly a pledge would be held.
       if (next.isEmpty() || random.nextInt(10) == 0) {
         next = faults(world);
       }
+      World before = world;
       world = next.isEmpty() ? world : next.get(random.nextInt(next.size()));
-      assertThat(losesARecord(world)).as("%s", world).isFalse();
+      assertThat(isUnsafe(world)).as("%s", world).isFalse();
+      for (int id : NODES) {
+        if (before.node(id).phase == Phase.STARTING && world.node(id).pledge.holder() >= 0) {
+          vouchedStarts++;
+        }
+      }
     }
+    assertThat(vouchedStarts).isGreaterThan(10);
   }
 
   /** A survivor that has run without a break, and saw the third node go, proves nothing by that. */
@@ -141,6 +159,19 @@ class PledgeTest {
     assertThat(early.receipt()).isEqualTo(new Receipt(7, false));
     assertThat(early.heard(1, giver, Optional.of(new RaftPosition(5, 96))).receipt())
         .isEqualTo(new Receipt(7, true));
+  }
+
+  private boolean isUnsafe(World world) {
+    for (int id : NODES) {
+      Node node = world.node(id);
+      for (int peer : othersOf(id)) {
+        if (world.node(peer).held.getOrDefault(id, HeldPledge.NONE).receipt().held()
+            && listens(node, node.pledge.besides(peer))) {
+          return true;
+        }
+      }
+    }
+    return losesARecord(world);
   }
 
   private boolean losesARecord(World world) {

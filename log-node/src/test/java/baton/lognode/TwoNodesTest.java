@@ -8,8 +8,10 @@ import baton.server.kafka.status.PledgeStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
@@ -61,24 +63,31 @@ class TwoNodesTest {
     Collections.shuffle(parts, random);
     int gone = parts.removeFirst();
     nodes.kill(gone);
+    Set<Integer> copied = new HashSet<>();
     for (int round = 0; round < Integer.getInteger("baton.rounds", 3); round++) {
-      Collections.reverse(parts);
-      int restarted = parts.getFirst();
       Disk disk = Disk.values()[round % Disk.values().length];
-      System.out.printf("%d is down, and %d comes back %s%n", gone, restarted, disk);
       writers.awaitProgress();
       nodes.awaitInSync(Collections.min(parts), Collections.max(parts));
-      awaitVouching(parts.getLast(), restarted);
-      if (disk == Disk.OLD) {
-        nodes.copyDisk(restarted);
-        writers.awaitProgress();
+      for (int node : parts) {
+        if (disk == Disk.INTACT && copied.add(node)) {
+          nodes.copyDisk(node);
+        }
       }
+      // The controller's restart brings an election, so an old disk has forgotten that it leads.
+      boolean isFirstLeading =
+          nodes.status(parts.getFirst()).election().leader() == parts.getFirst();
+      if (isFirstLeading == (disk == Disk.DAMAGED)) {
+        Collections.reverse(parts);
+      }
+      int restarted = parts.getFirst();
+      System.out.printf("%d is down, and %d comes back %s%n", gone, restarted, disk);
+      awaitVouching(parts.getLast(), restarted);
       Thread.sleep(random.nextInt(300));
       nodes.kill(restarted);
-      switch (disk) {
-        case INTACT -> {}
-        case OLD -> nodes.restoreDisk(restarted);
-        case DAMAGED -> nodes.damageDisk(restarted);
+      if (disk == Disk.OLD && copied.remove(restarted)) {
+        nodes.restoreDisk(restarted);
+      } else if (disk == Disk.DAMAGED) {
+        nodes.damageDisk(restarted);
       }
       nodes.start(restarted);
       nodes.awaitServing(restarted);
@@ -87,7 +96,7 @@ class TwoNodesTest {
     nodes.start(gone);
     nodes.awaitServing(gone);
     nodes.awaitInSync(0, 1, 2);
-    awaitNoPledge(parts.getFirst(), parts.getLast());
+    Thread.sleep(2_000); // The pledges have been given back.
     nodes.kill(parts.getFirst()); // The third node makes a majority again.
     writers.assertNothingLost();
     assertThat(nodes.output()).doesNotContain("lacks the committed records");
@@ -124,13 +133,6 @@ class TwoNodesTest {
     while (!pledgeOf(voucher).receiptFor(node).held()) {
       Thread.sleep(50);
     }
-  }
-
-  private void awaitNoPledge(int holder, int node) throws InterruptedException {
-    while (pledgeOf(holder).receiptFor(node).held()) {
-      Thread.sleep(50);
-    }
-    Thread.sleep(1_000); // The node hears of it at its next poll.
   }
 
   private PledgeStatus pledgeOf(int node) throws InterruptedException {

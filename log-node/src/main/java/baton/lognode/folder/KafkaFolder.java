@@ -22,11 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 
 /**
@@ -141,6 +145,13 @@ public final class KafkaFolder {
     }
     JsonNode state = JSON.readTree(file.toFile());
     return new Election(state.path("leaderEpoch").asInt(0), state.path("leaderId").asInt(-1));
+  }
+
+  /** While Kafka is stopped: has the controller start in that epoch, with no leader and no vote. */
+  public void beginEpoch(int epoch) {
+    new FileQuorumStateStore(electionFile().toFile())
+        .writeElectionState(
+            ElectionState.withUnknownLeader(epoch, Set.of()), KRaftVersion.KRAFT_VERSION_1);
   }
 
   public void rememberBrokerEpoch(long epoch) throws IOException {
