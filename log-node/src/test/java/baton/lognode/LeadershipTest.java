@@ -2,6 +2,7 @@ package baton.lognode;
 
 import static baton.lognode.Leadership.NO_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
@@ -115,6 +116,18 @@ class LeadershipTest {
       assertThat(stream.corrected(STREAM, heard, Set.of(0, 1)))
           .isEqualTo(new Leadership(NODES, 1, List.of(1), List.of(2), List.of()));
     }
+  }
+
+  /** Expected to fail: it is in the README's known issues. */
+  @Test
+  void knownIssueTheOnlyCandidateDiesAfterABlackoutThoughAnotherCopyWasAsLong() {
+    Leadership stream = new Leadership(NODES, NO_LEADER, List.of(), List.of(0), List.of());
+    List<Holdings> all = List.of(holdings("11"), holdings("11"), holdings("1"));
+    List<Holdings> rest = List.of(Holdings.UNKNOWN, all.get(1), all.get(2));
+    Leadership later =
+        stream.corrected(STREAM, all, Set.of()).corrected(STREAM, rest, Set.of(1, 2));
+    assertThatThrownBy(() -> assertThat(later.leader()).isEqualTo(1))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static boolean leadsWithoutARecord(World world) {
