@@ -1,7 +1,6 @@
 package baton.lognode;
 
-import java.util.List;
-import java.util.Map;
+import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +14,6 @@ import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchSnapshotRequestData;
 import org.apache.kafka.common.message.VoteRequestData;
-import org.apache.kafka.common.metrics.KafkaMetric;
-import org.apache.kafka.common.metrics.MetricsReporter;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -52,57 +49,20 @@ final class RaftFilter implements RaftMessageQueue {
     }
   }
 
-  /**
-   * Starts the controller with the filter in place, or fails. There is no hook between the making
-   * of the Raft client and the start of its thread, but it adds metrics in between.
-   */
+  /** Starts the controller, with the filter in place before the Raft client's thread runs. */
   void installDuring(Runnable start, SharedServer server) {
-    Installer installer = new Installer(Thread.currentThread(), server, this);
-    server.metrics().addReporter(installer);
-    start.run();
-    server.metrics().removeReporter(installer);
-    if (queue == null) {
-      throw new IllegalStateException("The controller could not keep a pledge.");
-    }
+    new StartHook(() -> server.raftManager() != null, () -> install(server.raftManager()))
+        .during(start, server.metrics());
   }
 
-  private record Installer(Thread starter, SharedServer server, RaftFilter filter)
-      implements MetricsReporter {
-    @Override
-    public void metricChange(KafkaMetric metric) {
-      if (Thread.currentThread().equals(starter)
-          && server.raftManager() != null
-          && filter.queue == null) {
-        try {
-          var field = RunningKafka.opened(KafkaRaftClient.class, "messageQueue");
-          Object client = server.raftManager().client();
-          RaftMessageQueue plain = (RaftMessageQueue) field.get(client);
-          var driver = RunningKafka.opened(KafkaRaftManager.class, "clientDriver");
-          if (!((Thread) driver.get(server.raftManager())).isAlive()) {
-            field.set(client, filter.around(plain));
-          }
-        } catch (ReflectiveOperationException failure) {
-          throw new IllegalStateException(failure);
-        }
-      }
+  private void install(KafkaRaftManager<?> raft) throws ReflectiveOperationException {
+    if (((Thread) RunningKafka.opened(KafkaRaftManager.class, "clientDriver").get(raft))
+        .isAlive()) {
+      throw new IllegalStateException("The controller may already have voted.");
     }
-
-    @Override
-    public void init(List<KafkaMetric> metrics) {}
-
-    @Override
-    public void metricRemoval(KafkaMetric metric) {}
-
-    @Override
-    public void configure(Map<String, ?> settings) {}
-
-    @Override
-    public void close() {}
-  }
-
-  RaftFilter around(RaftMessageQueue plain) {
-    queue = plain;
-    return this;
+    Field field = RunningKafka.opened(KafkaRaftClient.class, "messageQueue");
+    queue = (RaftMessageQueue) field.get(raft.client());
+    field.set(raft.client(), this);
   }
 
   @Override
