@@ -17,7 +17,7 @@ Refused connections do not tell them apart, since a firewall can refuse. Nor doe
 
 ## Fix
 
-When R and S both miss G, each gives the other a **pledge**: its controller ignores G (`RaftFilter`) until the other has given the pledge back. A node is missed as soon as its port refuses, or after 5 s of silence. That is only a guess, and no record depends on it.
+When R and S both miss G, each gives the other a **pledge**: its controller ignores G (`RaftFilter`) until the other has given the pledge back. A node is missed as soon as its port refuses, or after 5 s of silence, unless its controller is heard. That is only a guess, and no record depends on it.
 
 1. R first ignores G, and then says so, with its position and its epoch. S **holds** the pledge once its own controller's log has reached both (`HeldPledge`).
 2. A starting R that hears that S holds its pledge does without G, and keeps the pledge. It counts as behind in every stream, whatever its disk shows.
@@ -62,5 +62,5 @@ Two more waits have no such proof:
 It takes random walks where all three give them. Without the ignoring, the model loses records. It has no epochs and no streams, so those two steps rest on the argument and on real nodes:
 `TwoNodesTest` restarts nodes on intact, old and damaged disks, and stages history 2. `AdmissionTest` and `LogNodeTest.anOldDiskAndALaggardCannotOutvoteTheOnlyCopy` have the waits that must stay.
 
-**Cost.** A node that was cut off or frozen for over 5 s used to replace either of the others the moment it was back. Now both must have noticed its return first, which takes about half a second.
+**Cost.** A node that was cut off or frozen for over 5 s used to replace either of the others the moment it was back. Now both must have noticed its return first, which should take under a second.
 If one of them fails before that, the log waits for it. Each node asks the others for their status ten times a second. We depend on one more of Kafka's internals.

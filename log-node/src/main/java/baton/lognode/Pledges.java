@@ -95,6 +95,7 @@ final class Pledges {
   /** One thread for each peer, so that its answers are taken in order. */
   private void poll(int peer) throws InterruptedException {
     long askedNanos = System.nanoTime();
+    boolean isAlive = filter.takeSignOfLife(peer);
     Optional<NodeStatus> answer = peers.askQuickly(peer, ASK_MILLIS);
     if (answer.isPresent() && peers.tls().isPresent()) {
       if (isNothingNew(peer, answer.get())) {
@@ -104,7 +105,9 @@ final class Pledges {
     }
     if (answer.isPresent()) {
       heard(peer, answer.get());
-    } else {
+    } else if (isAlive) {
+      found(peer); // Only its status port fails. To ignore it would leave its broker in the dark.
+    } else if (!isMissing(peer)) {
       missed(peer, askedNanos, peers.refuses(peer, ASK_MILLIS));
     }
   }
@@ -113,15 +116,28 @@ final class Pledges {
     return missing.isEmpty()
         && silentSinceNanos.isEmpty()
         && pledge.ignored().isEmpty()
+        && latest.containsKey(peer)
         && answer.pledge().equals(latest.get(peer).pledge());
+  }
+
+  private synchronized boolean isMissing(int peer) {
+    return missing.contains(peer);
   }
 
   private synchronized void missed(int peer, long askedNanos, boolean isRefused) {
     long sinceNanos = silentSinceNanos.computeIfAbsent(peer, _ -> askedNanos);
     if (isRefused || System.nanoTime() - sinceNanos >= SILENCE_NANOS) {
       missing.add(peer);
+      latest.remove(peer);
       publish();
     }
+  }
+
+  private synchronized void found(int peer) {
+    latest.remove(peer);
+    missing.remove(peer);
+    silentSinceNanos.remove(peer);
+    publish();
   }
 
   private synchronized void heard(int peer, NodeStatus answer) throws InterruptedException {
@@ -147,7 +163,7 @@ final class Pledges {
     if (holder >= 0) {
       int third = pledge.besides(holder);
       RaftPosition theirs =
-          missing.contains(third) ? RaftPosition.NONE : latest.get(third).position();
+          latest.containsKey(third) ? latest.get(third).position() : RaftPosition.NONE;
       if (!isMissedByBoth(third, holder) && pledge.canBeRecalled(own, theirs)) {
         pledge = pledge.recalled(serials.nextLong());
         changedNanos = System.nanoTime();

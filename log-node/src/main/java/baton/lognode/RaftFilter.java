@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import kafka.raft.KafkaRaftManager;
@@ -34,11 +35,17 @@ final class RaftFilter implements RaftMessageQueue {
       implements QueueEntry {}
 
   private final AtomicLong polls = new AtomicLong();
+  private final Set<Integer> senders = ConcurrentHashMap.newKeySet();
   private volatile RaftMessageQueue queue;
   private volatile Set<Integer> ignored = Set.of();
 
   void ignore(Set<Integer> nodes) {
     ignored = nodes;
+  }
+
+  /** Whether that node's controller has sent a request since the last call, ignored or not. */
+  boolean takeSignOfLife(int node) {
+    return senders.remove(node);
   }
 
   /** With the controller running: returns once it has done with the last message from them. */
@@ -68,7 +75,12 @@ final class RaftFilter implements RaftMessageQueue {
   @Override
   public Optional<QueueEntry> poll(long timeoutMillis) {
     polls.incrementAndGet();
-    return queue.poll(timeoutMillis).flatMap(entry -> filtered(entry, ignored));
+    Optional<QueueEntry> next = queue.poll(timeoutMillis);
+    next.stream()
+        .flatMap(entry -> sendersOf(entry.message().data()))
+        .filter(node -> node >= 0 && node < Pledge.NODE_COUNT)
+        .forEach(senders::add);
+    return next.flatMap(entry -> filtered(entry, ignored));
   }
 
   private static Optional<QueueEntry> filtered(QueueEntry entry, Set<Integer> ignored) {

@@ -262,7 +262,7 @@ class LostDiskTest {
     nodes.awaitServing(0, 1);
     nodes.awaitInSync(0, 1);
     nodes.signal(2, "CONT");
-    nodes.awaitInSync(0, 1, 2);
+    nodes.awaitEqualCopies(); // Until it has caught up, the third itself says that all are in sync.
     try (Stream<Path> files = Files.list(folder.resolve("log-2"))) {
       assertThat(files.filter(file -> file.toString().contains("damaged-baton-0-")))
           .singleElement()
