@@ -7,10 +7,13 @@ The plan `table` showed it with the seeds 1013 and 1019, and 0.2.0 has it too. I
 **Cause.** Kafka times its back-offs by the date. The jump makes the broker's heartbeats time out, so it drops its connection to its own controller and notes when. `ClusterConnectionStates.canConnect`
 then refuses another until the date has passed that moment, a day later. Meanwhile the broker talks to the next controller, and all seems well.
 
-**Fix.** Kafka gets a time that begins at the date and goes on by the monotonic clock (`MonotonicTime`), so a jump is not even noticed. Workers date their own records, and none is deleted for its age.
+**Fix.** Kafka gets a time that begins at the date and goes on by the monotonic clock (`MonotonicTime`), so a jump is not even noticed. A purge dates its own records, and none is deleted for its age.
 A follower's pause after a failed fetch reads the system's date directly, so `FetchBackoffs` ends one that began in the future.
 
-**Test.** `ClockJumpTest`, which also moves the clocks of real nodes if there is a `gcc`.
+Workers had the same bug. One whose connections to the log were reset while its clock was a day ahead served nobody afterwards, for the 40 s that we waited. Kafka's producers, consumers and admin clients take no other
+time, so `DateWatch` has them replaced when the date goes back by over a second. Baton's own connections to the brokers use `MonotonicTime`.
+
+**Test.** `ClockJumpTest`, which also moves the clocks of real nodes if there is a `gcc`, and `DateWatchTest`.
 
 **Cost.** A node keeps the date with which it started. Kafka refuses a record that is dated over an hour ahead of that, as only a purge's can be, so a node that started
-far behind must be started again before a purge.
+far behind must be started again before a purge. A worker whose date is set back sends its appends that were under way again.

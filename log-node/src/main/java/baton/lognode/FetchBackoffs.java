@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import baton.server.kafka.MonotonicTime;
 import kafka.server.AbstractFetcherThread;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.PartitionStates;

@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import baton.lognode.folder.Salvage;
+import baton.server.kafka.MonotonicTime;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.controller.ControllerRequestContext;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -51,7 +51,7 @@ final class RunningKafka {
   RunningKafka(KafkaConfig config) throws ReflectiveOperationException {
     self = config.nodeId();
     readyToUnfence = opened(BrokerLifecycleManager.class, "readyToUnfence");
-    server = new KafkaRaftServer(config, new MonotonicTime(Time.SYSTEM));
+    server = new KafkaRaftServer(config, MonotonicTime.INSTANCE);
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
     Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "kafka-shutdown"));

@@ -29,7 +29,6 @@ import org.apache.kafka.common.requests.ElectLeadersRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.slf4j.Logger;
@@ -87,7 +86,7 @@ final class BrokerConnections implements AutoCloseable {
         name,
         new LogContext(),
         new ApiVersions(),
-        Time.SYSTEM,
+        MonotonicTime.INSTANCE,
         1,
         REQUEST_MILLIS,
         null,
@@ -106,7 +105,8 @@ final class BrokerConnections implements AutoCloseable {
     Set<Node> asked = new HashSet<>();
     Set<Integer> answered = new HashSet<>();
     List<PartitionMetadata> latest = List.of();
-    for (long end = Time.SYSTEM.hiResClockMs() + millis; Time.SYSTEM.hiResClockMs() < end; ) {
+    for (long end = MonotonicTime.INSTANCE.hiResClockMs() + millis;
+        MonotonicTime.INSTANCE.hiResClockMs() < end; ) {
       for (Node node : nodes) {
         if (!asked.contains(node) && askAboutTopic(node)) {
           asked.add(node);
@@ -160,9 +160,9 @@ final class BrokerConnections implements AutoCloseable {
       return false;
     }
     Optional<ClientResponse> response = Optional.empty();
-    long askAt = Time.SYSTEM.hiResClockMs() + ASK_AGAIN_MILLIS;
+    long askAt = MonotonicTime.INSTANCE.hiResClockMs() + ASK_AGAIN_MILLIS;
     while (response.isEmpty()) { // A request that times out has a response too.
-      if (Time.SYSTEM.hiResClockMs() >= askAt) {
+      if (MonotonicTime.INSTANCE.hiResClockMs() >= askAt) {
         // The request may be waiting for a dead controller, whose replacement must not be missed.
         nodes.forEach(this::askAboutTopic);
         askAt += ASK_AGAIN_MILLIS;
@@ -230,7 +230,7 @@ final class BrokerConnections implements AutoCloseable {
 
   /** Kafka's client compares this with its own readings of that clock. */
   private static long now() {
-    return Time.SYSTEM.milliseconds();
+    return MonotonicTime.INSTANCE.milliseconds();
   }
 
   @Override

@@ -42,7 +42,6 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -272,7 +271,7 @@ final class ReplicaClient implements AutoCloseable {
 
   /** Empty while there is no free connection to that broker. */
   private Optional<Answer> send(Node node, AbstractRequest.Builder<?> request) {
-    long now = Time.SYSTEM.milliseconds();
+    long now = MonotonicTime.INSTANCE.milliseconds();
     if (!client.ready(node, now)) {
       return Optional.empty();
     }
@@ -293,10 +292,10 @@ final class ReplicaClient implements AutoCloseable {
   }
 
   private void poll(String failure) {
-    if (closed || Time.SYSTEM.hiResClockMs() >= deadlineMillis) {
+    if (closed || MonotonicTime.INSTANCE.hiResClockMs() >= deadlineMillis) {
       throw new LogUnavailable(failure);
     }
-    client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds());
+    client.poll(POLL_MILLIS, MonotonicTime.INSTANCE.milliseconds());
   }
 
   private <T> T inTurn(Supplier<T> work) {
@@ -316,7 +315,7 @@ final class ReplicaClient implements AutoCloseable {
         metrics = metrics == null ? new Metrics() : metrics;
         client = BrokerConnections.newClient(settings, "replica-client", metrics);
       }
-      deadlineMillis = Time.SYSTEM.hiResClockMs() + TIMEOUT_MILLIS;
+      deadlineMillis = MonotonicTime.INSTANCE.hiResClockMs() + TIMEOUT_MILLIS;
       return work.get();
     } catch (KafkaException failure) {
       throw new LogUnavailable("Cannot read: " + failure.getMessage(), failure);

@@ -1,20 +1,22 @@
-package baton.lognode;
+package baton.server.kafka;
 
 import org.apache.kafka.common.utils.Time;
 
 /**
  * Kafka's clock: the date at the start, and from there on the monotonic clock. Kafka measures its
  * back-offs and timeouts by the date. One that began while the date was a day ahead would last for
- * a day, and keep a broker from its controller or its leaders for that long.
+ * a day, and keep a broker or a client from its peer for that long.
  *
- * <p>No record depends on it. The workers date theirs, and nothing is deleted for its age.
+ * <p>No record depends on it. A purge dates its own, and nothing is deleted for its age.
  */
-final class MonotonicTime implements Time {
+public final class MonotonicTime implements Time {
+  public static final Time INSTANCE = new MonotonicTime(Time.SYSTEM);
+
   private final Time system;
   private final long startMillis;
   private final long startNanos;
 
-  MonotonicTime(Time system) {
+  public MonotonicTime(Time system) {
     this.system = system;
     startMillis = system.milliseconds();
     startNanos = system.nanoseconds();
