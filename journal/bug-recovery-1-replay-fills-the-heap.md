@@ -30,5 +30,7 @@ With traces, the check of the budget failed where nothing was wrong: a call that
 - A snapshot may lie within a batch, which 0.2.0 cannot read. Only a whole batch has a digest, so a replay that differs is noticed only after such a snapshot is committed.
   The snapshot has the digest so far, so every later start notices it too. The feed, `export --allow-incomplete` and a restore into that batch at first gave out its state unchecked. Now they wait or refuse
   (`LogHead.isSnapshotChecked`), which `FeedAndBackupTest.aSnapshotWithinABatchThatDiffersIsNeverServed` shows.
+  Going back to the old JDK would not get past such a snapshot. But a replay lets nothing be trimmed, so a backup also copies the input since the last snapshot between two batches, and a restore starts from that
+  (`aRestoreGoesBackBehindSuchASnapshotAndKeepsEveryRequest`). No acknowledged request is then given up.
 
 The first form of this fix made the cache [thrash](bug-cache-thrashes.md).

@@ -238,10 +238,11 @@ class FeedAndBackupTest {
     kill();
     long forged = commitRequestsWithAWrongDigest(data, 100);
 
-    assertStopsAtTheDifference(data, "--set", "budgetBytes=1024", "--set", "maxUncutBytes=256");
+    assertStopsAtTheDifference(
+        data, 600, "--set", "budgetBytes=1024", "--set", "maxUncutBytes=256");
     long cut = logStateOf(data).snapshot().orElseThrow().position();
     assertThat(cut).isBetween(forged + 1, forged + 99);
-    assertStopsAtTheDifference(data);
+    assertStopsAtTheDifference(data, 600);
 
     assertThat(feedInTheLog(data)).doesNotContain("forged");
     Commands.Outcome export =
@@ -256,18 +257,44 @@ class FeedAndBackupTest {
       assertThat(restore.errors()).contains("may have differed");
     }
     run("restore", backup, "--log", folder.resolve("whole"));
-    assertStopsAtTheDifference(folder.resolve("whole"));
+    assertStopsAtTheDifference(
+        folder.resolve("whole"), 600, "--set", "budgetBytes=1024", "--set", "maxUncutBytes=256");
 
     run("restore", backup, "--log", restored, "--to-position", forged - 1);
     start(restored, "one", 0);
     assertThat(exportedState(restored)).isEqualTo(serialState(Long.MAX_VALUE));
   }
 
-  private void assertStopsAtTheDifference(Path data, Object... flags) throws Exception {
+  /** By default the log keeps no input behind the latest snapshot, except during a replay. */
+  @Test
+  void aRestoreGoesBackBehindSuchASnapshotAndKeepsEveryRequest() throws Exception {
+    Path data = folder.resolve("data");
+    start(data, "one", 0, "snapshotMillis=1000000");
+    addSome();
+    add(List.of("last"), 1);
+    kill();
+    long forged = commitRequestsWithAWrongDigest(data, 100);
+    assertStopsAtTheDifference(data, 0, "--set", "budgetBytes=1024", "--set", "maxUncutBytes=256");
+    assertThat(logStateOf(data).snapshot().orElseThrow().position()).isGreaterThan(forged);
+    Path backup = folder.resolve("backup");
+    run("backup", "--log", data, "-o", backup);
+
+    run("restore", backup, "--log", folder.resolve("whole"));
+    ControlLogState whole = logStateOf(folder.resolve("whole"));
+    assertThat(whole.snapshot().orElseThrow().position()).isLessThanOrEqualTo(forged);
+    assertThat(whole.manifests().getLast().endPosition()).isEqualTo(forged + 100);
+
+    run("restore", backup, "--log", folder.resolve("restored"), "--to-position", forged - 1);
+    start(folder.resolve("restored"), "one", 0);
+    assertThat(exportedState(folder.resolve("restored"))).isEqualTo(serialState(Long.MAX_VALUE));
+  }
+
+  private void assertStopsAtTheDifference(Path data, int keepSeconds, Object... flags)
+      throws Exception {
     Path output = Files.createTempFile(folder, "stopped", null);
     List<Object> arguments =
         new ArrayList<>(List.of("dev", folder.resolve("app"), "--dir", data, "--port", port));
-    arguments.addAll(List.of("--set", "keepFeedSeconds=600"));
+    arguments.addAll(List.of("--set", "keepFeedSeconds=" + keepSeconds));
     arguments.addAll(List.of(flags));
     dev = Commands.start(output, arguments);
     assertThat(dev.waitFor()).isNotZero();

@@ -73,6 +73,11 @@ public final class LogReader {
     return Optional.of(head);
   }
 
+  /** See {@link ControlLogState#tailOfCheckedSnapshot}. It is as of the last head that was read. */
+  public synchronized Optional<ControlLogState.Tail> tailOfCheckedSnapshot() {
+    return logState.tailOfCheckedSnapshot();
+  }
+
   /** A deploy is refused unless its code reads all earlier state, so the latest code will do. */
   public Program program(DeployedCode code) {
     synchronized (programLock) {

@@ -1,5 +1,6 @@
 package baton.server.backup;
 
+import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
@@ -92,7 +93,12 @@ public final class Backup {
   }
 
   private Result copy() throws IOException {
-    copyTail();
+    copyTail(head.snapshot(), head.manifests());
+    if (log.tailOfCheckedSnapshot().orElse(null) instanceof ControlLogState.Tail tail
+        && tail.snapshot().number() < head.snapshot().number()
+        && tail.manifests().getLast().endPosition() == head.endPosition()) {
+      copyTail(tail.snapshot(), tail.manifests());
+    }
     List<BackupListing.Release> releases = copyCode();
     boolean isJoined = copyState();
     segments.sort(Comparator.comparingLong(BackupListing.Segment::firstNumber));
@@ -109,30 +115,25 @@ public final class Backup {
   /**
    * The log trims input within seconds of the next snapshot, so this comes first, and is not paced.
    */
-  private void copyTail() throws IOException {
-    Snapshot latest = head.snapshot();
+  private void copyTail(Snapshot start, List<Manifest> manifests) throws IOException {
     if (segments.stream()
         .anyMatch(
             old ->
-                old.firstNumber() == latest.number() && old.endPosition() == head.endPosition())) {
+                old.firstNumber() == start.number() && old.endPosition() == head.endPosition())) {
       return;
     }
     try (BackupFolder.Draft file =
-        folder.create("input-" + latest.number() + "-" + head.endPosition())) {
-      addedBytes += file.add(new BackupRecord.Cut(latest));
-      for (Manifest manifest : head.manifests()) {
-        addedBytes += file.add(new BackupRecord.Input(log.input(latest.number(), manifest)));
+        folder.create("input-" + start.number() + "-" + head.endPosition())) {
+      addedBytes += file.add(new BackupRecord.Cut(start));
+      for (Manifest manifest : manifests) {
+        addedBytes += file.add(new BackupRecord.Input(log.input(start.number(), manifest)));
       }
       if (!head.timeline().equals(Timeline.EMPTY)) {
         addedBytes += file.add(new BackupRecord.History(head.timeline()));
       }
       segments.add(
           new BackupListing.Segment(
-              file.finish(),
-              latest.number(),
-              latest.number(),
-              latest.position(),
-              head.endPosition()));
+              file.finish(), start.number(), start.number(), start.position(), head.endPosition()));
     }
   }
 

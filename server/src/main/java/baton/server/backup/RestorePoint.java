@@ -32,6 +32,7 @@ record RestorePoint(
       throw new BackupRefused("The backup ends at position " + (listing.endPosition() - 1) + ".");
     }
     String reason = "the log had been trimmed past it when the backup was taken";
+    RestorePoint withinABatch = null;
     for (BackupListing.Segment segment : listing.segments().reversed()) {
       if (segment.firstPosition() > wantedEnd || segment.endPosition() < wantedEnd) {
         continue;
@@ -54,9 +55,18 @@ record RestorePoint(
       Optional<List<BackupListing.Segment>> deltas =
           chain(listing, base.map(BackupListing.Base::number).orElse(0L), start.number());
       if (deltas.isPresent()) {
-        return new RestorePoint(
-            base, deltas.get(), start, segment, hasInput ? wantedEnd : start.position());
+        RestorePoint point =
+            new RestorePoint(
+                base, deltas.get(), start, segment, hasInput ? wantedEnd : start.position());
+        if (!hasInput || !search.wouldFinishABatch) {
+          return point;
+        }
+        // A replay cut it, and may have differed from the first run. An earlier one is safer.
+        withinABatch = withinABatch == null ? point : withinABatch;
       }
+    }
+    if (withinABatch != null) {
+      return withinABatch;
     }
     throw new BackupRefused(
         "The backup cannot restore position " + (wantedEnd - 1) + ": " + reason + ".");
@@ -89,6 +99,10 @@ record RestorePoint(
     private Snapshot before;
     private Snapshot after;
     private long inputEnd;
+
+    /** Whether {@link #before} lies within a batch, all of which is wanted. */
+    private boolean wouldFinishABatch;
+
     private boolean hasEarlierTransaction;
     private boolean hasLaterTransaction;
 
@@ -106,9 +120,14 @@ record RestorePoint(
           before = snapshot;
           inputEnd = snapshot.position();
           hasEarlierTransaction = false;
+          wouldFinishABatch = false;
         }
         case BackupRecord.Cut(Snapshot snapshot) -> after = snapshot;
-        case BackupRecord.Input(Manifest manifest) -> inputEnd = manifest.endPosition();
+        case BackupRecord.Input(Manifest manifest) -> {
+          inputEnd = manifest.endPosition();
+          wouldFinishABatch |=
+              manifest.batch().firstPosition() < before.position() && inputEnd <= wantedEnd;
+        }
         case BackupRecord.Changes(Chunk chunk) when inputEnd < wantedEnd ->
             Chunk.decode(chunk.bytes()).forEach(this::note);
         case BackupRecord.Changes _, BackupRecord.Jar _, BackupRecord.History _ -> {}

@@ -84,7 +84,7 @@ final class ReplayPlan {
     }
     String caveat =
         cutPosition > first
-            ? " That fails too if the difference is before position %d, where the replay has cut a snapshot."
+            ? " If the difference is before position %d, where the replay has cut a snapshot, first run `baton backup`, and `baton restore` into a new log."
                 .formatted(cutPosition)
             : "";
     String lastResort =

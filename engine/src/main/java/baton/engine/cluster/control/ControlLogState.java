@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The cluster's durable state, as a fold over the control log: the current generation and its
@@ -20,7 +22,15 @@ import java.util.Optional;
 public final class ControlLogState {
   public static final long NO_GENERATION = -1;
 
+  /** A snapshot, and every batch after it. */
+  public record Tail(Snapshot snapshot, List<Manifest> manifests) {}
+
   private final List<Manifest> manifests = new ArrayList<>();
+
+  /** The last snapshot between two batches, and the batches that later ones hold all of. */
+  private Snapshot checkedSnapshot;
+
+  private final List<Manifest> sinceChecked = new ArrayList<>();
   private long generation = NO_GENERATION;
   private long lastCommitted = NO_GENERATION;
   private long nextOffset;
@@ -147,6 +157,24 @@ public final class ControlLogState {
   }
 
   /**
+   * Empty unless a replay has cut the snapshot within a batch, and so may have stored what differs
+   * from the first run. The log then still has all that follows an earlier snapshot.
+   */
+  public Optional<Tail> tailOfCheckedSnapshot() {
+    List<Manifest> all = Stream.concat(sinceChecked.stream(), manifests.stream()).toList();
+    return checkedSnapshot == null
+            || !isSnapshotWithinABatch()
+            || all.getFirst().batch().firstPosition() != checkedSnapshot.position()
+        ? Optional.empty()
+        : Optional.of(new Tail(checkedSnapshot, all));
+  }
+
+  private boolean isSnapshotWithinABatch() {
+    return !manifests.isEmpty()
+        && manifests.getFirst().batch().firstPosition() < snapshot.position();
+  }
+
+  /**
    * Finds where to start in a log whose beginning was trimmed: the earliest record that a later
    * append names as its predecessor, and which is therefore known to be committed.
    */
@@ -207,7 +235,13 @@ public final class ControlLogState {
       }
       case Snapshot next -> {
         snapshot = next;
-        manifests.removeIf(manifest -> manifest.endPosition() <= next.position());
+        Predicate<Manifest> isHeld = manifest -> manifest.endPosition() <= next.position();
+        manifests.stream().filter(isHeld).forEach(sinceChecked::add);
+        manifests.removeIf(isHeld);
+        if (!isSnapshotWithinABatch()) {
+          checkedSnapshot = next;
+          sinceChecked.clear();
+        }
       }
     }
   }
