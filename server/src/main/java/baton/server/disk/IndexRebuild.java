@@ -122,7 +122,6 @@ final class IndexRebuild {
             }
             return;
           }
-          found.clear();
           expander.expand(address, record, found);
           for (StoreEntry entry : found) {
             seen.add(
@@ -133,6 +132,7 @@ final class IndexRebuild {
                 entry.change().lastingBytes());
             expiring.add(entry);
           }
+          found.clear();
         });
   }
 

@@ -1,0 +1,64 @@
+package baton.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.state.Change;
+import baton.engine.state.StateKey;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LargeRecordsTest {
+  private static final int FILE_BITS = 22;
+  private static final int LARGE_BYTES = 3 << 19;
+  private static final int LARGE_COUNT = 8;
+
+  private final AtomicInteger held = new AtomicInteger();
+  private final AtomicInteger mostHeld = new AtomicInteger();
+  private final AtomicInteger visited = new AtomicInteger();
+
+  @Test
+  void theThreadsThatOpenAStoreHoldOneAtATime(@TempDir Path folder) throws Exception {
+    byte[] large = new byte[LARGE_BYTES];
+    new Random(1).nextBytes(large);
+    try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
+      for (int i = 0; i < LARGE_COUNT; i++) {
+        disk.write(List.of(new Change(new StateKey("Large", "k" + i).encode(), large)));
+        disk.write(List.of(new Change(new StateKey("Small", "k" + i).encode(), new byte[9])));
+      }
+    }
+
+    try (Segments segments = new Segments(folder, FILE_BITS, new ReadLock());
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<Callable<Long>> readers = new ArrayList<>();
+      for (long file : segments.mapAll()) {
+        readers.add(() -> segments.visitSound(file, (_, record) -> hold(record.remaining())));
+      }
+      for (Future<Long> reader : threads.invokeAll(readers)) {
+        reader.get();
+      }
+    }
+
+    assertThat(visited).hasValue(LARGE_COUNT);
+    assertThat(mostHeld).hasValue(1);
+  }
+
+  private void hold(int bytes) {
+    if (bytes >= LARGE_BYTES) {
+      visited.incrementAndGet();
+      mostHeld.accumulateAndGet(held.incrementAndGet(), Math::max);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      held.decrementAndGet();
+    }
+  }
+}
