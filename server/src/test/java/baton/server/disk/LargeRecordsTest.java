@@ -29,10 +29,10 @@ class LargeRecordsTest {
 
   @Test
   void theThreadsThatOpenAStoreHoldOneAtATime(@TempDir Path folder) throws Exception {
-    byte[] large = new byte[LARGE_BYTES];
-    new Random(1).nextBytes(large);
     try (HashDisk disk = HashDisk.open(folder, 64 << 20, FILE_BITS)) {
       for (int i = 0; i < LARGE_COUNT; i++) {
+        byte[] large = new byte[LARGE_BYTES];
+        new Random(i).nextBytes(large);
         disk.write(List.of(new Change(new StateKey("Large", "k" + i).encode(), large)));
         disk.write(List.of(new Change(new StateKey("Small", "k" + i).encode(), new byte[9])));
       }
@@ -54,7 +54,7 @@ class LargeRecordsTest {
   }
 
   private void hold(int bytes) {
-    if (bytes >= LARGE_BYTES) {
+    if (bytes >= LARGE_BYTES / 2) {
       visited.incrementAndGet();
       mostHeld.accumulateAndGet(held.incrementAndGet(), Math::max);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
