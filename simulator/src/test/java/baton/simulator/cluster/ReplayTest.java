@@ -59,7 +59,10 @@ class ReplayTest extends ClusterFixture {
   @Test
   void oneSmallWorkerCutsSnapshotsWithinBatchesAndGoesOnFromThem() {
     form(5);
-    serveFor(5 * SECOND);
+    // In a burst, so that batches are large and most snapshots must fall within one.
+    clients.sendOver(MILLI);
+    eventLoop.runFor(5 * SECOND);
+    assertThat(clients.openCount()).isZero();
     cluster.machines.forEach(SimulatedMachine::stop);
     cluster.settings =
         cluster
