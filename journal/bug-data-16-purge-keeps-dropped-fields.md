@@ -16,3 +16,4 @@ It now erases all else, and then fails and names the entity, until the effect ha
 The tests are `StoredValuesTest.aPendingEffectsBodyShowsItsDroppedComponent` and `FeedAndBackupTest.aPurgeFailsWhileAPendingEffectHoldsADroppedField`.
 
 `RewriteTest` runs rewrites among reads and writes on simulated workers, with crashes within batches and replays on other numbers of workers. It found no fault.
+A real cluster did: the purge also reads forms that have since been replaced, and failed on one that held a class which a deploy had removed (`aPurgeGetsPastAFormThatHoldsALostClass`).

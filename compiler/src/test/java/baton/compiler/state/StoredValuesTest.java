@@ -337,6 +337,17 @@ class StoredValuesTest {
     assertThat(deploys.write("show", "[]")).contains("the stored state of", "cannot be read");
   }
 
+  /** The log may keep an entity's form from before the deploy's search, and a purge reads it. */
+  @Test
+  void aPurgeGetsPastAFormThatHoldsALostClass() {
+    String live = "List<String> live = (List<String>) (Object) List.of(new N());";
+    Deploys deploys = opened(withFields("record N() {}", "N old = new N();" + live, "1"));
+
+    deploys.force(withFields("", "List<String> live;", "1"), "Main.Item.old");
+
+    assertThat(deploys.holdsDroppedValues("Item", "a")).isTrue();
+  }
+
   @Test
   void aViewThatIsOnlyReadKeepsNoDroppedClass() {
     String live =

@@ -339,14 +339,14 @@ final class StepRunner implements Runner {
 
   boolean holdsDroppedValues(EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
-    var _ = decode(type, key, state);
+    var _ = decode(type, key, state, null);
     return execution.values.hasDecodedDroppedValues();
   }
 
   /** Whether a pending effect's body has a member of one of those names that it would now lack. */
   boolean sendsAnyOf(Set<String> names, EntityType type, String key, byte[] state) {
     execution.meter.begin(Limits.DEFAULT);
-    Entity entity = decode(type, key, state);
+    Entity entity = decode(type, key, state, null);
     return asCurrent(
         () -> HiddenState.hasBodyWithLostMember(entity, names, execution.program.catalogue()));
   }
