@@ -75,7 +75,7 @@ final class CallDispatcher {
   private void sendAll() {
     for (List<InFlightCall> batch; !(batch = nextBatch()).isEmpty(); ) {
       if (!hasAskedForHorizon && batch.stream().anyMatch(call -> !call.requestId.isFixed())) {
-        askForHorizon();
+        askForHorizon(Math.min(HORIZON_TIMEOUT_MILLIS, batch.get(0).millisLeft() / 4));
       }
       send(batch, rotation.pick());
     }
@@ -85,18 +85,25 @@ final class CallDispatcher {
    * Looks up an ID that has long expired, before this client dates its first. A 410 to a call would
    * come too late, since it leaves open whether the call has run.
    */
-  private void askForHorizon() {
+  private void askForHorizon(long timeoutMillis) {
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     synchronized (horizonLock) {
-      if (!hasAskedForHorizon) {
-        HttpRequest lookUp = settings.request(rotation.pick(), "/v1/requests/" + OLDEST_ID).build();
-        try {
-          RequestId.noteHorizon(
-              parse(exchange(lookUp, HORIZON_TIMEOUT_MILLIS).body()).path("horizon").asLong());
-        } catch (CompletionException unanswered) {
-          // The calls will find another worker, or report what is wrong.
-        }
-        hasAskedForHorizon = true;
+      for (int i = 0; i < settings.workers.size() && !hasAskedForHorizon; i++) {
+        long millisLeft = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
+        hasAskedForHorizon = millisLeft <= 0 || asksForHorizon(rotation.pick(), millisLeft);
       }
+      hasAskedForHorizon = true;
+    }
+  }
+
+  /** Returns whether the worker answered. If none does, the calls will report what is wrong. */
+  private boolean asksForHorizon(URI worker, long timeoutMillis) {
+    try {
+      HttpRequest lookUp = settings.request(worker, "/v1/requests/" + OLDEST_ID).build();
+      RequestId.noteHorizon(parse(exchange(lookUp, timeoutMillis).body()).path("horizon").asLong());
+      return true;
+    } catch (RuntimeException unanswered) {
+      return false;
     }
   }
 
