@@ -13,9 +13,13 @@ The first version of this refused ordinary code: any effect that held a plain cl
 and a factory beside a constructor without parameters. It also let three things through: a value class as a workflow's own parameter, which is now B014, a field that only a subclass's setter guards,
 and a factory such as `refunding(cents)`, whose result is now compared with what was sent. `KotlinMetadata` tells `ValueClasses` which bare values are value classes, and `Conversions` adapts the other types.
 
+It still refused a class that only a builder or fluent setters can make, and a private list with only a getter. `JsonBridges` now finds those, and adds to the class a marked static method that calls each.
+A builder is preferred to a constructor that is not public, since it may have the only checks. It also still assigned any field that was not private, even one in another package, or one that
+a constructor checks or computes while another constructor takes nothing. Such a field now counts as private.
+
 **Test.** `PlainArgumentsTest` and `ValueClassesTest`, which run plain and compiled.
 
-**Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. Nor is one that only a builder can make. A jar of 0.2.0 has no marks, and makes its arguments as before,
+**Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. A class with a checking constructor needs setters before a client may send only some of its fields. A jar of 0.2.0 has no marks, and makes its arguments as before,
 since its log must replay alike. So the fix takes a deploy.
 
 **Why no runtime can fix that.** The log has only the compiled jar, and 0.2.0 left out a factory that no workflow calls. Give `Money` a private constructor and a factory `of` that refuses what is below 0,

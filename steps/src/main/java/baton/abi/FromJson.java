@@ -60,6 +60,30 @@ public @interface FromJson {
     String value();
   }
 
+  /**
+   * A static method that the compiler has added. It takes an object or its builder, and perhaps a
+   * value for that field, and calls one of their methods.
+   */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Bridge {
+    /** These return the object or the builder to go on with. An adder takes one element. */
+    int SETS = 0;
+
+    int ADDS = 1;
+    int BUILDER_SETS = 2;
+    int BUILDER_ADDS = 3;
+
+    /** It returns the field's collection. */
+    int EXPOSES = 4;
+
+    /** It turns the builder, which the class's one maker gives, into the object. */
+    int BUILDS = 5;
+
+    int role();
+
+    String field();
+  }
+
   /** A final field that other classes can see. If it is a collection, they can fill it. */
   @Retention(RetentionPolicy.RUNTIME)
   @interface Exposed {}

@@ -6,13 +6,13 @@ import baton.compiler.application.CacheFields;
 import baton.compiler.application.ClassPath;
 import baton.compiler.application.JsonMembers;
 import baton.compiler.application.Substitutes;
-import baton.compiler.application.ValueClasses;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -32,6 +32,9 @@ final class WatchingLoader extends ResourceLoader {
 
   /** By class and name, the private fields that a library fills on first use. A read may do so. */
   private final Set<String> lazyFields = ConcurrentHashMap.newKeySet();
+
+  /** Null until it is needed. */
+  private Set<String> packagesWithCallers;
 
   WatchingLoader(ClassPath classPath) {
     super("plain", WatchingLoader.class.getClassLoader());
@@ -129,8 +132,20 @@ final class WatchingLoader extends ResourceLoader {
               ? new ClassReader(parent)
               : null;
     }
-    JsonMembers.mark(lineage, new ValueClasses(this::parse));
+    JsonMembers.mark(lineage, this::parse, this::hasCallers);
     return lineage.getFirst();
+  }
+
+  private boolean hasCallers(String packageName) {
+    if (packagesWithCallers == null) {
+      packagesWithCallers =
+          classPath.own().stream()
+              .map(this::parse)
+              .filter(JsonMembers::takesArguments)
+              .map(JsonMembers::packageOf)
+              .collect(Collectors.toSet());
+    }
+    return packagesWithCallers.contains(packageName);
   }
 
   /** Null if it is not the application's. */
@@ -139,7 +154,7 @@ final class WatchingLoader extends ResourceLoader {
       return null;
     }
     ClassNode type = new ClassNode();
-    new ClassReader(classFile).accept(type, ClassReader.SKIP_CODE);
+    new ClassReader(classFile).accept(type, ClassReader.SKIP_FRAMES);
     return type;
   }
 

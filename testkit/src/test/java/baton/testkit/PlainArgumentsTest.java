@@ -1,7 +1,6 @@
 package baton.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.Application;
@@ -103,6 +102,73 @@ class PlainArgumentsTest {
         @Workflow public static Fee fee(Fee it) { return it; }
         @Workflow public static Checked checked(Checked it) { return it; }
         @Workflow public static Scaled scaled(Scaled it) { return it; }
+        static class Fluent {
+          private long cents = 5;
+          private String note;
+          Fluent cents(long cents) { this.cents = positive(cents); return this; }
+          Fluent withNote(String note) { this.note = note; return this; }
+        }
+        static final class Fixed {
+          private final long cents;
+          Fixed() { this(1); }
+          private Fixed(long cents) { this.cents = cents; }
+          Fixed withCents(long cents) { return new Fixed(positive(cents)); }
+        }
+        public static final class Built {
+          private final long cents;
+          private final String note;
+          private final List<Amount> parts;
+          Built(long cents, String note, List<Amount> parts) { this.cents = cents; this.note = note; this.parts = parts; }
+          public static Builder builder() { return new Builder(); }
+          public static class Builder {
+            private long cents;
+            private String note = "none";
+            private final List<Amount> parts = new ArrayList<>();
+            public Builder amount(long value) { cents = value; return this; }
+            public void setNote(String note) { this.note = note; }
+            public Builder addPart(Amount part) { parts.add(part); return this; }
+            public Built build() { return new Built(positive(cents), note, List.copyOf(parts)); }
+          }
+        }
+        static final class Ticket {
+          private final String show;
+          private final long cents;
+          private Ticket(Builder builder) { show = builder.show; cents = builder.cents; }
+          static class Builder {
+            private final String show;
+            private long cents = 9;
+            Builder(String show) { this.show = Objects.requireNonNull(show, "no show"); }
+            Builder cents(long cents) { this.cents = positive(cents); return this; }
+            Ticket build() { return new Ticket(this); }
+          }
+        }
+        static class Cart {
+          private final List<Amount> open = new ArrayList<>();
+          private Map<String, Integer> lazy;
+          private final List<Long> checked = new ArrayList<>();
+          private final List<Long> closed = new ArrayList<>();
+          private final List<Long> copied = new ArrayList<>();
+          List<Amount> getOpen() { return open; }
+          Map<String, Integer> lazy() { return lazy == null ? lazy = new TreeMap<>() : lazy; }
+          void add(long cents) { checked.add(positive(cents)); }
+          List<Long> getChecked() { return checked; }
+          List<Long> getClosed() { return Collections.unmodifiableList(closed); }
+          List<Long> getCopied() { return new ArrayList<>(copied); }
+        }
+        static class Bill {
+          long cents;
+          long fee;
+          String note;
+          Bill() {}
+          Bill(long cents) { this.cents = positive(cents); fee = cents / 10; }
+        }
+        @Workflow public static Fluent fluent(Fluent it) { return it; }
+        @Workflow public static Fixed fixed(Fixed it) { return it; }
+        @Workflow public static List<Built> built(List<Built> it) { return it; }
+        @Workflow public static Ticket ticket(Ticket it) { return it; }
+        @Workflow public static Cart cart(Cart it) { return it; }
+        @Workflow public static Bill bill(Bill it) { return it; }
+        @Workflow public static bank.Loan loan(bank.Loan it) { return it; }
         static class Item { int quantity = 1; }
         static class Part { int quantity = 2; }
         static class Batch<T> { List<T> items; }
@@ -138,6 +204,8 @@ class PlainArgumentsTest {
         Map.of(
             "Shop.java",
             SHOP,
+            "bank/Loan.java",
+            "package bank; public class Loan { public long cents; boolean approved; }",
             "kotlin/jvm/internal/DefaultConstructorMarker.java",
             "package kotlin.jvm.internal; public final class DefaultConstructorMarker {}"));
   }
@@ -181,6 +249,26 @@ class PlainArgumentsTest {
           Shop.transfer [{"cents": 7}]                        | {"cents":7,"fee":30}
           Shop.transfer [{"cents": 7, "fee": 0}]              | {"cents":7,"fee":0}
           Shop.transfer [{"cents": -7}]                       | not positive
+          Shop.fluent [{"note": "n"}]                         | {"cents":5,"note":"n"}
+          Shop.fluent [{"cents": -7}]                         | not positive
+          Shop.fixed [{"cents": 7}]                           | {"cents":7}
+          Shop.fixed [{"cents": -7}]                          | not positive
+          Shop.built [[{"cents": 7, "parts": [{"cents": 1}]}]] | {"cents":7,"note":"none","parts":[{"cents":1}]}
+          Shop.built [[{"cents": 7, "note": "n"}]]            | {"cents":7,"note":"n","parts":[]}
+          Shop.built [[{"cents": -7, "note": "n", "parts": []}]] | not positive
+          Shop.built [[{"cents": 7, "parts": [{"cents": 0}]}]] | not positive
+          Shop.ticket [{"show": "s"}]                         | {"show":"s","cents":9}
+          Shop.ticket [{"cents": 7}]                          | no show
+          Shop.ticket [{"show": "s", "cents": -7}]            | not positive
+          Shop.cart [{"open": [{"cents": 1}], "lazy": {"a": 2}, "checked": [3]}] | {"open":[{"cents":1}],"lazy":{"a":2},"checked":[3],
+          Shop.cart [{"checked": [-3]}]                       | not positive
+          Shop.cart [{"closed": [3]}]                         | Cart.closed cannot be given
+          Shop.cart [{"copied": [3]}]                         | Cart.copied cannot be given
+          Shop.bill [{"cents": 70, "note": "n"}]              | {"cents":70,"fee":7,"note":"n"}
+          Shop.bill [{"cents": -70}]                          | not positive
+          Shop.bill [{"cents": 70, "fee": -7}]                | Bill.fee cannot be given
+          Shop.loan [{"cents": 7}]                            | {"cents":7,"approved":false}
+          Shop.loan [{"cents": 7, "approved": true}]          | Loan.approved cannot be given
           Shop.order [{"items": [{}]}]                        | committed 1
           Shop.part [{}]                                      | committed 2
           Home/h.set [{"street": "High"}]                     | Address[street=High]
@@ -213,33 +301,6 @@ class PlainArgumentsTest {
       assertThatThrownBy(() -> testkit.run(Call.parse(call)))
           .hasMessageMatching(".*(is not one of|is given twice).*");
     }
-  }
-
-  /** Expected to fail, and in the README's known issues: 0.2.0 accepted both. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "private long cents; public Money cents(long cents) { this.cents = cents; return this; }",
-        """
-        private final long cents;
-        private Money(Builder builder) { cents = builder.cents; }
-        public static Builder builder() { return new Builder(); }
-        public static class Builder {
-          private long cents;
-          public Builder cents(long cents) { this.cents = cents; return this; }
-          public Money build() { return new Money(this); }
-        }
-        """
-      })
-  void knownIssueAClassWithOnlyFluentSettersOrABuilderIsACompileError(String members) {
-    Application shop =
-        ApplicationReader.fromSources(
-            "public class Shop { @baton.Workflow public static void pay(Money money) {} }"
-                + "class Money { %s }".formatted(members));
-
-    assertThatThrownBy(() -> assertThatCode(() -> Testkit.compile(shop)).doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("B014");
   }
 
   @Test

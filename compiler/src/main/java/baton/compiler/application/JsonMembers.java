@@ -13,6 +13,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -22,6 +24,7 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -34,6 +37,9 @@ public final class JsonMembers {
   static final String KOTLIN_MARKER = "Lkotlin/jvm/internal/DefaultConstructorMarker;";
 
   private static final String WHOLE_NUMBER = "int|long|java.lang.(Integer|Long)";
+
+  /** The highest visibility. Private is 0. */
+  private static final int PUBLIC = 2;
 
   /** Each of its parameters stands for the field at the same index, for some only by a guess. */
   private record Maker(MethodNode method, List<String> fields, List<String> guessed) {}
@@ -52,21 +58,86 @@ public final class JsonMembers {
         each -> instanceFields(each).forEach(field -> fields.putIfAbsent(field.name, field)));
   }
 
-  /** Takes a class and then its superclasses in the application. Marking twice is harmless. */
-  public static void mark(List<ClassNode> lineage, ValueClasses valueClasses) {
+  /**
+   * Marking twice is harmless.
+   *
+   * @param lineage a class, and then its superclasses in the application
+   * @param classes gives null for a name that is not the application's
+   * @param hasCallers whether a package has a class that {@link #takesArguments}
+   */
+  public static void mark(
+      List<ClassNode> lineage, Function<String, ClassNode> classes, Predicate<String> hasCallers) {
     for (int i = 0; i < lineage.size(); i++) {
       List<ClassNode> ownerAndHeirs = lineage.subList(0, i + 1);
-      instanceFields(lineage.get(i)).forEach(field -> markField(ownerAndHeirs, field));
+      instanceFields(lineage.get(i)).forEach(field -> markField(ownerAndHeirs, field, hasCallers));
     }
     // Once only, since pruning takes away methods and Kotlin's metadata, which the choice rests on.
     ClassNode type = lineage.getFirst();
     if (!has(type.visibleAnnotations, FromJson.Examined.class)) {
       type.visibleAnnotations = with(type.visibleAnnotations, FromJson.Examined.class);
-      JsonMembers members = new JsonMembers(lineage, valueClasses);
-      List<Maker> certain = members.makers(false);
-      boolean takesFields = certain.stream().anyMatch(maker -> !maker.fields.isEmpty());
-      (takesFields ? certain : members.makers(true)).forEach(members::markMaker);
+      new JsonMembers(lineage, new ValueClasses(classes))
+          .markMakersAndBridges(new JsonBridges(lineage, classes));
     }
+  }
+
+  private void markMakersAndBridges(JsonBridges bridges) {
+    List<Maker> certain = makers(false);
+    boolean takesFields = certain.stream().anyMatch(maker -> !maker.fields.isEmpty());
+    List<Maker> makers = takesFields ? certain : makers(true);
+    if ((type.access & (ACC_ABSTRACT | ACC_ENUM)) != 0) {
+      makers.forEach(this::markMaker);
+      return;
+    }
+    List<String> taken = new ArrayList<>(fields.keySet());
+    makers.forEach(maker -> taken.retainAll(maker.fields));
+    if (!markBuilder(bridges, makers, taken)) {
+      makers.forEach(this::markMaker);
+    }
+    for (FieldNode field : fields.values()) {
+      if (!taken.contains(field.name) && !hasSetter(field)) {
+        bridges.bridgeSetter(field, !hasMark(field.visibleAnnotations));
+      }
+    }
+  }
+
+  /**
+   * A builder may have the only checks. So it is used unless the class is as open without it. If it
+   * is, it replaces the fields that are taken by its own.
+   */
+  private boolean markBuilder(JsonBridges bridges, List<Maker> others, List<String> taken) {
+    for (JsonBridges.Builder builder : bridges.builders()) {
+      Maker start = match(builder.start().node());
+      if (start == null) {
+        continue;
+      }
+      List<String> built = new ArrayList<>(start.fields);
+      fields.values().stream()
+          .filter(field -> bridges.setterIn(builder, field).isPresent())
+          .forEach(field -> built.add(field.name));
+      boolean othersSuffice =
+          built.stream()
+              .allMatch(
+                  name -> canBeSet(name) || others.stream().anyMatch(m -> m.fields.contains(name)));
+      if (othersSuffice && visibility(others) == PUBLIC) {
+        return false;
+      }
+      markMaker(new Maker(bridges.bridge(builder, fields.values()), start.fields, start.guessed));
+      taken.clear();
+      taken.addAll(built);
+      return true;
+    }
+    return false;
+  }
+
+  /** Whether a client's JSON may arrive at it, as an argument or as an effect's answer. */
+  public static boolean takesArguments(ClassNode type) {
+    return type.interfaces.contains(OptIns.SENDER)
+        || type.methods.stream()
+            .anyMatch(each -> new Method(type, each).isWorkflow() && !each.name.startsWith("$"));
+  }
+
+  public static String packageOf(ClassNode type) {
+    return type.name.substring(0, type.name.lastIndexOf('/') + 1);
   }
 
   public static void markOwnerOfWorkflow(ClassNode type) {
@@ -94,18 +165,54 @@ public final class JsonMembers {
   }
 
   /** A subclass may be the one to guard an inherited field with a setter. */
-  private static void markField(List<ClassNode> ownerAndHeirs, FieldNode field) {
+  private static void markField(
+      List<ClassNode> ownerAndHeirs, FieldNode field, Predicate<String> hasCallers) {
     if ((field.access & ACC_PRIVATE) == 0) {
       ownerAndHeirs.forEach(each -> markSetter(each, field));
     }
-    if (markSetter(ownerAndHeirs.getLast(), field)) {
+    ClassNode owner = ownerAndHeirs.getLast();
+    boolean isOpen =
+        (field.access & ACC_PUBLIC) != 0
+            || ((field.access & ACC_PRIVATE) == 0
+                && hasCallers.test(packageOf(owner))
+                && owner.methods.stream().noneMatch(method -> guards(method, field)));
+    if (markSetter(owner, field) || !isOpen) {
       return;
-    } else if ((field.access & (ACC_PRIVATE | ACC_FINAL)) == 0) {
+    } else if ((field.access & ACC_FINAL) == 0) {
       field.visibleAnnotations =
           with(field.visibleAnnotations, FromJson.Sets.class, "value", field.name);
-    } else if ((field.access & ACC_PRIVATE) == 0) {
+    } else {
       field.visibleAnnotations = with(field.visibleAnnotations, FromJson.Exposed.class);
     }
+  }
+
+  /**
+   * Whether it is a constructor that checks or computes something from its parameters, and that
+   * gives the field something other than a constant or an empty object.
+   */
+  private static boolean guards(MethodNode method, FieldNode field) {
+    boolean hasReadParameter = false;
+    boolean doesMore = false;
+    boolean assigns = false;
+    for (AbstractInsnNode each : method.instructions) {
+      int opcode = each.getOpcode();
+      if (each instanceof VarInsnNode local) {
+        hasReadParameter |= local.var > 0;
+      } else if (each instanceof FieldInsnNode write && opcode == PUTFIELD) {
+        assigns |=
+            hasReadParameter && write.name.equals(field.name) && !isFixed(write.getPrevious());
+      } else if (!(each instanceof MethodInsnNode call && call.name.equals("<init>"))) {
+        doesMore |=
+            hasReadParameter && opcode > LDC && opcode != NEW && opcode != DUP && opcode != RETURN;
+      }
+    }
+    return method.name.equals("<init>") && doesMore && assigns;
+  }
+
+  private static boolean isFixed(AbstractInsnNode value) {
+    return value instanceof MethodInsnNode call
+        ? call.name.equals("<init>") && call.desc.equals("()V")
+        : value.getOpcode() >= ACONST_NULL && value.getOpcode() <= LDC;
   }
 
   private static boolean markSetter(ClassNode owner, FieldNode field) {
@@ -179,10 +286,13 @@ public final class JsonMembers {
 
   private boolean canBeSet(String name) {
     FieldNode field = fields.get(name);
-    return hasMark(field.visibleAnnotations)
-        || lineage.stream()
-            .flatMap(each -> each.methods.stream())
-            .anyMatch(method -> isSetter(method, field));
+    return hasMark(field.visibleAnnotations) || hasSetter(field);
+  }
+
+  private boolean hasSetter(FieldNode field) {
+    return lineage.stream()
+        .flatMap(each -> each.methods.stream())
+        .anyMatch(method -> isSetter(method, field));
   }
 
   private boolean isFactory(MethodNode method) {
@@ -196,9 +306,9 @@ public final class JsonMembers {
 
   private int visibility(MethodNode method) {
     if ((method.access & ACC_PRIVATE) != 0) {
-      return valueClasses.isOpenToKotlin(type, method) ? 2 : 0;
+      return valueClasses.isOpenToKotlin(type, method) ? PUBLIC : 0;
     }
-    return (method.access & ACC_PUBLIC) != 0 ? 2 : 1;
+    return (method.access & ACC_PUBLIC) != 0 ? PUBLIC : 1;
   }
 
   /**
@@ -210,7 +320,7 @@ public final class JsonMembers {
     Type[] parameters = Type.getArgumentTypes(method.desc);
     List<String> names = new ArrayList<>();
     List<String> guessed = new ArrayList<>();
-    int slot = isFactory(method) ? 0 : 1;
+    int slot = (method.access & ACC_STATIC) != 0 ? 0 : 1;
     for (Type parameter : parameters) {
       String name = nameOf(method, names.size(), slot);
       FieldNode field = fields.get(fields.containsKey(name) ? name : assignedFrom(method, slot));
@@ -269,7 +379,7 @@ public final class JsonMembers {
   }
 
   /** The field's own type, or one of the JDK's above it, as {@code Collection} is for a list. */
-  private static boolean accepts(Type parameter, FieldNode field) {
+  static boolean accepts(Type parameter, FieldNode field) {
     Type held = Type.getType(field.desc);
     try {
       return parameter.equals(held)
@@ -282,7 +392,7 @@ public final class JsonMembers {
   }
 
   /** Whether {@code Conversions} can turn the field's value into the parameter's. */
-  private static boolean converts(Type parameter, FieldNode field) {
+  static boolean converts(Type parameter, FieldNode field) {
     String from = Type.getType(field.desc).getClassName();
     String to = parameter.getClassName();
     return accepts(parameter, field)
@@ -293,7 +403,7 @@ public final class JsonMembers {
             && to.matches(".*\\[]|java.util.(Collection|List)|java.lang.Iterable"));
   }
 
-  private static String boxOf(String className) {
+  static String boxOf(String className) {
     return Class.forPrimitiveName(className) instanceof Class<?> primitive
         ? MethodType.methodType(primitive).wrap().returnType().getName()
         : className;
@@ -360,7 +470,7 @@ public final class JsonMembers {
     };
   }
 
-  private static boolean isLoad(AbstractInsnNode instruction, int slot) {
+  static boolean isLoad(AbstractInsnNode instruction, int slot) {
     return instruction instanceof VarInsnNode local
         && local.var == slot
         && local.getOpcode() <= ALOAD;
@@ -382,7 +492,7 @@ public final class JsonMembers {
         && annotations.stream().anyMatch(each -> each.desc.equals(Type.getDescriptor(mark)));
   }
 
-  private static List<AnnotationNode> with(
+  static List<AnnotationNode> with(
       List<AnnotationNode> annotations, Class<?> mark, Object... namesAndValues) {
     List<AnnotationNode> all = new ArrayList<>(Objects.requireNonNullElse(annotations, List.of()));
     if (!has(all, mark)) {

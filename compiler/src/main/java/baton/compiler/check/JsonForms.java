@@ -144,12 +144,14 @@ final class JsonForms {
     String name = Names.simple(type.name);
     if (!JsonMembers.hasMaker(type)) {
       return Optional.of(
-          name + " has no constructor, other than private, whose parameters match its fields");
+          name
+              + " has no builder, and no constructor, other than private, whose parameters match its fields");
     }
     return JsonMembers.takesAnyField(ArgumentTypes.lineageOf(application, type.name))
         ? Optional.empty()
         : Optional.of(
-            name + " has only private fields, and no constructor or setter that takes one");
+            name
+                + " has only private fields, or ones that no workflow's package can see, and no constructor or setter that takes one");
   }
 
   /** The records of a sealed interface, or none if it permits anything else. */

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Makes arguments of a class that is not a record, in the ways that other code could: by a
- * constructor or factory, and then by setters and visible fields. {@link FromJson} marks those.
+ * constructor, a factory or a builder, and then by setters, adders and visible fields and
+ * collections. {@link FromJson} marks those.
  */
 public final class PlainClass {
   /** {@code fillsDefaults} is null unless some fields are optional. */
@@ -50,10 +51,12 @@ public final class PlainClass {
   private final Map<String, Field> fields = new HashMap<>();
   private final Map<String, Method> setters = new HashMap<>();
   private final List<Maker> makers = new ArrayList<>();
+  private final Bridges bridges;
 
   /** The fields are those of its JSON form, and must be accessible. */
   public PlainClass(Class<?> type, List<Field> fields) {
     this.type = type;
+    bridges = new Bridges(type);
     for (Field field : fields) {
       this.fields.put(field.getName(), field);
       setters.remove(field.getName()); // A subclass's field hides one of the same name.
@@ -137,6 +140,7 @@ public final class PlainClass {
   private boolean covers(Maker maker, String name) {
     return maker.fields.contains(name)
         || setters.containsKey(name)
+        || bridges.canSet(name)
         || isAssignable(maker, fields.get(name));
   }
 
@@ -153,7 +157,9 @@ public final class PlainClass {
    */
   public Object make(SequencedMap<String, Object> given) throws ReflectiveOperationException {
     Maker maker = makerFor(given.keySet());
-    Object made = call(maker, given);
+    List<String> left =
+        given.keySet().stream().filter(name -> !maker.fields.contains(name)).toList();
+    Object made = bridges.build(call(maker, given), left, given);
     if (made == null) {
       return null;
     }
@@ -163,9 +169,18 @@ public final class PlainClass {
         unassigned.add(name);
       } else if (maker.fields.contains(name)) {
         continue;
+      } else if (bridges.isBuilt(name)) {
+        if (bridges.isAddedTo(name)) {
+          unassigned.add(name);
+        }
       } else if (setters.get(name) instanceof Method setter) {
         setter.invoke(
             made, Conversions.convert(name, given.get(name), setter.getParameterTypes()[0]));
+      } else if (bridges.canSet(name)) {
+        made = bridges.set(made, name, given.get(name));
+        if (bridges.isAddedTo(name)) {
+          unassigned.add(name);
+        }
       } else if (isAssignable(maker, fields.get(name))) {
         fields.get(name).set(made, given.get(name));
       } else {
@@ -239,28 +254,47 @@ public final class PlainClass {
    * A result has every field, so a client may well send one back that the class works out by
    * itself. That is accepted if it is right.
    */
-  @SuppressWarnings("unchecked") // Both have the field's type.
-  private void fillOrCompare(Field field, Object made, Object given) throws IllegalAccessException {
-    Object present = field.get(made);
-    boolean isExposed = field.isAnnotationPresent(FromJson.Exposed.class);
-    if (Objects.deepEquals(present, given)) {
-      return;
-    } else if (isExposed
-        && present instanceof Collection<?> own
-        && given instanceof Collection<?> elements) {
-      own.clear();
-      ((Collection<Object>) own).addAll(elements);
-    } else if (isExposed
-        && present instanceof Map<?, ?> own
-        && given instanceof Map<?, ?> entries) {
-      own.clear();
-      ((Map<Object, Object>) own).putAll(entries);
-    } else {
+  private void fillOrCompare(Field field, Object made, Object given)
+      throws ReflectiveOperationException {
+    if (!isAsGiven(field.get(made), given)) {
+      if (field.isAnnotationPresent(FromJson.Exposed.class) && fill(field.get(made), given)) {
+        return;
+      }
+      try {
+        var _ = fill(bridges.exposed(made, field.getName()), given);
+      } catch (UnsupportedOperationException readOnly) {
+        // The comparison below says so, as it does if the getter gave a copy.
+      }
+    }
+    if (!isAsGiven(field.get(made), given)) {
       throw new IllegalArgumentException(
           type.getSimpleName()
               + "."
               + field.getName()
               + " cannot be given that value, since no constructor or setter leaves it so");
     }
+  }
+
+  /** A queue has no {@code equals}. */
+  private static boolean isAsGiven(Object present, Object given) {
+    return Objects.deepEquals(present, given)
+        || (present instanceof Collection<?> own
+            && given instanceof Collection<?> elements
+            && Arrays.equals(own.toArray(), elements.toArray()));
+  }
+
+  /** False unless both are collections, or both maps. */
+  @SuppressWarnings("unchecked") // Both have the field's type.
+  private static boolean fill(Object present, Object given) {
+    if (present instanceof Collection<?> own && given instanceof Collection<?> elements) {
+      own.clear();
+      ((Collection<Object>) own).addAll(elements);
+      return true;
+    } else if (present instanceof Map<?, ?> own && given instanceof Map<?, ?> entries) {
+      own.clear();
+      ((Map<Object, Object>) own).putAll(entries);
+      return true;
+    }
+    return false;
   }
 }

@@ -393,7 +393,7 @@ public final class Reachability {
   private void followJsonMembers(ClassNode type) {
     if (!type.superName.equals("java/lang/Record") && canBeUsed(type)) {
       List<ClassNode> lineage = ArgumentTypes.lineageOf(application, type.name);
-      JsonMembers.mark(lineage, new ValueClasses(application::find));
+      JsonMembers.mark(lineage, application::find, this::hasCallers);
       for (Method method : methodsOf(lineage)) {
         for (String name : ValueClasses.markedOn(method.node())) {
           if (application.find(name) instanceof ClassNode valueClass
@@ -409,6 +409,13 @@ public final class Reachability {
         }
       }
     }
+  }
+
+  private boolean hasCallers(String packageName) {
+    return application.classes().stream()
+        .filter(type -> !application.isDependency(type))
+        .filter(type -> JsonMembers.packageOf(type).equals(packageName))
+        .anyMatch(JsonMembers::takesArguments);
   }
 
   private void construct(ClassNode type) {

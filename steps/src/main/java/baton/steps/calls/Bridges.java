@@ -1,0 +1,93 @@
+package baton.steps.calls;
+
+import static baton.abi.FromJson.Bridge.ADDS;
+import static baton.abi.FromJson.Bridge.BUILDER_ADDS;
+import static baton.abi.FromJson.Bridge.BUILDER_SETS;
+import static baton.abi.FromJson.Bridge.BUILDS;
+import static baton.abi.FromJson.Bridge.EXPOSES;
+import static baton.abi.FromJson.Bridge.SETS;
+
+import baton.abi.FromJson;
+import java.lang.reflect.Method;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Calls a plain class's builder, fluent setters, adders and getters. See {@link FromJson.Bridge}.
+ */
+final class Bridges {
+  private record Key(int role, String field) {}
+
+  private final Map<Key, Method> methods = new HashMap<>();
+
+  Bridges(Class<?> type) {
+    for (Method method : type.getDeclaredMethods()) {
+      if (method.getAnnotation(FromJson.Bridge.class) instanceof FromJson.Bridge bridge) {
+        method.setAccessible(true);
+        methods.put(new Key(bridge.role(), bridge.field()), method);
+      }
+    }
+  }
+
+  boolean isBuilt(String field) {
+    return find(BUILDER_SETS, field) != null || find(BUILDER_ADDS, field) != null;
+  }
+
+  boolean canSet(String field) {
+    return find(SETS, field) != null || find(ADDS, field) != null;
+  }
+
+  /** Such a collection may have had elements already, so it must be compared afterwards. */
+  boolean isAddedTo(String field) {
+    return find(ADDS, field) != null || find(BUILDER_ADDS, field) != null;
+  }
+
+  /** Takes what the class's maker gave, which is the object itself unless it has a builder. */
+  Object build(Object made, List<String> fields, Map<String, Object> values)
+      throws ReflectiveOperationException {
+    if (!(find(BUILDS, "") instanceof Method build)) {
+      return made;
+    }
+    Object builder = made;
+    for (String field : fields) {
+      builder = give(builder, BUILDER_SETS, BUILDER_ADDS, field, values.get(field));
+    }
+    return build.invoke(null, builder);
+  }
+
+  /** Returns the object to go on with. */
+  Object set(Object made, String field, Object value) throws ReflectiveOperationException {
+    return give(made, SETS, ADDS, field, value);
+  }
+
+  /** What the field's getter returns, or null if it has none. */
+  Object exposed(Object made, String field) throws ReflectiveOperationException {
+    return find(EXPOSES, field) instanceof Method getter ? getter.invoke(null, made) : null;
+  }
+
+  private Object give(Object target, int sets, int adds, String field, Object value)
+      throws ReflectiveOperationException {
+    if (find(sets, field) instanceof Method setter) {
+      return call(setter, target, field, value);
+    }
+    Object next = target;
+    if (find(adds, field) instanceof Method adder && value instanceof Collection<?> elements) {
+      for (Object element : elements) {
+        next = call(adder, next, field, element);
+      }
+    }
+    return next;
+  }
+
+  private static Object call(Method method, Object target, String field, Object value)
+      throws ReflectiveOperationException {
+    return method.invoke(
+        null, target, Conversions.convert(field, value, method.getParameterTypes()[1]));
+  }
+
+  private Method find(int role, String field) {
+    return methods.isEmpty() ? null : methods.get(new Key(role, field));
+  }
+}
