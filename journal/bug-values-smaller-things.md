@@ -8,4 +8,5 @@
 | `reversed().replaceAll` and `removeIf` called back in the other order than the JDK. A part of a `Stack` outlived a `sort`. `Arrays.asList(...).removeIf` tested every element before it refused. | The stand-ins now follow the JDK, except for a part of a reversed list. | `callbacks/order-of-bulk-changes` |
 | `Testkit.plain` accepted unknown fields and duplicate keys. | Its reader never looked for them. It now refuses them, as a worker does. | `PlainArgumentsTest` |
 | The compiled `Testkit.state()` threw on a `ConcurrentHashMap` whose keys' `hashCode` calls entities. | That map's iterator hashes each key. The testkit now reads the table beneath it. | `StoredMapsTest` |
+| `Testkit.plain` threw when it undid a change through a stored `subList`, and emptied a map whose `entrySet` was stored. | It refilled the collection before its view. Views now come first. A `subList` that the aborted request made invalid stays so, since the JDK's count of changes cannot be put back. | `PlainTestkitTest` |
 | `Testkit.plain` showed later changes in a pending effect. | It wrote the JSON when asked. It now does so when the effect is sent, through `World.onSend`. | `PendingTest` |

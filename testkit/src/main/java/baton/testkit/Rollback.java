@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +38,7 @@ import java.util.stream.IntStream;
 public final class Rollback implements AutoCloseable {
   private static final Class<?> LAST_IN_FIRST_OUT =
       Collections.asLifoQueue(new ArrayDeque<>()).getClass();
+  private static final Pattern VIEW = Pattern.compile(".*\\$\\w*(SubList|KeySet|Values|EntrySet)");
   private static final ThreadLocal<Rollback> CURRENT = new ThreadLocal<>();
 
   private final Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -44,6 +47,12 @@ public final class Rollback implements AutoCloseable {
   private final List<Runnable> objectRestorers = new ArrayList<>();
   private final List<Runnable> lazyFieldRestorers = new ArrayList<>();
   private final List<Runnable> containerRestorers = new ArrayList<>();
+
+  /**
+   * These precede the other containers. A part of a list is invalid once that list has been
+   * refilled, and refilling a map's view only empties the map.
+   */
+  private final List<Runnable> viewRestorers = new ArrayList<>();
 
   private Rollback() {}
 
@@ -79,6 +88,7 @@ public final class Rollback implements AutoCloseable {
   void restore() {
     close();
     objectRestorers.forEach(Runnable::run);
+    viewRestorers.forEach(Runnable::run);
     containerRestorers.reversed().forEach(Runnable::run);
   }
 
@@ -153,19 +163,26 @@ public final class Rollback implements AutoCloseable {
   }
 
   private <E> void saveCollection(Collection<E> collection) {
-    List<E> before = new ArrayList<>(collection);
+    List<E> before;
+    try {
+      before = new ArrayList<>(collection);
+    } catch (ConcurrentModificationException invalidSubList) {
+      return;
+    }
     before.forEach(this::reach);
-    containerRestorers.add(
-        () -> {
-          if (sameObjects(before, new ArrayList<>(collection))) {
-            return;
-          }
-          try {
-            refill(collection, before);
-          } catch (UnsupportedOperationException readOnlyView) {
-            // What it shows is restored in its own right.
-          }
-        });
+    boolean isView = VIEW.matcher(collection.getClass().getName()).matches();
+    (isView ? viewRestorers : containerRestorers)
+        .add(
+            () -> {
+              try {
+                if (!sameObjects(before, new ArrayList<>(collection))) {
+                  refill(collection, before);
+                }
+              } catch (UnsupportedOperationException
+                  | ConcurrentModificationException unusableView) {
+                // What it shows is restored in its own right.
+              }
+            });
   }
 
   private static <E> void refill(Collection<E> collection, List<E> elements) {

@@ -59,6 +59,37 @@ class PlainTestkitTest {
 
   private final Testkit testkit = SHELVES.newTestkit();
 
+  @Test
+  void anAbortIsUndoneInAnEntityThatStoresViews() {
+    String source =
+        """
+        import java.util.*;
+        public class Queue extends baton.Entity {
+          final List<Integer> all = new ArrayList<>(List.of(1, 2, 3));
+          final List<Integer> front = all.subList(0, 2);
+          final List<Integer> backing = new ArrayList<>(List.of(1, 2, 3));
+          final Object[] both = {backing.subList(0, 2), backing};
+          final Map<String, Integer> counts = new TreeMap<>(Map.of("tea", 1));
+          final Object[] views = {counts.entrySet(), counts.values(), counts.keySet()};
+          final Object[] viewFirst = {null, new TreeMap<>(counts)};
+          Queue(String key) { super(key); viewFirst[0] = ((Map<?, ?>) viewFirst[1]).entrySet(); }
+          @baton.Workflow public static void open() { new Queue("q"); }
+          @baton.Workflow public void fail() {
+            front.add(9);
+            ((List<?>) both[0]).clear();
+            counts.put("milk", 2);
+            ((Map<?, ?>) viewFirst[1]).clear();
+            throw new IllegalStateException("no");
+          }
+        }
+        """;
+    Testkit queues = new PlainApplication(ApplicationReader.fromSources(source)).newTestkit();
+    queues.run(Call.of("Queue", "open"));
+    var before = queues.state();
+    assertThat(queues.run(Call.on("Queue", "q", "fail")).committed()).isFalse();
+    assertThat(queues.state()).isEqualTo(before);
+  }
+
   @BeforeEach
   void openShelf() {
     testkit.run(Call.of("Shelf", "open", "a")).result();

@@ -55,8 +55,8 @@ final class OperandSources {
   }
 
   /**
-   * Of a call, a return, or an access to a variable, a field or an array. A lambda's are what it
-   * captures.
+   * Of a call, a return, an {@code ==}, or an access to a variable, a field or an array. A lambda's
+   * are what it captures.
    */
   static int operandCount(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();

@@ -1,0 +1,13 @@
+# `==` was true of a string and a new one that equals it
+
+**How it showed.** `s == new String(s)` was true. Java says that `new` and a concatenation make another object.
+
+**Cause.** A string has no field for a mark, and a hop or a snapshot copies it. So `Identity.same` takes equal strings and boxes for one.
+
+**Fix.** `FreshComparisons` makes the test false where the method itself has made one operand, and the other is a parameter, a literal or made elsewhere in it.
+
+**Still open.** A string that another method has made, or that was stored, is still the same as any equal one. Boxing is unspecified, so this concerns only strings and `new Integer` and its like.
+The JVM's own `==` would depend on placement and on when an entity was last decoded, so a replay would differ. Aborting on equal strings, as on a `BigDecimal`, would refuse `a == b || a.equals(b)`, which most libraries have.
+An exact answer needs a stored identity for every string.
+
+**Test.** `StringIdentityTest`, which also shows what is open.
