@@ -6,6 +6,6 @@
 
 **Fix.** Readers take turns at a part of a delta, or an entity, of over 2 MB. A worker has one turn for each GB of heap. An entity counts by its decoded size, since an array of zeros is stored in a few bytes.
 
-**Test.** `LargeValuesTest`.
+**Test.** `LargeValuesTest`, and `SmallHeapTest.readersOfTheFeedTakeTurnsAtALargeEntity` on a real process.
 
 **Cost.** A reader that stops within a large line delays those that wait for a turn, until it is dropped a minute later. Calls are not affected.
