@@ -8,6 +8,8 @@ A peer's kernel drops a connection whose window stays closed for 5 s, and its `L
 
 **Fix.** A replay runs application code on a thread of its own (`ReplayHost`), since a rehearsal of the last generation may hold its thread for long. The engine's thread only passes messages and applies changes, a slice at a time.
 
-**Test.** `ReplayTest.nobodyIsDismissedWhileARequestIsReplayedForMinutes`, and `aReplayDoesNotWaitForARehearsalOfTheLastGeneration`.
+A first run can also keep that thread for over 5 s, if the settings allow it. On five busy cores `benchmarks/storm.py` lost a message that way. So the kernel's limit is now never below `silenceMillis`.
+
+**Test.** `PeerTransportTest.aPeerThatReadsNothingForAsLongAsItMayBeSilentLosesNothing`, `ReplayTest.nobodyIsDismissedWhileARequestIsReplayedForMinutes`, and `aReplayDoesNotWaitForARehearsalOfTheLastGeneration`.
 
 **Cost.** Two changes of thread for each replayed batch.

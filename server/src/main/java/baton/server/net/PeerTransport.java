@@ -35,17 +35,20 @@ public final class PeerTransport {
   private final PeerIdentity identity;
   private final String self;
   private final int portOffset;
+  private final int silenceMillis;
   private final Listener listener;
   private final Map<String, PeerLink> links = new HashMap<>();
   private final UnidentifiedCallers unidentified = new UnidentifiedCallers();
   private boolean warnedSinceSweep;
 
   /** Workers are named by their address, and this transport is that many ports above it. */
-  public PeerTransport(EventLoop loop, PeerIdentity identity, int portOffset, Listener listener) {
+  public PeerTransport(
+      EventLoop loop, PeerIdentity identity, int portOffset, int silenceMillis, Listener listener) {
     this.loop = loop;
     this.identity = identity;
     self = identity.address().toString();
     this.portOffset = portOffset;
+    this.silenceMillis = silenceMillis;
     this.listener = listener;
   }
 
@@ -123,7 +126,7 @@ public final class PeerTransport {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        Sockets.tune(channel);
+        Sockets.tune(channel, silenceMillis);
         if (link == null) {
           unidentified.add(channel);
         }

@@ -33,7 +33,10 @@ public final class Sockets {
 
   private static final int CONNECT_MILLIS = 2_000;
 
-  /** After a cut, TCP would back off for minutes, where a new connection works at once. */
+  /**
+   * After a cut, TCP would back off for minutes, where a new connection works at once. Linux also
+   * applies this to a peer that is too busy to read, so it is never less than a peer may be silent.
+   */
   private static final int UNACKNOWLEDGED_MILLIS = 5_000;
 
   /** Rounds are short bursts, which BBR paces by a stale guess at the bandwidth. */
@@ -69,7 +72,7 @@ public final class Sockets {
         .option(ChannelOption.SO_REUSEADDR, true);
   }
 
-  static void tune(Channel channel) {
+  static void tune(Channel channel, int silenceMillis) {
     channel.setOption(ChannelOption.TCP_NODELAY, true);
     channel.setOption(
         ChannelOption.RECVBUF_ALLOCATOR,
@@ -78,7 +81,8 @@ public final class Sockets {
         ChannelOption.WRITE_BUFFER_WATER_MARK,
         new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
     if (Epoll.isAvailable()) {
-      channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+      channel.setOption(
+          EpollChannelOption.TCP_USER_TIMEOUT, Math.max(UNACKNOWLEDGED_MILLIS, silenceMillis));
       byte[] name = CONGESTION_CONTROL.getBytes(StandardCharsets.US_ASCII);
       setIfKnown(channel, TCP_CONGESTION, ByteBuffer.wrap(name));
       setIfKnown(channel, TCP_RTO_MIN_US, MIN_RETRANSMIT_MICROS);

@@ -95,7 +95,9 @@ public final class RunningWorker {
     EngineThread engine = new EngineThread(parts.settings());
     ClusterMember self =
         new ClusterMember(name, identity.address().toString(), zone, new SecureRandom().nextLong());
-    PeerTransports peers = new PeerTransports(engine, self, identity, parts.markers());
+    PeerTransports peers =
+        new PeerTransports(
+            engine, self, identity, parts.markers(), parts.settings().membership().silenceMillis());
     peers.listen();
     return new RunningWorker(
         engine,

@@ -19,10 +19,12 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -30,6 +32,7 @@ class PeerTransportTest {
   private static final AtomicInteger NEXT_PORT = new AtomicInteger(15_000);
 
   private final List<Party> parties = new ArrayList<>();
+  private int silenceMillis = 800;
 
   private final class Party implements PeerTransport.Listener {
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
@@ -39,7 +42,9 @@ class PeerTransportTest {
 
     Party(Address address, String clusterKey, Optional<PeerTls> tls) {
       this.address = address;
-      transport = new PeerTransport(loop, new PeerIdentity(address, clusterKey, tls), 0, this);
+      transport =
+          new PeerTransport(
+              loop, new PeerIdentity(address, clusterKey, tls), 0, silenceMillis, this);
       transport.listen().syncUninterruptibly();
       parties.add(this);
     }
@@ -103,6 +108,26 @@ class PeerTransportTest {
       Party to = outward ? b : a;
       from.send(to, large);
       assertThat(to.heard.take().equals(from.address + " " + large)).isTrue();
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aPeerThatReadsNothingForAsLongAsItMayBeSilentLosesNothing() throws Exception {
+    silenceMillis = 60_000;
+    Party a = new Party();
+    Party b = new Party();
+    a.send(b, "hello");
+    b.heard.take();
+
+    b.loop.execute(() -> LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(9)));
+    for (int i = 0; i < 48; i++) {
+      a.send(b, i + " " + "x".repeat(1 << 20));
+    }
+
+    for (int i = 0; i < 48; i++) {
+      String frame = b.heard.poll(30, TimeUnit.SECONDS);
+      assertThat(frame != null && frame.startsWith(a.address + " " + i + " ")).as("%d", i).isTrue();
     }
   }
 
