@@ -210,6 +210,8 @@ public class Library {
   public static final class Price {
     private final List<Integer> extras = new ArrayList<>();
     private int cents;
+    private final List<Integer> fees = new ArrayList<>();
+    private transient List<Integer> firstFees;
     private int discount;
     private transient String quote;
     private transient String quoteOfDiscount;
@@ -233,6 +235,17 @@ public class Library {
         quoteOfDiscount = "" + discount;
       }
       return quoteOfDiscount;
+    }
+
+    public List<Integer> fees() {
+      return fees;
+    }
+
+    public List<Integer> firstFees() {
+      if (firstFees == null) {
+        firstFees = new ArrayList<>(fees);
+      }
+      return firstFees;
     }
 
     public String quote() {

@@ -26,6 +26,7 @@ public class UsesLibrary {
     public String changeThenQuote(String change) {
       price.raise();
       price.addExtra();
+      price.fees().add(1);
       price.discount(new Price());
       return quote(price, change);
     }
@@ -58,6 +59,7 @@ public class UsesLibrary {
     return switch (change) {
       case "raise" -> price.quote();
       case "add" -> price.quoteOfExtras();
+      case "fee" -> "" + price.firstFees();
       default -> price.quoteOfDiscount();
     };
   }

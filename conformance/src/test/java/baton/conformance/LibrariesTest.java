@@ -120,6 +120,11 @@ class LibrariesTest {
   }
 
   @Test
+  void aLibrarysCacheKeepsItsFirstValueIfTheUserChangesItsInputThroughAGetter() {
+    requireFirstValueKept("fee");
+  }
+
+  @Test
   void guavasViewsAreStillComputedOnACopyAndCachesOfItsCollectionsKeepTheirFirstValue()
       throws URISyntaxException {
     compare(

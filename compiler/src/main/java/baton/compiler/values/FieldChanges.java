@@ -346,7 +346,8 @@ final class FieldChanges {
       for (Object origin : List.copyOf(callee.returned)) {
         if (origin instanceof Integer parameter) {
           trace(flow, call, parameter, ofElement, into, seen);
-        } else if (origin instanceof Field && (isOwn(callee) || !isOwn(flow))) {
+        } else if (origin instanceof Field field
+            && (isOwn(callee) || !isOwn(flow) || field.node().desc.matches("Ljava/util/.*|\\[."))) {
           into.add(origin);
         }
       }
