@@ -10,3 +10,6 @@ it deployed.
 **Test.** `CompiledApplicationTest`.
 
 **A variant.** A source that appeared and vanished during the compilation left no stamp. The folders of the sources now count too.
+
+**Another.** On a busy machine `dev` stayed on the passing version: it had compiled the next while that one's deploy was under way, and the worker refused the second deploy.
+An edit now waits for the deploy before it. And a failed compilation is repeated after any write, since it may have read an edit that was then undone. The test is `ReloaderTest`.

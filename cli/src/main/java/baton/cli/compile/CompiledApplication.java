@@ -77,7 +77,7 @@ public record CompiledApplication(Path jar, String fingerprint) {
   }
 
   /** Unlike the fingerprint, these show an edit that has been undone. */
-  private static List<String> writeStamps(Path application) throws IOException {
+  public static List<String> writeStamps(Path application) throws IOException {
     List<String> stamps = new ArrayList<>();
     Set<Path> watched = new TreeSet<>(filesIn(application));
     // Only its folder shows a source that came and went, or a folder that was away.

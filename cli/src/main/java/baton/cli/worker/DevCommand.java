@@ -1,6 +1,7 @@
 package baton.cli.worker;
 
 import baton.cli.compile.CompiledApplication;
+import baton.cli.worker.Reloader.Reload;
 import baton.command.Flags;
 import baton.command.UsageException;
 import baton.compiler.diagnostics.CompileFailed;
@@ -87,7 +88,7 @@ public final class DevCommand implements Callable<Integer> {
         WorkerFrontEnd.overHttp(worker, httpSettings);
         System.out.printf("Serving %s at %s://%s%n", application, httpSettings.scheme(), address);
       }
-      reloadUntilEnd(worker, compiled.get().fingerprint());
+      reloadUntilEnd(worker, new Reload(compiled.get().fingerprint(), first));
       WorkerFrontEnd.awaitEnd(worker);
     }
     return 0;
@@ -114,26 +115,23 @@ public final class DevCommand implements Callable<Integer> {
     result.changes().forEach(System.out::println);
   }
 
-  private void reloadUntilEnd(RunningWorker worker, String firstFingerprint)
-      throws InterruptedException {
-    for (String seen = firstFingerprint; !worker.end().isDone(); Thread.sleep(RELOAD_MILLIS)) {
+  private void reloadUntilEnd(RunningWorker worker, Reload first) throws InterruptedException {
+    Reloader reloader = new Reloader(application, first, () -> reload(worker));
+    for (; !worker.end().isDone(); Thread.sleep(RELOAD_MILLIS)) {
       try {
-        String fingerprint = CompiledApplication.fingerprint(application);
-        if (!fingerprint.equals(seen)) {
-          seen = reload(worker).orElse(fingerprint);
-        }
+        reloader.look();
       } catch (IOException | UncheckedIOException beingSaved) {
         // An editor is replacing a file; the next look will find it.
       }
     }
   }
 
-  /** Returns the fingerprint of what it compiled, which may be newer than what was last seen. */
-  private Optional<String> reload(RunningWorker worker) {
+  /** What it compiles may be newer than what was last seen. */
+  private Optional<Reload> reload(RunningWorker worker) {
     try {
       CompiledApplication compiled = CompiledApplication.in(folder, application);
-      var _ = deploy(worker, Files.readAllBytes(compiled.jar())).thenAccept(this::reloaded);
-      return Optional.of(compiled.fingerprint());
+      var deploy = deploy(worker, Files.readAllBytes(compiled.jar())).thenAccept(this::reloaded);
+      return Optional.of(new Reload(compiled.fingerprint(), deploy));
     } catch (IOException | CompileFailed | UsageException failure) {
       keepOldCode(failure.getMessage());
       return Optional.empty();
