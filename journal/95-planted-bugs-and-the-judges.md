@@ -34,7 +34,7 @@ The build's only loss of power used to be followed by emptying every worker's di
 | operations-9: `list` quotes keys | **passed** | `ExactInputTest.aListHasOneLineForEachKey` |
 | operations-13: a compilation counts only if nothing was written | failed | |
 | hostile-2: the prices of text | the corpus's first case of it never ended | The later cases were not reached |
-| A log node checks `baton-protections` | failed, but it writes that file itself | `SecureLogTest` also starts a real node again without its certificate |
+| A log node checks `baton-protections` | failed, but it writes that file itself | `SecureLogTest` also starts a real node again without its certificate, and fails if the node did not note it |
 | hostile-14: readers take turns, and share them | **passed** | `SmallHeapTest.readersOfTheFeedTakeTurnsAtALargeEntity` |
 
 ## `brief`
@@ -43,7 +43,7 @@ As root it fails if it skips a fault. A batch must be answered within 40 s befor
 
 | code | cores | the longest such wait |
 | --- | --- | --- |
-| 0.2.1, twice | 32, once with a load average of over 30 | 2.0 s |
+| 0.2.1, three times | 32, with load averages of up to 80 | 2.1 s |
 | 0.2.1, stopped before its last fault | 2, on a host with a load average of 80 to 90 | 29.6 s |
 | 0.2.0, stopped before its last two | 2, on a less busy host | **over 40 s,** before any fault; it answered no batch for 67 s |
 
@@ -51,7 +51,7 @@ So the margin is wide only with enough cores. On two starved ones 0.2.1 also ans
 In the second case it kept committing, but each batch took up to 2 s whatever its size, and batches shrank from 512 requests to 18. Those silences mostly lay outside the waits that are judged.
 
 `hostile`, `pending-speed`, `replay` and `restarts` used to return true whatever happened. Each now says in its `--help` what fails it, and none of that is a rate.
-Each passed at a small size. None was run on a planted bug.
+Each passed at a small size. Only `pending-speed timers` was also run on a planted bug, P11, and it failed.
 
 ## The comparison with the plain run
 
