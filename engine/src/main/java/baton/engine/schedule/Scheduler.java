@@ -304,17 +304,22 @@ public final class Scheduler {
    * would otherwise take a batch for each, while all writers of the earlier ones wait.
    *
    * <p>Requests are started for as long as the last batch took, and the last of them gets as long
-   * again to end. So most turns fit one pause and block nobody. The next turn is two batches later.
+   * again to end. So most turns fit one pause and block nobody. The next turn is two batches later,
+   * and further pauses of this one are half as long, so batches keep half of the time.
    */
   private void hold(Runnable start) {
     heldBatch = start;
     long nanos = Math.min(lastBatchNanos, 2 * tuning.budgetMillis() * 1_000_000L);
-    afterHolding(
-        nanos,
+    Runnable lastRequest =
         () -> {
           reservingLane().finishSoon();
           afterHolding(nanos, start);
-        });
+        };
+    if (reservingLane().isFinishing()) {
+      lastRequest.run();
+    } else {
+      afterHolding(nanos, lastRequest);
+    }
   }
 
   private void afterHolding(long nanos, Runnable event) {

@@ -133,6 +133,10 @@ public final class RehearsalRunner {
     isOutOfTime = true;
   }
 
+  public boolean isFinishing() {
+    return isOutOfTime;
+  }
+
   /** How often its rehearsals have asked for objects. */
   public long fetchCount() {
     return fetchCount;
