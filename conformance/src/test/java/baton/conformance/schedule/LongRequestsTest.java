@@ -72,21 +72,27 @@ class LongRequestsTest {
               }
               """));
 
-  private final SerialRun serial = new SerialRun(PAYROLLS);
   private final BatchSimulator.Options options = new BatchSimulator.Options();
-  private final BatchSimulator cluster =
-      new BatchSimulator(
-          PAYROLLS.program(),
-          Placement.even(4),
-          Tuning.DEFAULT.with("maxRepeatedTurns", 250_000),
-          new HashMap<>(),
-          new SplittableRandom(1),
-          options);
+  private SerialRun serial;
+  private BatchSimulator cluster;
   private long timeMillis;
   private int requestCount;
 
   @BeforeEach
   void open() {
+    start(Tuning.DEFAULT.with("maxRepeatedTurns", 250_000));
+  }
+
+  private void start(Tuning tuning) {
+    serial = new SerialRun(PAYROLLS);
+    cluster =
+        new BatchSimulator(
+            PAYROLLS.program(),
+            Placement.even(4),
+            tuning,
+            new HashMap<>(),
+            new SplittableRandom(1),
+            options);
     cluster.serve(SerialRun.FIRST_BATCH);
     submit(Call.of("Payroll", "open"));
     runAll();
@@ -167,21 +173,35 @@ class LongRequestsTest {
   /** Each walk finds its 30 keys one by one, among entities that change in every batch. */
   @Test
   void overdueRequestsDoNotTakeABatchForEachOfTheirKeys() {
+    assertThat(batchesForWalks(5, 1)).isLessThan(40);
+  }
+
+  @Test
+  void aQueueOfThemDoesNotTakeARoundTripForEachKey() {
+    start(Tuning.DEFAULT.with("strikesBeforeOverdue", 1));
+    batchesForWalks(20, 2);
+
+    assertThat(cluster.acrossWorkers(SchedulerCounter.OVERDUE_FETCHES).getSum()).isLessThan(40);
+  }
+
+  /** An entity that several requests use in a batch counts as busy. */
+  private int batchesForWalks(int count, int turnsOfEachStone) {
     submit(Call.of("Stone", "lay"));
     runAll();
-    for (int n = 0; n < 5; n++) {
+    for (int n = 0; n < count; n++) {
       submit(Call.of("Stone", "walk", n));
     }
-
-    for (int batch = 0, walkCount = 0; walkCount < 5; batch++) {
-      assertThat(batch).as("batches for five walks").isLessThan(40);
-      for (int n = 0; n < 300; n++) {
+    int batchCount = 0;
+    for (int walkCount = 0; walkCount < count; batchCount++) {
+      assertThat(batchCount).isLessThan(200);
+      for (int n = 0; n < 300 * turnsOfEachStone; n++) {
         submit(Call.of("Stone", "turn", n));
       }
       for (BatchSimulator.Answer answer : runBatch()) {
         walkCount += new String(answer.reply().body(), UTF_8).equals("true") ? 1 : 0;
       }
     }
+    return batchCount;
   }
 
   private static Submission wakeOf(String typeName, String key) {

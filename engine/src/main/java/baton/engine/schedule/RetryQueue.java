@@ -245,13 +245,20 @@ final class RetryQueue {
         attempts.getFirst().history().overtakenBy()
             + (long) USUAL_BATCHES_IN_A_TURN * lastBatchSize;
     assumedPosition = turnPosition + 2 * expectedCount;
+    // With others waiting, a request may rest on unreserved objects once. A strike ends that.
+    boolean isFirstSure =
+        attempts.size() == 1
+            || attempts.getFirst().history().strikes() != tuning.strikesBeforeOverdue();
     reservingLane.rehearse(
         attempts.stream().map(Attempt::call).toList(),
         batch.movedTo(assumedPosition, batch.timeMillis(), batch.idRules()),
+        isFirstSure,
         all -> {
           List<RehearsalResult> results = withoutLaterAborts(all);
           guaranteed = new ArrayList<>();
-          if (!isRefused(attempts.getFirst(), results)) {
+          if (!isFirstSure && !results.isEmpty() && results.getFirst().isOversized()) {
+            overdue.add(attempts.getFirst().after(Strike.OVER_BUDGET, Footprint.EMPTY, 0));
+          } else if (!isRefused(attempts.getFirst(), results)) {
             results.forEach(result -> guaranteed.add(attempts.get(guaranteed.size()).with(result)));
             counters.add(SchedulerCounter.OVERDUE_REQUESTS, results.size());
             counters.add(
@@ -338,6 +345,7 @@ final class RetryQueue {
     plainLane.rehearse(
         List.of(attempt.call()),
         batch,
+        /* isFirstSure= */ true,
         results -> {
           if (isRefused(attempt, results)) {
             return;

@@ -340,6 +340,7 @@ public final class Scheduler {
 
   private void start(long timeMillis, IdRules idRules, IntFunction<List<ClientRequest>> takeFresh) {
     heldBatch = null;
+    counters.add(SchedulerCounter.OVERDUE_FETCHES, reservingLane().fetchCount() - countedFetches);
     countedFetches = reservingLane().fetchCount();
     batch =
         turns.isClockHeld()

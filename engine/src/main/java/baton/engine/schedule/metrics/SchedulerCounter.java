@@ -44,6 +44,7 @@ public enum SchedulerCounter {
   REHEARSED_RESULTS_USED,
   /** Requests that were rehearsed with their objects reserved. */
   OVERDUE_REQUESTS,
+  OVERDUE_FETCHES,
   /** Requests whose objects do not fit in the memory that one worker has for them. */
   OVERSIZED_REQUESTS,
   /** Rounds of a replay that were spent on keys which the log did not name. */

@@ -201,6 +201,11 @@ public final class OwnedObjects {
     return peek(type, key) instanceof byte[] stored ? stored : executor.encode(slot(type, key));
   }
 
+  /** Up to that many of the objects that were cached last. Only between batches. */
+  public List<ObjectSlot> newestCached(int maxCount) {
+    return cache.inOrder().subList(Math.max(0, cache.size() - maxCount), cache.size()).reversed();
+  }
+
   /** The slot of an object of which another worker keeps a copy, or else null. */
   public ObjectSlot findKept(EntityType type, String key) {
     ObjectSlot slot = inBatch.find(type, key);

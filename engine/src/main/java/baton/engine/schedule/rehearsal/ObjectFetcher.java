@@ -1,5 +1,6 @@
 package baton.engine.schedule.rehearsal;
 
+import baton.abi.EntityType;
 import baton.engine.grid.RoundExchange;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
@@ -9,6 +10,7 @@ import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,11 +35,16 @@ public final class ObjectFetcher {
       int id,
       long maxBytes,
       boolean isFirstFree,
+      boolean wantsBusy,
       List<ObjectSlot> names) {}
 
   private static final int QUESTION = 0;
   private static final int ANSWER = 1;
   private static final List<RehearsalRunner.Lane> LANES = List.of(RehearsalRunner.Lane.values());
+
+  // The bounds on the busy objects that an owner adds to an answer, and on those that it looks at.
+  private static final int MAX_BUSY_BYTES = 1 << 20;
+  private static final int MAX_BUSY_COUNT = 8_192;
 
   private final int self;
   private final Placement placement;
@@ -46,6 +53,9 @@ public final class ObjectFetcher {
   private final OwnedObjects owned;
   private final Consumer<ObjectSlot> revokeKeptCopy;
   private final SlotTable reserved = new SlotTable();
+
+  /** The numbers of the classes whose busy objects the holder of the reservations has been sent. */
+  private final BitSet busySent = new BitSet();
 
   /** They wait for the running batch to end. Each rehearsal has one at most. */
   private List<FetchRequest> postponed = new ArrayList<>();
@@ -75,6 +85,7 @@ public final class ObjectFetcher {
 
   public void releaseAll() {
     reserved.clear();
+    busySent.clear();
   }
 
   /**
@@ -95,35 +106,42 @@ public final class ObjectFetcher {
     }
     FetchRequest fetch =
         new FetchRequest(
-            (int) in.readUnsigned(), lane, id, in.readUnsigned(), in.readBoolean(), slots);
+            (int) in.readUnsigned(),
+            lane,
+            id,
+            in.readUnsigned(),
+            in.readBoolean(),
+            in.readBoolean(),
+            slots);
     while (in.hasMore()) {
       slots.add(new ObjectSlot(executor.readType(in), in.readString()));
     }
     if (isBatchRunning && slots.stream().anyMatch(name -> mayBeChanging(name, lane))) {
       postponed.add(fetch);
     } else {
-      answer(fetch);
+      answer(fetch, isBatchRunning);
     }
   }
 
   public void batchEnded() {
     List<FetchRequest> fetches = postponed;
     postponed = new ArrayList<>();
-    fetches.forEach(this::answer);
+    fetches.forEach(fetch -> answer(fetch, false));
   }
 
   /**
    * Asks the owners for those objects, and returns how many answers will come. Each answer leaves
    * out what exceeds its share of {@code maxBytes}. The first object's owner may use all of it,
    * since the other objects are only guesses. With {@code isFirstFree}, the first is sent whatever
-   * its size.
+   * its size. With {@code wantsBusy}, owners may add busy objects of the same class, unreserved.
    */
   int ask(
       RehearsalRunner.Lane lane,
       int id,
       List<ObjectSlot> names,
       long maxBytes,
-      boolean isFirstFree) {
+      boolean isFirstFree,
+      boolean wantsBusy) {
     Map<Integer, List<ObjectSlot>> byOwner = new TreeMap<>();
     names.forEach(
         name ->
@@ -134,6 +152,7 @@ public final class ObjectFetcher {
           out.writeUnsigned(
               own.getFirst() == names.getFirst() ? maxBytes : maxBytes / byOwner.size());
           out.writeBoolean(isFirstFree && own.getFirst() == names.getFirst());
+          out.writeBoolean(wantsBusy);
           own.forEach(name -> out.writeUnsigned(name.type.number()).writeString(name.key));
           exchange.sendAtOnce(owner, out);
         });
@@ -148,7 +167,7 @@ public final class ObjectFetcher {
         : isInBatch && owned.peek(name.type, name.key) == null;
   }
 
-  private void answer(FetchRequest fetch) {
+  private void answer(FetchRequest fetch, boolean isBatchRunning) {
     ByteWriter out = header(ANSWER, fetch.lane, fetch.id);
     long roomBytes = fetch.maxBytes;
     for (ObjectSlot name : fetch.names) {
@@ -162,7 +181,32 @@ public final class ObjectFetcher {
         reserve(name);
       }
     }
+    EntityType type = fetch.names.getFirst().type;
+    if (fetch.wantsBusy && !isBatchRunning && !busySent.get(type.number())) {
+      busySent.set(type.number());
+      addBusy(out, type, Math.min(MAX_BUSY_BYTES, roomBytes / 8));
+    }
     exchange.sendAtOnce(fetch.asker, out);
+  }
+
+  /**
+   * Requests that find their keys one by one become overdue because those objects keep changing. So
+   * the busy ones are what a queue of them will need, and one answer saves a round trip for each.
+   * They are not reserved, which would block their writers. They stay right unless a batch runs
+   * before the turn ends, and what a request has read is checked in any case.
+   */
+  private void addBusy(ByteWriter out, EntityType type, long maxBytes) {
+    long roomBytes = maxBytes;
+    for (ObjectSlot slot : owned.newestCached(MAX_BUSY_COUNT)) {
+      if (slot.type.number() == type.number()
+          && slot.hasValue()
+          && slot.memoryBytes() <= roomBytes
+          && !isReserved(slot)) {
+        roomBytes -= slot.memoryBytes();
+        out.writeUnsigned(type.number()).writeString(slot.key);
+        ObjectSlot.writeStored(out, executor.encode(slot));
+      }
+    }
   }
 
   private void reserve(ObjectSlot name) {

@@ -103,6 +103,11 @@ final class Rehearsal {
     return spentTurns;
   }
 
+  /** Whether the call in progress finds its keys one by one. */
+  boolean followsAChain() {
+    return run != null && run.missCount > EAGER_MISSES;
+  }
+
   boolean isInACall() {
     return run != null;
   }

@@ -39,14 +39,20 @@ public final class RehearsalRunner {
   private final class Entry {
     final List<Submission.Call> calls;
     final Batch batch;
+    final boolean isFirstSure;
     final Consumer<List<RehearsalResult>> ended;
     Rehearsal rehearsal;
     int id;
     int awaitedReplies;
 
-    Entry(List<Submission.Call> calls, Batch batch, Consumer<List<RehearsalResult>> ended) {
+    Entry(
+        List<Submission.Call> calls,
+        Batch batch,
+        boolean isFirstSure,
+        Consumer<List<RehearsalResult>> ended) {
       this.calls = calls;
       this.batch = batch;
+      this.isFirstSure = isFirstSure;
       this.ended = ended;
     }
 
@@ -111,11 +117,18 @@ public final class RehearsalRunner {
    * Rehearses the calls in order, each on what the last has left, and calls back with the results
    * of the first few. If the first call's objects do not fit in memory, the only result says so.
    * There are none if it is heavy, and that is not allowed.
+   *
+   * @param isFirstSure whether the first call may use only objects that it has asked for, which in
+   *     the reserving lane are reserved
    */
   public void rehearse(
-      List<Submission.Call> calls, Batch batch, Consumer<List<RehearsalResult>> ended) {
+      List<Submission.Call> calls,
+      Batch batch,
+      boolean isFirstSure,
+      Consumer<List<RehearsalResult>> ended) {
     isOutOfTime = false;
-    (lane == Lane.RESERVING ? waitingForRoom : waiting).add(new Entry(calls, batch, ended));
+    (lane == Lane.RESERVING ? waitingForRoom : waiting)
+        .add(new Entry(calls, batch, isFirstSure, ended));
     proceed();
   }
 
@@ -258,7 +271,11 @@ public final class RehearsalRunner {
 
   private void fetch(Entry entry, List<ObjectSlot> wanted) {
     fetchCount++;
-    entry.awaitedReplies = fetcher.ask(lane, entry.id, wanted, entry.spareBytes(), entry == large);
+    boolean wantsBusy =
+        entry.rehearsal.followsAChain()
+            && !(entry.isFirstSure && entry.rehearsal.results().isEmpty());
+    entry.awaitedReplies =
+        fetcher.ask(lane, entry.id, wanted, entry.spareBytes(), entry == large, wantsBusy);
   }
 
   private void deactivate(Entry entry) {
