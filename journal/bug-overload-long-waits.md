@@ -13,10 +13,11 @@ entity, waited 33 to 37 s, plain checkouts 28 to 31 s, and once no client was an
 **Fix.**
 
 1. The worker that has the reservations holds the next batch back while it fetches, and owners answer at once until a batch has its order. It starts requests for as long as the last batch took, and gives the last one
-   as long again. So most turns fit one pause and block nobody.
+   as long again. So most turns fit one pause and block nobody. For a queue of requests that find their keys one by one, owners also send their busy objects of that class, unreserved, which saves most round trips.
+   A request may rest on those once as the first of a turn, so it is still sure to end.
 2. The 8 s count from a post's last turn.
 3. When not every client's turn fits a batch, single calls go first, for up to a quarter of it.
 
-**Test.** `LongRequestsTest.overdueRequestsDoNotTakeABatchForEachOfTheirKeys`, which took 81 batches and takes 23, and three in `AdmissionQueueTest`.
+**Test.** `LongRequestsTest.overdueRequestsDoNotTakeABatchForEachOfTheirKeys`, which took 81 batches and takes 23, the test after it, and three in `AdmissionQueueTest`.
 
 **Cost.** While requests are overdue, batches pause for up to half of the time, and for at most four times `budgetMillis` at once.

@@ -163,17 +163,6 @@ public final class SeededRun {
     if (before - unanswered.size() != result.answers().size()) {
       throw new AssertionError("a submission was answered twice");
     }
-    // A worker submits again a wake or an answer that is handed back, and it must run in the end.
-    List<Submission> handedBack =
-        result.answers().stream()
-            .filter(answer -> answer.reply() == null)
-            .map(BatchSimulator.Answer::submission)
-            .toList();
-    if (!handedBack.isEmpty()) {
-      count("internal_calls_handed_back", handedBack.size());
-      unanswered.addAll(handedBack);
-      cluster.submitAll(handedBack);
-    }
   }
 
   /** A request that cramped workers refuse stays unanswered, and goes to the next cluster. */

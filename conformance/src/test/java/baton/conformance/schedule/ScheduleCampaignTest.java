@@ -84,7 +84,8 @@ class ScheduleCampaignTest {
 
   @Test
   void racesEqualTheSerialRunAndEveryRareEventMeetsACrash() {
-    CampaignResults<String> report = ScheduleCampaign.runRaces(Seeds.first(150), null);
+    // Only about one seed in eighty has an oversized request.
+    CampaignResults<String> report = ScheduleCampaign.runRaces(Seeds.first(500), null);
 
     assertThat(report.failures()).isEmpty();
     assertThat(report.totals().get(nameOf(SchedulerCounter.OVERSIZED_REQUESTS))).isPositive();
