@@ -24,8 +24,11 @@ With traces, the check of the budget failed where nothing was wrong: a call that
 
 **Cost.**
 - A batch that does not fit is replayed by one worker, and so takes as long as all workers' shares together. Entities that do not fit one slice are decoded again in each.
-  On five shared cores, answers resumed 3 s after the kill in the case of recovery-1, 4 s in that of scheduler-2, and within a second in that of hostile-1. 0.2.0 finishes none of these.
-  `benchmarks/storm.py` passes, and had run everything 13 s after the kill. We did not time a large cluster.
+  On three cores of a busy host, answers resumed within 5 s of the kill in the case of recovery-1, and after 5 to 31 s in that of scheduler-2, where one worker decodes every price list again for each round of the tail,
+  and the collector takes most of the time. 0.2.0 finishes neither. Dropping each decoded list after its call gained nothing that we could measure.
+  `benchmarks/storm.py` passes on five cores, and had run everything 32 s after the kill. We did not time a large cluster.
+- Where nothing is sliced, the cost is within the noise. With three workers selling 8,000 tickets a second on five cores, sales resumed 0.33, 0.58 and 0.69 s after three kills, and with 0.2.0 after 0.39, 0.45 and 0.46 s
+  (`bin/baton bench --workers 3 --scale 0.01 --warmup 8 --seconds 10 --rate 8000,8000,8000 --fault kill:hot@4,kill:leader@4,kill:hot@4`, once each).
 - Caches hold fewer entities of the kinds that grow more than fourfold when decoded. A request [aborts](bug-scheduler-5-wide-request-is-never-answered.md) if its entities, the largest apart, take over four budgets when decoded, by default a quarter of the heap.
 - A snapshot may lie within a batch, which 0.2.0 cannot read. Only a whole batch has a digest, so a replay that differs is noticed only after such a snapshot is committed.
   The snapshot has the digest so far, so every later start notices it too. The feed, `export --allow-incomplete` and a restore into that batch at first gave out its state unchecked. Now they wait or refuse
