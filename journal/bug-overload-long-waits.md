@@ -21,3 +21,22 @@ entity, waited 33 to 37 s, plain checkouts 28 to 31 s, and once no client was an
 **Test.** `LongRequestsTest.overdueRequestsDoNotTakeABatchForEachOfTheirKeys`, which took 81 batches and takes 23, the test after it, and three in `AdmissionQueueTest`.
 
 **Cost.** While requests are overdue, batches pause for up to half of the time, and for at most four times `budgetMillis` at once.
+
+**What is left.** All eight nodes and the clients had four cores of a very busy host, where the check had seven. Each row is one run of the cold spell, and the host's speed varied twofold between them.
+
+| | no client answered | a checkout waited | a walk waited | strikes as blocked |
+| --- | --- | --- | --- | --- |
+| before | 4.7 s | 36 s | 48 s | 6,700 |
+| with the pause and the queue's two changes | 1.0 s | 27 s | 42 s | 34 |
+| the same, in the whole plan | 1.2 s | 23 s | 47 s | not counted |
+| with a first form of the busy objects, at half the throughput | 1.3 s | 32 s | 53 s | 200 |
+| as it is now | not judged | not judged; 99.9% of all requests within 24 s | 47 s | 430 |
+
+So P11 held in each, but **P13 is still broken on four cores.** It was not tried on seven. Cold workers need over 20 s for the first 28,800 calls. A walk through a hot object then goes on to objects that are not busy,
+so it needs a round trip for each, one walk after another, and with no free processor a trip takes about 10 ms. `knownIssueTheyStillWaitLongWhereRoundTripsAreSlow` shows that.
+The whole plan, run before the busy objects were added, also had a walk wait 33 s under warm overload. A run of that spell with them had 29.5 s.
+
+Refusing a post also costs its parsing. In one run, clients that resent at once had 50,000 calls a second refused, and throughput fell to a quarter for 8 s.
+
+**The run that was 27% slower than 0.2.0** is not explained. It was one run of each on a shared host, and its other two overloaded spells were within 4% of 0.2.0.
+The likeliest fix to blame is that of [recovery-5](bug-recovery-5-abandoned-calls.md), through those refusals. But the same mix was 23% slower flat out too, where nothing should be refused. No comparison was repeated.

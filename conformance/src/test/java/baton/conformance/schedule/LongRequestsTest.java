@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -182,6 +183,16 @@ class LongRequestsTest {
     batchesForWalks(20, 2);
 
     assertThat(cluster.acrossWorkers(SchedulerCounter.OVERDUE_FETCHES).getSum()).isLessThan(40);
+  }
+
+  /** In the README's known issues. Here each pause is over after about one round trip. */
+  @Test
+  void knownIssueTheyStillWaitLongWhereRoundTripsAreSlow() {
+    options.nanosPerLook = 1;
+    int batchCount = batchesForWalks(5, 1);
+
+    assertThatThrownBy(() -> assertThat(batchCount).isLessThan(40))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** An entity that several requests use in a batch counts as busy. */
