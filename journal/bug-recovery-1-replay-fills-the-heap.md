@@ -24,7 +24,7 @@ With traces, the check of the budget failed where nothing was wrong: a call that
 
 **Cost.**
 - A batch that does not fit is replayed by one worker, and so takes as long as all workers' shares together. Entities that do not fit one slice are decoded again in each.
-  On three cores of a busy host, answers resumed within 5 s of the kill in the case of recovery-1, and after 5 to 31 s in that of scheduler-2, where one worker decodes every price list again for each round of the tail,
+  On three cores of a busy host, answers resumed within 7 s of the kill in the case of recovery-1, and after 5 to 31 s in that of scheduler-2, where one worker decodes every price list again for each round of the tail,
   and the collector takes most of the time. 0.2.0 finishes neither. Dropping each decoded list after its call gained nothing that we could measure.
   `benchmarks/storm.py` passes on five cores, and had run everything 32 s after the kill. We did not time a large cluster.
 - Where nothing is sliced, the cost is within the noise. With three workers selling 8,000 tickets a second on five cores, sales resumed 0.33, 0.58 and 0.69 s after three kills, and with 0.2.0 after 0.39, 0.45 and 0.46 s
