@@ -10,6 +10,7 @@ import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterMember;
@@ -133,12 +134,22 @@ public final class BackupRestorer {
     List<Manifest> input = writeInput();
     entries.addAll(input);
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
-    entries.add(
-        folder
-            .timelineOf(listing)
-            .restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
+    Timeline timeline = folder.timelineOf(listing);
+    if (!isTheWayBackFromAnUpgrade(timeline)) {
+      entries.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
+    }
     commit(entries);
     return wantedEnd - 1;
+  }
+
+  /**
+   * Whether it keeps all that 0.2.0 ran, and undoes only a replay of that which has stopped within
+   * a batch. If the replay differed, 0.2.0 must serve the new log, and it cannot read a timeline.
+   */
+  private boolean isTheWayBackFromAnUpgrade(Timeline timeline) {
+    return timeline.equals(Timeline.EMPTY)
+        && wantedEnd == listing.endPosition()
+        && point.snapshot().number() < listing.lastSegment().firstNumber();
   }
 
   /** A deploy that came after the wanted position is undone, even if no request came between. */

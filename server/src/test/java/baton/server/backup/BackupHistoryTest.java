@@ -208,6 +208,23 @@ class BackupHistoryTest {
         .isGreaterThan(Snapshot.restoreMicros(restored.clusterId(), key));
   }
 
+  /** If the replay differed, that is the way back to 0.2.0, which cannot read a timeline. */
+  @Test
+  void anUnfinishedReplayOfWhatTheLastReleaseRanIsRestoredWithoutATimeline() throws IOException {
+    backUp(old.batch(10, 2).cutWithinLastBatch());
+
+    ControlLogState restored = restore(OptionalLong.empty());
+    assertThat(restored.snapshot().orElseThrow().position()).isEqualTo(10);
+    assertThat(restored.manifests().getLast().endPosition()).isEqualTo(20);
+    assertThat(restored.timeline()).isSameAs(Timeline.EMPTY);
+    assertThat(restore(OptionalLong.of(9)).timeline().gaps()).hasSize(1);
+
+    backUp(old.cut());
+    assertThat(restore(OptionalLong.empty()).timeline().gaps()).hasSize(1);
+    backUp(old.lead(1).batch(10, 3).cutWithinLastBatch());
+    assertThat(restore(OptionalLong.empty()).timeline().gaps()).hasSize(1);
+  }
+
   private static LogHead headOf(MadeHistory history) {
     return new LogReader(history.log, Duration.ZERO).head();
   }
