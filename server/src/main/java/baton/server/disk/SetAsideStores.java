@@ -1,7 +1,6 @@
 package baton.server.disk;
 
 import baton.engine.cluster.code.ProgramCache;
-import baton.engine.cluster.port.FatalException;
 import baton.server.files.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -20,8 +18,6 @@ import java.util.regex.Pattern;
  * beside it, and is a whole store again if it is given the store's name.
  */
 record SetAsideStores(Path store) {
-  static final int MAX_COPIES = 8;
-
   private static final String INFIX = "-set-aside-";
   private static final String DRAFT = "draft";
   private static final String NOTE = "set-aside";
@@ -34,18 +30,6 @@ record SetAsideStores(Path store) {
    */
   Path add(long clusterId, byte[] note, Path openFile, long openBytes) throws IOException {
     Path copy = pathOf(clusterId);
-    List<Path> others = new ArrayList<>();
-    for (Path other : all()) {
-      if (!other.equals(copy) && !CacheFolder.filesIn(other, CacheFolder.OWN_FILES).isEmpty()) {
-        others.add(other);
-      }
-    }
-    if (others.size() >= MAX_COPIES) {
-      throw new FatalException(
-          ("The log was restored, and this worker has already set aside the state of %d earlier"
-                  + " clusters. Delete those that you no longer need, and start it again: %s.")
-              .formatted(others.size(), others));
-    }
     Path draft = named(DRAFT);
     delete(draft);
     Files.createDirectories(draft);

@@ -1,9 +1,7 @@
 package baton.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import baton.engine.cluster.port.FatalException;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import java.io.IOException;
@@ -45,13 +43,14 @@ class SetAsideTest {
   @Test
   void noCopyMakesWayForAnotherButAPurgeLeavesOnlyTheirNotes() throws Exception {
     try (HashDisk disk = open(folder.resolve("store"))) {
-      for (int cluster = 0; cluster < SetAsideStores.MAX_COPIES; cluster++) {
+      fill(disk, 1);
+      for (int cluster = 0; cluster < 10; cluster++) {
         disk.setAside(cluster, NOTE);
       }
-      Path again = Path.of(disk.setAside(0, NOTE));
-      assertThatThrownBy(() -> disk.setAside(-1, NOTE))
-          .isInstanceOf(FatalException.class)
-          .hasMessageContaining(again.toString());
+      disk.setAside(0, NOTE);
+      assertThat(CacheFolder.filesIn(folder, "store-.*"))
+          .hasSize(10)
+          .allSatisfy(copy -> assertThat(copy.resolve("0.entries")).isNotEmptyFile());
       disk.dropSetAside(0);
       Path mine = Files.createFile(Path.of(disk.setAside(-1, NOTE)).resolve("mine"));
 

@@ -65,8 +65,8 @@ public interface Disk extends Store {
 
   /**
    * Keeps a copy of all that the disk holds, which later writes and erasures leave alone. Once it
-   * returns, the copy outlasts a crash. It replaces an earlier copy of that cluster, and fails
-   * rather than give up that of another.
+   * returns, the copy outlasts a crash. It replaces an earlier copy of that cluster, and never that
+   * of another.
    *
    * @return where the copy is, for the operator
    */
