@@ -10,6 +10,7 @@ Beside that come twice `minBytesBetweenBases`, a partly trimmed file of 64 MB fo
 
 The bound has one hole. A base begins again after a change of generation, and what had been written of it stays until the log is trimmed past it. So a cluster whose generations are always shorter than a base never trims.
 That run wrote no base, so it did not meet this. It is open: to resume a base, the log would have to record each finished part, since the next generation has other owners.
+A store is also scanned in the order of its writes, so no partition is finished before the whole base is. To drop the pace of an overdue base would gain little, as that is 100 MB a second by default.
 
 **Fix.** None to the code. [The sizing](../docs/operations.md#sizing) now has these terms.
 

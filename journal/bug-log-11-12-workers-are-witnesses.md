@@ -12,14 +12,17 @@ It appends nothing to the control stream, so an empty log can still be restored 
 
 - A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the store is emptied as before.
   That log may be a copy for staging, and nothing in it says so. So the store's files are first linked into a folder beside it, with their stamp. Back at its own log, the worker checks that stamp, and only then drops the copy.
-  A purge empties copies, or it would leave erased values behind, but keeps their stamps. At eight the worker stops, since any of them may be the one that matters.
+  A purge empties copies, or it would leave erased values behind, but keeps their stamps. None makes way for another, since any may be the one that matters, and a store that damage has emptied replaces none.
+  At first a worker stopped at eight copies, which ended a nightly restore for staging on its ninth night. Now only the disk's size bounds them.
   At first that went for any such log, so a worker that met the log of an abandoned restore erased newer data and joined it. A restored cluster's ID now
   exceeds the key by the time of the restore, and a disk gives way only to a later one. A wrong clock costs a refusal.
 - Workers meet only through the log, so at first one on an empty disk founded a cluster while its peers refused. They now note `Objections` in the catalog of an
   empty log. A founder looks before it claims, and again before its roster if an expected worker has not come. It waits until each objector has come back without its state.
 - They object to a log that was put back, too, and every starting worker looks. Log nodes rank copies by the epoch of their last record, so a note could make an old copy outrank a whole one that returns later.
   It therefore goes in the stream of code, and only if the witness knows of no later deploy than the log. It lapses with the log's next snapshot.
+  The witness writes down a deploy at once. At first it did so with the next snapshot, so it forgot one that no request followed.
 - `cluster up` remembers that its log has served, and then starts workers with `resumeOnly`. Those stop at an empty log before they claim, as do those of `cluster start`, which have no application.
+  They first have its end confirmed, or one stale read would stop them.
 - A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start,
   or the log's `Timeline` says that its position was given out by a generation that began after it was cut.
 - A damaged store is emptied before the log is read. Its stamp has a second copy in a small file, so it is still a witness.
@@ -31,6 +34,8 @@ An emptied log and a new one are alike in the same way, unless the worker is tol
 A witness that comes after the new history has been acknowledged refuses to join it, and keeps its disk. It does not stop the others, since both histories now have requests that the other lacks, and only an operator can choose.
 
 A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If a deploy was lost too, it stops but leaves no note.
+One that was down during that deploy does leave it. If a whole log disk then returns beside the old ones, the note may outrank the deploy's jar, which is then only in that node's `damaged-*`, and no worker loads the code.
+That is reasoned from the ranking, and was not tried on log nodes. To avoid it, [empty the old disks and trust the whole one](../docs/operations.md#when-two-log-disks-are-lost).
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
 **Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.

@@ -6,6 +6,7 @@
 
 **Fix.** A restore skips positions. Nobody knows how far the abandoned run has got, so new ones begin at the time of the restore in microseconds, which no cluster reaches at under a million a second.
 The skipped range is in the log's `Timeline`, and a mark within it gets a 409. Marks up to the restored position are still right, and work. The jump comes with the first new batch, so until then exports and backups show the restored position.
+The counter `positions_replayed` at first took the skipped range for work, and now leaves it out.
 
 A log that is put back cannot know to skip. So each mark has a name, which is a hash of the cluster's ID and of the generation that gave out that position, and a log that lacks it gives a 409.
 `baton feed` sends its last mark's name when it reconnects, `baton export` prints one, and a list's cursor carries one.

@@ -33,6 +33,9 @@ final class SimulatedLog {
   /** The chance that an append which failed still appears, later. */
   double lateLandingChance = 0.4;
 
+  /** Like a log node that has been deposed since before the first record. */
+  boolean showsOnlyConfirmedRecords;
+
   /** A larger append times out, as on a slow link. */
   long maxAppendBytes = Long.MAX_VALUE;
 
@@ -168,7 +171,8 @@ final class SimulatedLog {
           streams.get(stream).size()
               - (eventLoop.chance(flakiness) ? eventLoop.random.nextInt(4) : 0);
       return LongStream.range(
-              Math.max(offset, starts[stream]), Math.max(end, confirmedEnds[stream]))
+              Math.max(offset, starts[stream]),
+              Math.max(showsOnlyConfirmedRecords ? 0 : end, confirmedEnds[stream]))
           .mapToObj(at -> new Entry(at, fetch(stream, at)))
           .toList();
     }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
+import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
@@ -26,10 +28,14 @@ import org.junit.jupiter.api.Test;
 
 /** A worker keeps its disk while the log loses what it had acknowledged. */
 class WitnessTest {
+  private static final long RESTORE_MICROS = 1L << 50;
+
   private final EventLoop eventLoop = new EventLoop(1, null);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          eventLoop, Settings.DEFAULT, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
+          eventLoop,
+          Settings.DEFAULT,
+          new SimulatedReleases(List.of(new RelayProgram(0, 0), new RelayProgram(1, 0))));
   private final Runnable emptyTheLog = cluster.log.copy();
   private final SimulatedMachine witness = cluster.addMachine();
   private Runnable putTheLogBack;
@@ -149,6 +155,40 @@ class WitnessTest {
     assertThat(logState().nextOffset()).isZero();
   }
 
+  @Test
+  void aStaleReadDoesNotStopSuchAWorker() {
+    cluster.settings = cluster.settings.with("resumeOnly", true);
+    cluster.log.showsOnlyConfirmedRecords = true;
+    cluster.addMachine().start();
+    eventLoop.runFor(2 * SECOND);
+
+    cluster.log.showsOnlyConfirmedRecords = false;
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+  }
+
+  /** It would take the place of the deploy's code, and could outrank a whole copy that returns. */
+  @Test
+  void itLeavesNoNoteInALogThatHasLostADeployWhichNoRequestFollowed() {
+    deployOn(witness);
+    putTheLogBack.run();
+    long appendCount = cluster.log.appendCount();
+
+    assertStops("gone back");
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+  }
+
+  /** In the README's known issues. */
+  @Test
+  void knownIssueItLeavesANoteInPlaceOfALostDeployThatItNeverSaw() {
+    deployOn(cluster.addMachine());
+    putTheLogBack.run();
+    long appendCount = cluster.log.appendCount();
+
+    assertStops("gone back");
+    assertThatThrownBy(() -> assertThat(cluster.log.appendCount()).isEqualTo(appendCount))
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** In the README's known issues. All that it can see is as after a real loss of every disk. */
   @Test
   void knownIssueAWorkerOnAnEmptyDiskServesALogThatWasPutBackIfNoWitnessHasCome() {
@@ -176,6 +216,37 @@ class WitnessTest {
     serve(witness, 0);
     assertThat(state()).isEqualTo(before);
     assertThat(witness.disk.setAside).containsOnlyKeys(staging);
+  }
+
+  @Test
+  void aReplayAcrossThePositionsThatARestoreSkippedDoesNotCountThem() {
+    markTheLogAsRestored();
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
+    send(witness);
+    assertThat(eventLoop.runUntil(() -> !logState().manifests().isEmpty(), SECOND)).isTrue();
+    witness.stop();
+    assertThat(logState().manifests().getFirst().endPosition()).isGreaterThan(RESTORE_MICROS);
+
+    serve(witness, 1);
+    assertThat(eventLoop.counters.get("positions_replayed")).isOne();
+  }
+
+  /** Damage leaves only the stamp, which is the old cluster's until the new one has a snapshot. */
+  @Test
+  void aStoreThatWasEmptiedForDamageDoesNotReplaceTheCopy() {
+    List<String> before = state();
+    long own = latest().clusterId();
+    byte[] stampKey = {(byte) 0xFF, (byte) 0xFF, 'h'};
+    Change stamp = new Change(stampKey, witness.disk.read(stampKey));
+    markTheLogAsRestored();
+    serve(witness, 0);
+    witness.disk.goBack(witness.disk.stepCount());
+    witness.disk.writeLasting(stamp);
+
+    serve(witness, 1);
+    assertThat(describe(witness.disk.setAside.get(own).contents())).isEqualTo(before);
   }
 
   /** One job reads the log again while another takes the disk over. */
@@ -314,13 +385,27 @@ class WitnessTest {
     machine.stop();
   }
 
+  private void deployOn(SimulatedMachine machine) {
+    machine.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    DeployRequest deploy = new DeployRequest(SimulatedReleases.codeOf(1));
+    machine.process().orElseThrow().post(worker -> worker.deploy(deploy, _ -> {}));
+    eventLoop.runFor(10 * SECOND);
+    assertThat(logState().code().orElseThrow().ancestors()).hasSize(1);
+    machine.stop();
+  }
+
   private void commit(SimulatedMachine machine, int snapshotCount) {
     for (int i = 0; i < snapshotCount; i++) {
-      byte[] message = RelayProgram.message(sentCount, List.of("post-" + sentCount % 3));
-      Submission call = new Submission.Call("call-" + sentCount++, message);
-      machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
+      send(machine);
       eventLoop.runFor(2 * SECOND);
     }
+  }
+
+  private void send(SimulatedMachine machine) {
+    byte[] message = RelayProgram.message(sentCount, List.of("post-" + sentCount % 3));
+    Submission call = new Submission.Call("call-" + sentCount++, message);
+    machine.process().orElseThrow().post(worker -> worker.submit(0, List.of(call), _ -> {}));
   }
 
   private void assertStops(String why) {
@@ -355,12 +440,14 @@ class WitnessTest {
             last.bytesSinceBase(),
             last.storedKinds(),
             List.of());
+    long end = last.position();
+    Timeline timeline = old.timeline().restoredAt(end, end, end, RESTORE_MICROS);
     Log log = cluster.log.connect(() -> false, () -> {});
     long claim =
         new ControlRecord.Claim(old.generation(), new ClusterMember("restore", "restore:1", "", 0))
             .appendTo(log);
     new ControlRecord.LeaderAppend(
-            generation, claim, List.of(new Restored(old.code().orElseThrow()), restored))
+            generation, claim, List.of(new Restored(old.code().orElseThrow()), restored, timeline))
         .appendTo(log);
     assertThat(latest().isOfRestoredCluster()).isTrue();
   }

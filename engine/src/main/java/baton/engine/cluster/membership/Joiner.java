@@ -13,6 +13,7 @@ import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.support.Jobs;
@@ -198,8 +199,9 @@ public final class Joiner {
 
   private void consult() {
     busy = true;
+    boolean mayFound = !settings.resumeOnly() && programCache.startCode().isPresent();
     jobs.attempt(
-        () -> localStore.witness().readLog(self.name()),
+        () -> readLog(mayFound),
         logState -> {
           membership.logAccepted();
           rest();
@@ -209,6 +211,16 @@ public final class Joiner {
           rest();
           leaderProbeSeenAt = NEVER; // The leader may have been just as unable to reach the log.
         });
+  }
+
+  /** Blocks. A worker that may found no cluster stops at an empty log, so it must be sure. */
+  private ControlLogState readLog(boolean mayFound) {
+    ControlLogState logState = localStore.witness().readLog(self.name());
+    if (mayFound || logState.code().isPresent()) {
+      return logState;
+    }
+    log.confirmEnd(Streams.CONTROL);
+    return localStore.witness().readLog(self.name());
   }
 
   private void rest() {

@@ -48,6 +48,9 @@ public final class Witness {
   /** Where the latest code that this process has heard of ends in its stream. */
   private volatile long codeEnd;
 
+  /** What the disk says of that, or zero until this process has written or compared it. */
+  private volatile long keptCodeEnd;
+
   private final Object codeLock = new Object();
 
   /** The cluster whose log has passed a check in this process. */
@@ -86,10 +89,23 @@ public final class Witness {
   }
 
   /** Does not block. Call it with the code of each generation. */
-  public void heardOf(DeployedCode code) {
+  void heardOf(DeployedCode code) {
     synchronized (codeLock) {
       codeEnd = Math.max(codeEnd, Objections.endOf(code));
     }
+  }
+
+  /** Does not block. A founder's disk holds nothing until its first stamp, which keeps this too. */
+  boolean hasUnkeptCodeEnd() {
+    return keptCodeEnd != 0 && keptCodeEnd < codeEnd;
+  }
+
+  synchronized void keepCodeEnd() {
+    long known = codeEnd;
+    if (!Arrays.equals(disk.read(CODE_END_KEY), bytesOf(known))) {
+      disk.writeLasting(new Change(CODE_END_KEY, bytesOf(known)));
+    }
+    keptCodeEnd = known;
   }
 
   private ControlLogState accepted(ControlLogState logState, String worker) {
@@ -123,8 +139,10 @@ public final class Witness {
    * state is kept. Returns where.
    */
   Optional<String> setAsideUnlessOf(long clusterId) {
+    boolean hasOnlyAStamp = DiskMetadata.readFrom(disk).isEmpty();
     return held()
         .filter(held -> held.clusterId() != clusterId)
+        .filter(held -> !hasOnlyAStamp || disk.noteOfSetAside(held.clusterId()).isEmpty())
         .map(held -> disk.setAside(held.clusterId(), HeldState.CODEC.encode(held)));
   }
 
@@ -156,10 +174,7 @@ public final class Witness {
    * follow the data: a crash may leave changes of a snapshot that none of them names.
    */
   synchronized void stamp(Snapshot snapshot) {
-    byte[] knownCodeEnd = bytesOf(codeEnd);
-    if (!Arrays.equals(disk.read(CODE_END_KEY), knownCodeEnd)) {
-      disk.writeLasting(new Change(CODE_END_KEY, knownCodeEnd));
-    }
+    keepCodeEnd();
     if (stampOf(snapshot.clusterId()).filter(old -> old.number() >= snapshot.number()).isEmpty()) {
       disk.writeLasting(
           new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot))));
