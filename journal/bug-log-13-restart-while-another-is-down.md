@@ -17,7 +17,8 @@ Refused connections do not tell them apart, since a firewall can refuse. Nor doe
 
 ## Fix
 
-When R and S both miss G, each gives the other a **pledge**: its controller ignores G (`RaftFilter`) until the other has given the pledge back. A node is missed as soon as its port refuses, or after 5 s of silence, unless its controller is heard. That is only a guess, and no record depends on it.
+When R and S both miss G, each gives the other a **pledge**: its controller ignores G (`RaftFilter`) until the other has given the pledge back. A node is missed as soon as its process has died, or after a minute of silence, unless its controller is heard.
+A node that is told to stop gives its pledge at once, if only one peer answers. All that is only a guess, and no record depends on it.
 
 1. R first ignores G, and then says so, with its position and its epoch. S **holds** the pledge once its own controller's log has reached both (`HeldPledge`).
 2. A starting R that hears that S holds its pledge does without G, and keeps the pledge. It counts as behind in every stream, whatever its disk shows.
@@ -33,6 +34,7 @@ S takes R's answers in order, so after that receipt it can only come to hold a l
 S holds nothing until it has made up for its own disk, as R gives nothing until then. Otherwise this run of S has it.
 
 *So no election loses one.* R can only vote with S, which votes for no shorter log. R asks for its pledge back only once it, or G, has come as far as S had at R's start.
+If it hears all three and none is that far any more, it takes the furthest of them instead, as it would at a restart.
 
 *R's forgotten votes do no harm.* S has a record of the last epoch that R knew before the pledge, so that election is over. Later R could only vote for itself or S, and S remembers whom it voted for.
 If S takes R for a leader and R's disk does not show that, R begins the next epoch.
@@ -58,9 +60,32 @@ Two more waits have no such proof:
 - **G dies just after a blackout as a stream's only candidate, although R's copy was as long.** R could be elected, if both nodes remembered how far G had come when they started.
   We gave that up: G may only be cut off from the controller, and still acknowledge a record with S after S has been asked. `LeadershipTest.knownIssue...` shows the wait.
 
-**Test.** `PledgeTest` walks through every state of a model in which one of three nodes gives pledges, with any order of deaths, old disks, restarts and cuts (169,000 states), and again without records but with a late answer (565,000).
+## The trade
+
+A pledge lets its giver restart without G, and keeps G from replacing its holder. No rule can have both, so the question is when to give one.
+
+| G | Pledges | What waits |
+| --- | --- | --- |
+| Its process has died | at once | nothing new, since G must hear both others to start |
+| Silent, and R is stopped gracefully | R's alone, until it has caught up again | nothing new, since R would have waited for G |
+| Silent for under a minute | none | a crash of R or S, as in 0.2.0 |
+| Silent for longer | yes | **new:** a failure of R or S before both have noticed G's return |
+
+The first version pledged after 5 s of silence. A cut of 8 s that moved on to another node then stopped the log for as long as the second cut lasted, and so did a gap of 0.3 s between the two. With 0.6 s or more the log served.
+It was back within a second of the second node's return (two runs). Cuts and pauses of seconds are common, and a machine that has lost power stays away for longer than a minute, so that is where we now draw the line.
+We keep the last row because a lost machine can be away for days, and a crash of a second node in all that time is likelier than one in the second of its return.
+
+A refused connection does not show that a process has died, since a firewall can refuse. So each node also keeps an idle connection to each peer, which a death closes and a firewall does not (`IdleConnection`).
+
+## What a second reading found
+
+- **A pledge could stay for good.** S led, and wrote records that it could not commit while R was down. It vouched for R, and lost its disk before R had copied them. With all three up, R waited for somebody to come that far, and ignored G. Hence the lower mark above.
+- **A node that needed over 0.5 s for each answer was never heard,** and so a starting node never got its receipt. A node whose host takes the connection now has 2 s.
+- We found no way to lose a record. An acknowledgment needs every in-sync replica, and that set changes only through the controllers, so with S. On real nodes we cut off only G's controller, so that its broker went on with R's, with S cut off or lagging.
+  Then both died, and R came back on an old disk. The log served with every record, or waited for G where S had lagged.
+
+**Test.** `PledgesTest` has the rules for who is missed. `PledgeTest` walks through every state of a model in which one of three nodes gives pledges, with any order of deaths, old disks, restarts and cuts (169,000 states), and again without records but with a late answer (565,000).
 It takes random walks where all three give them. Without the ignoring, the model loses records. It has no epochs and no streams, so those two steps rest on the argument and on real nodes:
 `TwoNodesTest` restarts nodes on intact, old and damaged disks, and stages history 2. `AdmissionTest` and `LogNodeTest.anOldDiskAndALaggardCannotOutvoteTheOnlyCopy` have the waits that must stay.
 
-**Cost.** A node that was cut off or frozen for over 5 s used to replace either of the others the moment it was back. Now both must have noticed its return first, which should take under a second.
-If one of them fails before that, the log waits for it. Each node asks the others for their status ten times a second. We depend on one more of Kafka's internals.
+**Cost.** The last row of [the trade](#the-trade). A graceful stop beside a missing node waits up to 5 s for its pledge to be held. Each node asks the others for their status ten times a second. We depend on one more of Kafka's internals.

@@ -32,6 +32,11 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
     return StatusServer.ask(settings.statusServer(node), timeoutMillis);
   }
 
+  /** Likewise, but a node whose host takes the connection is only slow, and is waited for. */
+  Optional<NodeStatus> askIfReachable(int node, int connectMillis) {
+    return StatusServer.ask(settings.statusServer(node), connectMillis, PATIENT_MILLIS);
+  }
+
   List<Optional<NodeStatus>> askAll(int timeoutMillis) throws IOException {
     List<Optional<NodeStatus>> nodes = new ArrayList<>();
     for (int node = 0; node < settings.nodes().size(); node++) {

@@ -6,7 +6,9 @@ import static baton.server.kafka.status.PledgeStatus.NOBODY;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.PledgeStatus.Receipt;
 import baton.server.kafka.status.RaftPosition;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -68,6 +70,15 @@ record Pledge(int self, long serial, int holder, Set<Integer> ignored, RaftPosit
   /** If this node and the third were both behind, they could outvote the holder. */
   boolean canBeRecalled(RaftPosition own, RaftPosition third) {
     return holder >= 0 && (own.reaches(mark) || third.reaches(mark));
+  }
+
+  /**
+   * The mark comes down if none of the three is there any more, as when the holder has lost its
+   * disk. Nobody could ever reach it, and a fresh start of this node would take the lower one too.
+   */
+  Pledge loweredTo(List<RaftPosition> all) {
+    RaftPosition furthest = Collections.max(all);
+    return furthest.reaches(mark) ? this : new Pledge(self, serial, holder, ignored, furthest);
   }
 
   /** The third node stays ignored until the holder has answered. */

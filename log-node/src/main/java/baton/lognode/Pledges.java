@@ -4,13 +4,17 @@ import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.PledgeStatus;
 import baton.server.kafka.status.PledgeStatus.Receipt;
 import baton.server.kafka.status.RaftPosition;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +30,15 @@ final class Pledges {
   private static final int ASK_MILLIS = 500;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final int STOP_MILLIS = 5_000;
+
   /**
-   * A node that is only cut off could replace either of the others at once, and a pledge prevents
-   * that. So short cuts get none. A node that has died must hear both others anyway.
+   * A node that is only cut off or frozen could replace either of the others at once, and a pledge
+   * prevents that. So silence counts only once it looks like the loss of a machine. A node that has
+   * died must hear both others anyway. Tests shorten this.
    */
-  private static final long SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long SILENCE_NANOS =
+      Duration.ofSeconds(Long.getLong("baton.logNodeSilenceSeconds", 60)).toNanos();
 
   private final int self;
   private final Peers peers;
@@ -40,10 +48,13 @@ final class Pledges {
   private final Map<Integer, HeldPledge> held = new HashMap<>();
   private final Map<Integer, NodeStatus> latest = new HashMap<>();
   private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
+  private final Map<Integer, IdleConnection> connections = new ConcurrentHashMap<>();
   private final Set<Integer> missing;
   private final boolean isEnabled;
   private Pledge pledge;
+  private boolean isRecalling;
   private long changedNanos = System.nanoTime();
+  private volatile int holderAtStop = PledgeStatus.NOBODY;
   private volatile Optional<PledgeStatus> status = Optional.empty();
 
   /**
@@ -92,11 +103,45 @@ final class Pledges {
     publish();
   }
 
+  /**
+   * Call it while the controller still runs. If just one peer answers, this node gives it a pledge
+   * without waiting out the other's silence. That costs nothing, since it is about to go anyway.
+   */
+  void prepareToStop() {
+    if (!isEnabled || position.get().isEmpty()) {
+      return;
+    }
+    List<Integer> answering =
+        peers.settings().others().stream()
+            .filter(peer -> peers.askIfReachable(peer, ASK_MILLIS).isPresent())
+            .toList();
+    if (answering.size() != 1) {
+      return;
+    }
+    holderAtStop = answering.getFirst();
+    long sinceNanos = System.nanoTime();
+    while (System.nanoTime() - sinceNanos < Duration.ofMillis(STOP_MILLIS).toNanos()
+        && peers.askIfReachable(holderAtStop, ASK_MILLIS).filter(this::isYetToHold).isPresent()) {
+      LockSupport.parkNanos(Duration.ofMillis(POLL_MILLIS).toNanos());
+    }
+  }
+
+  private boolean isYetToHold(NodeStatus peer) {
+    return peer.serving()
+        && peer.pledge().filter(theirs -> !theirs.receiptFor(self).held()).isPresent();
+  }
+
   /** One thread for each peer, so that its answers are taken in order. */
-  private void poll(int peer) throws InterruptedException {
+  void poll(int peer) throws IOException, InterruptedException {
+    IdleConnection connection =
+        connections.computeIfAbsent(
+            peer, _ -> new IdleConnection(peers.settings().controller(peer)));
     long askedNanos = System.nanoTime();
     boolean isAlive = filter.takeSignOfLife(peer);
-    Optional<NodeStatus> answer = peers.askQuickly(peer, ASK_MILLIS);
+    Optional<NodeStatus> answer = peers.askIfReachable(peer, ASK_MILLIS);
+    if (answer.filter(NodeStatus::running).isPresent()) {
+      connection.renew();
+    }
     if (answer.isPresent() && peers.tls().isPresent()) {
       if (isNothingNew(peer, answer.get())) {
         return; // That saves a handshake, and a stranger gains nothing by it.
@@ -108,7 +153,7 @@ final class Pledges {
     } else if (isAlive) {
       found(peer); // Only its status port fails. To ignore it would leave its broker in the dark.
     } else if (!isMissing(peer)) {
-      missed(peer, askedNanos, peers.refuses(peer, ASK_MILLIS));
+      missed(peer, askedNanos, !connection.isOpen() && peers.refuses(peer, ASK_MILLIS));
     }
   }
 
@@ -116,6 +161,8 @@ final class Pledges {
     return missing.isEmpty()
         && silentSinceNanos.isEmpty()
         && pledge.ignored().isEmpty()
+        && holderAtStop == PledgeStatus.NOBODY
+        && answer.pledge().filter(theirs -> theirs.holder() == self).isEmpty()
         && latest.containsKey(peer)
         && answer.pledge().equals(latest.get(peer).pledge());
   }
@@ -124,9 +171,9 @@ final class Pledges {
     return missing.contains(peer);
   }
 
-  private synchronized void missed(int peer, long askedNanos, boolean isRefused) {
+  private synchronized void missed(int peer, long askedNanos, boolean hasDied) {
     long sinceNanos = silentSinceNanos.computeIfAbsent(peer, _ -> askedNanos);
-    if (isRefused || System.nanoTime() - sinceNanos >= SILENCE_NANOS) {
+    if (hasDied || System.nanoTime() - sinceNanos >= SILENCE_NANOS) {
       missing.add(peer);
       latest.remove(peer);
       publish();
@@ -152,6 +199,10 @@ final class Pledges {
       LOG.info("Log node {} is down; this node can now vouch for {}", pledge.besides(peer), peer);
     }
     pledge = pledge.heard(peer, answer);
+    if (isRecalling && pledge.ignored().isEmpty()) {
+      isRecalling = false;
+      LOG.info("Log node {} has its pledge back, and works with both others again", self);
+    }
     if (own.isPresent()) {
       reconsider(peer, own.get());
     }
@@ -164,11 +215,15 @@ final class Pledges {
       int third = pledge.besides(holder);
       RaftPosition theirs =
           latest.containsKey(third) ? latest.get(third).position() : RaftPosition.NONE;
-      if (!isMissedByBoth(third, holder) && pledge.canBeRecalled(own, theirs)) {
+      if (latest.containsKey(third) && latest.containsKey(holder)) {
+        pledge = pledge.loweredTo(List.of(own, theirs, latest.get(holder).position()));
+      }
+      if (!isDueTo(holder) && pledge.canBeRecalled(own, theirs)) {
         pledge = pledge.recalled(serials.nextLong());
+        isRecalling = true;
         changedNanos = System.nanoTime();
       }
-    } else if (isMissedByBoth(pledge.besides(peer), peer)
+    } else if (isDueTo(peer)
         && latest.get(peer).pledge().isPresent()
         && latest.get(peer).running()
         && latest.get(peer).voting()
@@ -187,6 +242,10 @@ final class Pledges {
           peers.settings().nodes().get(pledge.besides(peer)),
           peer);
     }
+  }
+
+  private boolean isDueTo(int peer) {
+    return peer == holderAtStop || isMissedByBoth(pledge.besides(peer), peer);
   }
 
   private boolean isMissedByBoth(int third, int peer) {

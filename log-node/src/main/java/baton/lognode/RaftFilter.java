@@ -68,8 +68,12 @@ final class RaftFilter implements RaftMessageQueue {
       throw new IllegalStateException("The controller may already have voted.");
     }
     Field field = RunningKafka.opened(KafkaRaftClient.class, "messageQueue");
-    queue = (RaftMessageQueue) field.get(raft.client());
+    standInFor((RaftMessageQueue) field.get(raft.client()));
     field.set(raft.client(), this);
+  }
+
+  void standInFor(RaftMessageQueue original) {
+    queue = original;
   }
 
   @Override

@@ -47,14 +47,26 @@ final class RunningKafka {
   private final Field readyToUnfence;
   private final int self;
 
-  /** Starts nothing yet. */
-  RunningKafka(KafkaConfig config) throws ReflectiveOperationException {
+  /**
+   * Starts nothing yet.
+   *
+   * @param beforeStop runs when the process is told to end, and then Kafka stops
+   */
+  RunningKafka(KafkaConfig config, Runnable beforeStop) throws ReflectiveOperationException {
     self = config.nodeId();
     readyToUnfence = opened(BrokerLifecycleManager.class, "readyToUnfence");
     server = new KafkaRaftServer(config, MonotonicTime.INSTANCE);
     broker = (BrokerServer) part("broker");
     controller = (ControllerServer) part("controller");
-    Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "kafka-shutdown"));
+    Runnable stop =
+        () -> {
+          try {
+            beforeStop.run();
+          } finally {
+            server.shutdown();
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "kafka-shutdown"));
   }
 
   void startController(RaftFilter filter) {

@@ -80,6 +80,14 @@ class SecureLogTest {
       nodes.startAll();
       try (Writers writers = new Writers(nodes.settings("baton", certified))) {
         writers.assertNothingLost();
+        nodes.kill(2);
+        while (!nodes.status(0).pledge().orElseThrow().receiptFor(1).held()) {
+          Thread.sleep(50);
+        }
+        nodes.kill(1);
+        nodes.start(1); // Node 0 vouches for it, over TLS.
+        nodes.awaitServing(1);
+        assertThat(nodes.output()).contains("Log node 0 vouches for this one");
       }
 
       Properties stranger = (Properties) certified.clone();

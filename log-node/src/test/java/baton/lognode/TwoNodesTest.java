@@ -42,8 +42,11 @@ class TwoNodesTest {
   Writers writers;
 
   @BeforeEach
-  void start() throws Exception {
+  void choosePorts() {
     nodes = new LogNodes(folder);
+  }
+
+  private void start() throws Exception {
     nodes.startAll();
     writers = new Writers(nodes.settings());
     writers.awaitProgress();
@@ -53,11 +56,14 @@ class TwoNodesTest {
   @AfterEach
   void stop() {
     nodes.close();
-    writers.close();
+    if (writers != null) {
+      writers.close();
+    }
   }
 
   @Test
   void eitherOfTwoRestartsWhileTheThirdIsDown() throws Exception {
+    start();
     Random random = new Random(Long.getLong("baton.seed", 1));
     List<Integer> parts = new ArrayList<>(List.of(0, 1, 2));
     Collections.shuffle(parts, random);
@@ -93,18 +99,44 @@ class TwoNodesTest {
       nodes.awaitServing(restarted);
       writers.assertNothingLost();
     }
+    awaitVouching(parts.getFirst(), parts.getLast());
     nodes.start(gone);
     nodes.awaitServing(gone);
     nodes.awaitInSync(0, 1, 2);
-    Thread.sleep(2_000); // The pledges have been given back.
+    nodes.awaitOutput("Log node " + parts.getLast() + " has its pledge back");
+    Thread.sleep(2_000); // The third has its receipts too.
     nodes.kill(parts.getFirst()); // The third node makes a majority again.
     writers.assertNothingLost();
     assertThat(nodes.output()).doesNotContain("lacks the committed records");
   }
 
+  @Test
+  void aSilentNodeReplacesAnotherAtOnceAndHoldsUpNoGracefulRestart() throws Exception {
+    // However slow this machine is, the silence does not count as long.
+    nodes.environment.put("JAVA_TOOL_OPTIONS", "-Dbaton.logNodeSilenceSeconds=600");
+    start();
+    nodes.signal(2, "STOP");
+    writers.awaitProgress();
+    nodes.awaitInSync(0, 1);
+    nodes.signal(1, "TERM");
+    nodes.awaitExit(1);
+    assertThat(pledgeOf(0).receiptFor(1).held()).isTrue();
+    nodes.start(1);
+    nodes.awaitServing(1);
+    writers.awaitProgress();
+    nodes.awaitInSync(0, 1);
+    nodes.awaitOutput("Log node 1 has its pledge back");
+
+    nodes.kill(0);
+    nodes.signal(2, "CONT");
+    writers.assertNothingLost();
+  }
+
   /** To nodes 0 and 1 this looks just like a restart of 1 while 2 is down. */
   @Test
   void aNodeDecidesNothingBehindTheBackOfItsVoucher() throws Exception {
+    nodes.environment.put("JAVA_TOOL_OPTIONS", "-Dbaton.logNodeSilenceSeconds=5");
+    start();
     nodes.signal(2, "STOP");
     writers.awaitProgress();
     nodes.awaitInSync(0, 1);

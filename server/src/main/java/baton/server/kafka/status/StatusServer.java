@@ -58,9 +58,13 @@ public final class StatusServer {
   }
 
   public static Optional<NodeStatus> ask(Address address, int timeoutMillis) {
+    return ask(address, timeoutMillis, timeoutMillis);
+  }
+
+  public static Optional<NodeStatus> ask(Address address, int connectMillis, int readMillis) {
     try (Socket socket = new Socket()) {
-      socket.connect(address.resolve(), timeoutMillis);
-      socket.setSoTimeout(timeoutMillis);
+      socket.connect(address.resolve(), connectMillis);
+      socket.setSoTimeout(readMillis);
       return Optional.of(StatusCodec.read(new BufferedInputStream(socket.getInputStream())));
     } catch (IOException unreachable) {
       return Optional.empty();
