@@ -1,5 +1,7 @@
 package baton.engine.cluster;
 
+import baton.engine.cluster.code.ProgramCache;
+import baton.engine.cluster.code.TrailingSearch;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -30,6 +32,9 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
   private Joiner joiner;
   private LeaderElect leaderElect;
   private Generation generation;
+
+  /** Null unless this worker leads a generation that is about to deploy. */
+  private TrailingSearch search;
 
   /**
    * @param ended told of each generation that this worker is done with
@@ -101,6 +106,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     if (joiner != null) {
       membership.admitted();
     }
+    Optional<TrailingSearch> searchSoFar = Optional.ofNullable(search);
     endRole();
     membership.use(wonClaim.logState().generation());
     services
@@ -120,6 +126,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
             services.programCache(),
             services.localStore(),
             wonClaim,
+            searchSoFar,
             this::founded);
   }
 
@@ -243,13 +250,34 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
       return;
     }
     long watermark = services.localStore().lowestWatermark(warm.partitions());
-    if (services.programCache().get(warm.code()).isPresent() && watermark >= 0) {
+    Optional<ProgramCache.Loaded> next = services.programCache().get(warm.code());
+    if (next.isPresent() && watermark >= 0) {
+      long reached = Math.min(watermark, searchAhead(warm, next.get()));
       services
           .frameSender()
           .send(
               leaderAddress,
-              new WireFrame.WarmedUp(warm.generation(), warm.plan(), services.self(), watermark));
+              new WireFrame.WarmedUp(warm.generation(), warm.plan(), services.self(), reached));
     }
+  }
+
+  /** The leader of a deploy also leads the next generation, and so must search the state. */
+  private long searchAhead(WireFrame.WarmUp warm, ProgramCache.Loaded next) {
+    if (generation == null
+        || generation.roster().indexOf(services.self()) != BroadcastTree.LEADER
+        || generation.roster().code().hash().equals(warm.code().hash())) {
+      return Long.MAX_VALUE;
+    }
+    if (search == null || !search.isFor(warm.code())) {
+      search =
+          new TrailingSearch(
+              services.clock(),
+              services.newJobs().get(),
+              services.ports().log(),
+              warm.code(),
+              next.program());
+    }
+    return search.advanceTo(warm.snapshot());
   }
 
   private void becomeOutsider(String why) {
@@ -296,6 +324,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
     joiner = null;
     leaderElect = null;
     generation = null;
+    search = null;
   }
 
   private void asOutsider(Consumer<Joiner> action) {

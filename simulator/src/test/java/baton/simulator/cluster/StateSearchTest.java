@@ -3,8 +3,10 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Streams;
 import baton.steps.program.Program;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -58,6 +60,75 @@ class StateSearchTest extends ClusterFixture {
     assertThat(clients.openCount()).isZero();
   }
 
+  /** The review cannot write its code until the clients have finished. */
+  @Test
+  void whatIsWrittenDuringALongReviewIsSearchedWhileTheClusterServes() {
+    int[] searchedAtSwitch = {0};
+    readKindsBy(
+        (_, _, _) -> {
+          searchedAtSwitch[0] += notices.contains(LifecycleEvent.CLAIM_WON) ? 1 : 0;
+          return new BitSet();
+        });
+    form(3);
+    cluster.log.takeDown(Streams.CODE, 7 * SECOND);
+    clients.sendOver(SECOND);
+
+    deployAndWait();
+
+    assertThat(verdicts).containsExactly(Optional.empty());
+    assertThat(searchedAtSwitch[0]).isZero();
+  }
+
+  @Test
+  void aDeployIsRefusedForWhatIsWrittenDuringALongReview() {
+    findTheKindInEveryEntity();
+    form(3);
+    cluster.log.takeDown(Streams.CODE, 5 * SECOND);
+    clients.sendOver(SECOND);
+
+    deployAndWait();
+
+    assertRefused();
+    assertThat(notices).contains(LifecycleEvent.PLANNED_CHANGE);
+  }
+
+  @Test
+  void anEntityWhoseHashCodesExceedTheLimitsStopsNoWorker() {
+    readKindsBy(
+        (_, _, _) -> {
+          throw new LimitExceeded("too many turns");
+        });
+    form(3);
+    serveFor(5 * SECOND);
+
+    deployAndWait();
+
+    assertThat(verdicts).singleElement().asString().contains("cannot read");
+    assertThat(cluster.isWhole()).isTrue();
+  }
+
+  @Test
+  void aDeployOutlivesALeaderThatDiesAsItSearches() {
+    form(3);
+    clients.sendOver(4 * SECOND);
+    eventLoop.runFor(SECOND);
+    SimulatedMachine leader = machineOf(0);
+    cluster.noticeObserver =
+        notice -> {
+          notices.add(notice);
+          if (notice == LifecycleEvent.CLAIM_WON && count(notice) == 1) {
+            eventLoop.after(0, leader::stop);
+          }
+        };
+
+    deployAndWait();
+    eventLoop.runFor(20 * SECOND);
+
+    assertThat(leader.process()).isEmpty();
+    assertThat(verdicts).containsExactly(Optional.empty());
+    assertThat(clients.openCount()).isZero();
+  }
+
   private void deployAndWait() {
     DeployRequest request = new DeployRequest(SimulatedReleases.droppingAKind(1));
     machineOf(1)
@@ -75,8 +146,11 @@ class StateSearchTest extends ClusterFixture {
   }
 
   private void findTheKindInEveryEntity() {
+    readKindsBy((_, _, _) -> BitSet.valueOf(new long[] {1}));
+  }
+
+  private void readKindsBy(Program.KindReader reader) {
     Program program = programs.get(1);
-    Program.KindReader reader = (_, _, _) -> BitSet.valueOf(new long[] {1});
     InvocationHandler handler =
         (_, method, arguments) ->
             method.getName().equals("newLiveKindReader")

@@ -1,12 +1,15 @@
 package baton.engine.cluster.code;
 
+import baton.Abort;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.cluster.storage.TransferSteps;
 import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
@@ -20,12 +23,17 @@ import java.util.Optional;
 /**
  * Searches the snapshots in the log for an entity that still uses one of a deploy's {@link
  * DroppedKinds}. The review searches the whole state while the cluster serves. The old code runs on
- * meanwhile, so the switch searches what has been written since. Only jobs may search.
+ * meanwhile, so a {@link TrailingSearch} follows it, and the switch searches the rest. Only jobs
+ * may search.
  */
-public final class StateSearch {
+final class StateSearch {
   /** Nobody is served during the switch, so that gives up sooner than read more. */
   private static final long MAX_BYTES_AT_SWITCH = 32 << 20;
 
+  /** A search that has kept up with the cluster leaves no more than these, however large. */
+  private static final int DELTAS_ALWAYS_READ_AT_SWITCH = 4;
+
+  private static final int STEP_BYTES = 1 << 20;
   private static final int MAX_OBSTACLES = 10_000;
 
   private final Log log;
@@ -33,71 +41,93 @@ public final class StateSearch {
   private final DroppedKinds dropped;
 
   /** The program is the one that the review gave. */
-  public StateSearch(Log log, Program next) {
+  StateSearch(Log log, Program next) {
     this.log = log;
     this.next = next;
     dropped = DroppedKinds.fromBytes(next.resource(DroppedKinds.RESOURCE));
   }
 
-  public boolean isNeeded() {
+  boolean isNeeded() {
     return !dropped.names().isEmpty();
   }
 
   Optional<String> obstacleIn(Snapshot snapshot) {
     List<SnapshotPart> parts = new ArrayList<>();
     if (snapshot.base().number() > 0) {
-      parts.addAll(indexAt(snapshot.base().index()).parts());
+      parts.addAll(SnapshotIndex.CODEC.decode(Blobs.read(log, snapshot.base().index())).parts());
     }
     parts.addAll(deltasAfter(snapshot.base().number(), snapshot));
     return obstacleIn(parts);
   }
 
-  /** Whether what was written between the review and that snapshot is shown to hold none. */
-  public boolean allowsSwitchAt(Snapshot last) {
-    List<SnapshotPart> parts = deltasAfter(dropped.searchedThrough(), last);
-    return parts.stream().mapToLong(SnapshotPart::plainBytes).sum() <= MAX_BYTES_AT_SWITCH
-        && obstacleIn(parts).isEmpty();
+  /** The number of the snapshot whose state the review searched. */
+  long reviewedThrough() {
+    return dropped.searchedThrough();
   }
 
-  /** Oldest first. */
+  /** Whether what was written between those two snapshots holds none. */
+  boolean findsNoneBetween(long number, Snapshot last) {
+    return obstacleIn(deltasAfter(number, last)).isEmpty();
+  }
+
+  /** The same, but it is also false if that would hold up the switch for too long. */
+  boolean allowsSwitchAt(long searchedThrough, Snapshot last) {
+    List<SnapshotPart> parts = deltasAfter(searchedThrough, last);
+    boolean isShort =
+        last.number() - searchedThrough <= DELTAS_ALWAYS_READ_AT_SWITCH
+            || parts.stream().mapToLong(SnapshotPart::plainBytes).sum() <= MAX_BYTES_AT_SWITCH;
+    return isShort && obstacleIn(parts).isEmpty();
+  }
+
+  /** Oldest first. A quiet cluster has thousands of small deltas, so many are read at once. */
   private List<SnapshotPart> deltasAfter(long number, Snapshot last) {
     List<SnapshotPart> parts = new ArrayList<>();
     for (Snapshot snapshot = last; snapshot.number() > number; ) {
-      SnapshotIndex index = indexAt(snapshot.recentIndexes().getFirst());
-      parts.addAll(index.parts().reversed());
-      snapshot = index.previous();
+      List<BlobRef> wanted =
+          snapshot.recentIndexes().stream().limit(snapshot.number() - number).toList();
+      if (wanted.isEmpty()) {
+        throw new LogUnavailable("the log lacks the deltas before snapshot " + snapshot.number());
+      }
+      for (byte[] bytes : Blobs.read(log, wanted)) {
+        SnapshotIndex index = SnapshotIndex.CODEC.decode(bytes);
+        parts.addAll(index.parts().reversed());
+        snapshot = index.previous();
+      }
     }
     return parts.reversed();
-  }
-
-  private SnapshotIndex indexAt(BlobRef blobRef) {
-    return SnapshotIndex.CODEC.decode(Blobs.read(log, blobRef));
   }
 
   /** Only an entity's last form counts, unless there are too many to keep track of. */
   private Optional<String> obstacleIn(List<SnapshotPart> parts) {
     Program.KindReader reader = next.newLiveKindReader();
     Map<String, String> obstacles = new LinkedHashMap<>();
-    for (int i = 0; i < parts.size() && obstacles.size() < MAX_OBSTACLES; i++) {
-      for (Change change : Chunk.decode(Blobs.read(log, parts.get(i).blobRef()))) {
-        StateKey name = StateKey.decode(change.key());
-        if (name.isEntity()) {
-          String entity = name.typeName() + "/" + name.key();
-          obstacles.remove(entity);
-          if (!change.isDeletion()) {
-            obstacleIn(reader, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
-          }
-        }
+    for (List<SnapshotPart> step : TransferSteps.of(parts, SnapshotPart::plainBytes, STEP_BYTES)) {
+      for (byte[] chunk : Blobs.read(log, step.stream().map(SnapshotPart::blobRef).toList())) {
+        Chunk.decode(chunk).forEach(change -> note(change, reader, obstacles));
+      }
+      if (obstacles.size() >= MAX_OBSTACLES) {
+        break;
       }
     }
     return obstacles.values().stream().findFirst();
+  }
+
+  private void note(Change change, Program.KindReader reader, Map<String, String> obstacles) {
+    StateKey name = StateKey.decode(change.key());
+    if (name.isEntity()) {
+      String entity = name.typeName() + "/" + name.key();
+      obstacles.remove(entity);
+      if (!change.isDeletion()) {
+        obstacleIn(reader, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
+      }
+    }
   }
 
   private Optional<String> obstacleIn(Program.KindReader reader, StateKey name, byte[] state) {
     String entity = name.typeName() + "/" + name.key();
     try {
       return dropped.obstacleIn(entity, reader.kindsIn(name.typeName(), name.key(), state));
-    } catch (RuntimeException unreadable) {
+    } catch (RuntimeException | Abort unreadable) { // Decoding runs the hash codes of keys.
       return Optional.of(
           "The new code cannot read %s, which may hold one of %s. Keep those as they were."
               .formatted(entity, dropped.names().values()));

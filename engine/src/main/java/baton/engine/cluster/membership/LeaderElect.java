@@ -1,7 +1,7 @@
 package baton.engine.cluster.membership;
 
 import baton.engine.cluster.code.ProgramCache;
-import baton.engine.cluster.code.StateSearch;
+import baton.engine.cluster.code.TrailingSearch;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -89,6 +89,7 @@ public final class LeaderElect {
       ProgramCache programCache,
       LocalSnapshotStore localStore,
       WonClaim wonClaim,
+      Optional<TrailingSearch> search,
       Consumer<InitialState> founded) {
     this.self = self;
     this.settings = settings;
@@ -126,7 +127,7 @@ public final class LeaderElect {
         if (logState.manifests().isEmpty()
             && last.storedKinds().size() == plan.code().storedKindCount()
             && !plan.code().hash().equals(code.hash())) {
-          switchCodeIfSafe(plan, last);
+          switchCodeIfSafe(plan, last, search.filter(each -> each.isFor(plan.code())));
         } else {
           record(plan.assignments());
         }
@@ -134,18 +135,17 @@ public final class LeaderElect {
     }
   }
 
-  /** Whoever deploys asks again if the old code stays. */
-  private void switchCodeIfSafe(Roster plan, Snapshot last) {
+  /**
+   * This worker began the search as it warmed up. Whoever deploys asks again if the old code stays.
+   */
+  private void switchCodeIfSafe(Roster plan, Snapshot last, Optional<TrailingSearch> search) {
     Consumer<Boolean> proceed =
         isSafe -> {
           code = isSafe ? code.replacedBy(plan.code(), last.position()) : code;
           record(plan.assignments());
         };
-    // Every member has loaded it while warming up.
-    Optional<StateSearch> search =
-        programCache.get(plan.code()).map(next -> new StateSearch(log, next.program()));
     if (search.isPresent() && search.get().isNeeded()) {
-      jobs.attempt(() -> search.get().allowsSwitchAt(last), proceed, () -> proceed.accept(false));
+      jobs.attempt(search.get().verdictAt(last), proceed, () -> proceed.accept(false));
     } else {
       proceed.accept(search.isPresent());
     }

@@ -7,7 +7,7 @@ import java.util.function.ToIntFunction;
 /**
  * Cuts a long transfer into steps, which bounds its memory and the time of each call to the log.
  */
-final class TransferSteps {
+public final class TransferSteps {
   private static final int GROUP_BYTES = 8 << 20;
 
   private TransferSteps() {}
@@ -16,7 +16,7 @@ final class TransferSteps {
     return of(items, bytesOf, GROUP_BYTES);
   }
 
-  static <T> List<List<T>> of(List<T> items, ToIntFunction<T> bytesOf, long groupBytes) {
+  public static <T> List<List<T>> of(List<T> items, ToIntFunction<T> bytesOf, long groupBytes) {
     List<List<T>> groups = new ArrayList<>();
     long bytes = groupBytes;
     for (T item : items) {
