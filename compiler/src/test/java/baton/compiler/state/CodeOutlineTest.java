@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The first deploy over stored lambdas that 0.2.0 itself compiled. If the unchanged source is
@@ -34,6 +36,39 @@ class CodeOutlineTest {
   @Test
   void swappedLocalsAreRefused() throws IOException {
     assertThat(opened("lambdas.jar").deploy(swapped)).isNotEmpty();
+  }
+
+  @Test
+  void unchangedJumpsCachesAndComparisonsAreAccepted() throws IOException {
+    Deploys deploys = new Deploys(resource("flows.jar"));
+    deploys.write("open", "[]");
+    String shown = deploys.read("show", "[]");
+
+    assertThat(deploys.deploy(new String(resource("Flows.txt"), UTF_8))).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo(shown).startsWith("[2, 1, 1, 0,");
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          t += 1; } t += 2;     | t += 1; t += 2; }
+          break                 | continue
+          10 -> 1; case 11      | 11 -> 1; case 10
+          ArithmeticException   | IllegalStateException
+          (short)               | (byte)
+          n, n, m               | n, m, m
+          n -> Gold             | n -> Iron
+          Duration.ofDays       | Period.ofDays
+          """)
+  void anEditThatKeepsEveryOperatorAndNameIsRefused(String before, String after)
+      throws IOException {
+    Deploys deploys = new Deploys(resource("flows.jar"));
+    deploys.write("open", "[]");
+    String edited = new String(resource("Flows.txt"), UTF_8).replace(before, after);
+
+    assertThat(deploys.deploy(edited)).singleElement().asString().contains("is stored");
   }
 
   /** This is in the README's known issues. */

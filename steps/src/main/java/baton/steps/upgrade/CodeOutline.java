@@ -6,16 +6,19 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ConvertInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
@@ -37,7 +40,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Reads the constants, operators, branches, fields and calls of a lambda or an anonymous class from
+ * Reads the constants, operators, jumps, fields and calls of a lambda or an anonymous class from
  * its compiled code. It stands in for a {@link StoredCode.Body}, which the jars of 0.2.0 lack. It
  * leaves out most of what the compiler added, since that varies with the compiler's version and
  * with the rest of the application.
@@ -132,17 +135,24 @@ final class CodeOutline {
                 .sum()
             + (method.flags().has(AccessFlag.STATIC) ? 0 : 1);
     Set<Integer> variables = variablesOf(code);
+    Jumps jumps = new Jumps(code, addedTargetsOf(code));
     CodeElement previous = null;
     for (CodeElement element : code) {
       boolean isAdded = isOfSuspension(previous);
+      boolean followsDiscard = previous instanceof Instruction last && last.opcode() == Opcode.POP2;
       switch (element) {
+        case LabelTarget target -> words.addAll(jumps.wordsAt(target.label()));
         case Instruction _ when isAdded -> {}
         case LoadInstruction load when load.slot() < parameterSlots ->
-            addLoad("parameter " + load.slot());
+            addLoad("parameter " + load.slot(), previous);
         case LoadInstruction load when variables.contains(load.slot()) ->
-            addLoad(VARIABLE + load.slot());
+            addLoad(VARIABLE + load.slot(), previous);
         case StoreInstruction store when variables.contains(store.slot()) ->
             words.add(VARIABLE + "set " + store.slot());
+        case ConstantInstruction zero when zero.opcode() == Opcode.ICONST_0 && followsDiscard ->
+            words.add("same"); // An == that the compiler knows to be false.
+        case ConvertInstruction cast when cast.opcode() != Opcode.I2L ->
+            words.add(cast.opcode().name());
         case ConstantInstruction constant -> words.add(CONSTANT + constant.constantValue());
         case OperatorInstruction operator -> words.add(operator.opcode().name());
         case IncrementInstruction increment -> {
@@ -151,10 +161,10 @@ final class CodeOutline {
             words.add(VARIABLE + "set " + increment.slot());
           }
         }
-        case BranchInstruction branch when !branch.opcode().name().startsWith("GOTO") ->
-            words.add(branch.opcode().name());
-        case LookupSwitchInstruction lookup -> addCases(lookup.cases());
-        case TableSwitchInstruction table -> addCases(table.cases());
+        case BranchInstruction branch when jumps.isNamed(branch.target()) ->
+            words.add(branch.opcode().name() + jumps.nameOf(branch.target()));
+        case LookupSwitchInstruction lookup -> addCases(lookup.cases(), jumps);
+        case TableSwitchInstruction table -> addCases(table.cases(), jumps);
         case NewObjectInstruction made -> addClass(made.className());
         case TypeCheckInstruction test when test.opcode() == Opcode.INSTANCEOF ->
             addClass(test.type());
@@ -168,6 +178,25 @@ final class CodeOutline {
     }
   }
 
+  /** Where the compiler's own branches lead: past a suspension, or past a handler that it added. */
+  private static Set<Label> addedTargetsOf(CodeModel code) {
+    Set<Label> targets = new HashSet<>();
+    CodeElement previous = null;
+    boolean followsHandler = false;
+    for (CodeElement element : code) {
+      if (element instanceof LabelTarget place && followsHandler) {
+        targets.add(place.label());
+      } else if (element instanceof BranchInstruction branch && isOfSuspension(previous)) {
+        targets.add(branch.target());
+      }
+      if (element instanceof Instruction) {
+        followsHandler = element instanceof ThrowInstruction && notesWriting(previous);
+        previous = element;
+      }
+    }
+    return targets;
+  }
+
   /** The slots of those that the source declares. The compiler puts its own in higher ones. */
   private static Set<Integer> variablesOf(CodeModel code) {
     return code.elementStream()
@@ -176,15 +205,15 @@ final class CodeOutline {
         .collect(Collectors.toSet());
   }
 
-  /** The compiler loads a parameter or a variable once more for each check that it adds. */
-  private void addLoad(String word) {
-    if (words.isEmpty() || !words.getLast().equals(word)) {
+  /** The compiler loads a parameter or a variable once more after each check that it adds. */
+  private void addLoad(String word, CodeElement previous) {
+    if (previous instanceof LoadInstruction || words.isEmpty() || !words.getLast().equals(word)) {
       words.add(word);
     }
   }
 
-  private void addCases(List<SwitchCase> cases) {
-    words.add(cases.stream().map(SwitchCase::caseValue).toList().toString());
+  private void addCases(List<SwitchCase> cases, Jumps jumps) {
+    cases.forEach(each -> words.add("case " + each.caseValue() + jumps.nameOf(each.target())));
   }
 
   private void addClass(ClassEntry type) {
@@ -194,6 +223,10 @@ final class CodeOutline {
     } else if (!name.contains("$$") || name.contains("$$Lambda$")) {
       addCodeOf(name); // The others hold the variables of a suspended method.
     }
+  }
+
+  private boolean isApplications(ClassEntry type) {
+    return entries.apply(type.asInternalName() + ".class") != null;
   }
 
   private static String simple(String className) {
@@ -207,6 +240,9 @@ final class CodeOutline {
       addCodeOf(find(access.owner().asInternalName()), "<clinit>", "()V");
     } else if (!BOOKKEEPING.matcher(access.owner().asInternalName()).matches()) {
       if (!name.startsWith("baton")) {
+        if (access.opcode() == Opcode.GETSTATIC && isApplications(access.owner())) {
+          addClass(access.owner());
+        }
         words.add(access.opcode() + " " + name);
       }
     } else if (name.equals("depth") && dropLast(Opcode.ISUB.name())) {
@@ -218,7 +254,7 @@ final class CodeOutline {
     String owner = call.owner().asInternalName();
     String name = call.name().stringValue().replaceAll("\\$(body|split|sure)", "");
     if (isCharge(call)) {
-      if (name.equals("bytes") || name.equals("turns")) {
+      if (name.matches("bytes|turns|instructions")) {
         dropLast(CONSTANT); // The price.
       }
     } else if (owner.equals(EXECUTION) && name.matches("afterTailCall|push")) {
@@ -234,7 +270,8 @@ final class CodeOutline {
     } else if (name.startsWith("baton$set$")) {
       words.add(Opcode.PUTFIELD + " " + name.substring("baton$set$".length()));
     } else if (!BOOKKEEPING.matcher(owner).matches() && !name.startsWith("baton")) {
-      if (call.opcode() == Opcode.INVOKESTATIC && entries.apply(owner + ".class") != null) {
+      if (call.opcode() == Opcode.INVOKESTATIC
+          && (isApplications(call.owner()) || owner.startsWith("java/time/"))) {
         addClass(call.owner());
       }
       words.add(name);
@@ -267,11 +304,15 @@ final class CodeOutline {
 
   /** The compiler adds a handler that only notes what a JDK method wrote before it threw. */
   private void endHandler(CodeElement beforeThrow) {
-    if (beforeThrow instanceof InvokeInstruction call
-        && call.owner().asInternalName().equals(BARRIERS)
-        && call.name().stringValue().endsWith("Writing")) {
+    if (notesWriting(beforeThrow)) {
       words.subList(Math.min(handlerStart, words.size()), words.size()).clear();
     }
+  }
+
+  private static boolean notesWriting(CodeElement element) {
+    return element instanceof InvokeInstruction call
+        && call.owner().asInternalName().equals(BARRIERS)
+        && call.name().stringValue().endsWith("Writing");
   }
 
   private boolean dropLast(String prefix) {
