@@ -14,6 +14,7 @@ That is a logged transaction, so replay and standbys agree with it. If one fails
 **A pending effect's body** is text that was made when it was sent, and the contract promises its receiver that text. A purge used to succeed although it held a dropped component.
 It now erases all else, and then fails and names the entity, until the effect has its answer. That takes a second pass over the state.
 The tests are `StoredValuesTest.aPendingEffectsBodyShowsItsDroppedComponent` and `FeedAndBackupTest.aPurgeFailsWhileAPendingEffectHoldsADroppedField`.
+The command stopped at that failure, and so left the old copies in every other worker's store. It now purges those first (`PurgeCommandTest`).
 
 `RewriteTest` runs rewrites among reads and writes on simulated workers, with crashes within batches and replays on other numbers of workers. It found no fault.
 A real cluster did: the purge also reads forms that have since been replaced, and failed on one that held a class which a deploy had removed (`aPurgeGetsPastAFormThatHoldsALostClass`).

@@ -1,6 +1,7 @@
 package baton.cli.remote;
 
 import baton.command.UsageException;
+import baton.server.http.backend.Admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -34,18 +35,28 @@ public final class PurgeCommand implements Callable<Integer> {
     String path = "/v1/admin/purge?id=" + UUID.randomUUID();
     Set<String> purged = new HashSet<>();
     Set<String> missed = new TreeSet<>();
+    UsageException refusal = null;
     // One at a time, so that only one worker's disk is busy.
     for (URI url : new LinkedHashSet<>(all.workers())) {
       AdminClient worker = all.at(url, connection.timeout(USUAL_TIMEOUT));
-      spec.commandLine()
-          .getOut()
-          .println(worker.change(purged.isEmpty() ? path : path + "&only=store", new byte[0]));
+      try {
+        spec.commandLine()
+            .getOut()
+            .println(worker.change(purged.isEmpty() ? path : path + "&only=store", new byte[0]));
+      } catch (UsageException failure) {
+        if (!failure.getMessage().contains(Admin.PURGED_BUT_FOR_AN_EFFECT)) {
+          throw failure;
+        }
+        refusal = failure; // An effect may be pending for long, and must hold up no other store.
+      }
       JsonNode status = new ObjectMapper().readTree(worker.get("/v1/admin/status"));
       purged.add(status.path("name").asText());
       status.path("members").forEach(member -> missed.add(member.path("name").asText()));
     }
     missed.removeAll(purged);
-    if (!missed.isEmpty()) {
+    if (refusal != null) {
+      throw refusal;
+    } else if (!missed.isEmpty()) {
       throw new UsageException(
           "Old copies may remain on "
               + String.join(", ", missed)

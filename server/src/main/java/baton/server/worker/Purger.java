@@ -65,7 +65,8 @@ final class Purger {
                 if (sender.isPresent()) {
                   throw new IllegalStateException(
                       sender.get()
-                          + " has a pending effect whose body holds a dropped field. Purge again once it has its answer, which `baton answer` can give.");
+                          + Admin.PURGED_BUT_FOR_AN_EFFECT
+                          + ". Purge again once it has its answer, which `baton answer` can give.");
                 }
                 result.complete(aboutLog + name + " has purged its store.");
               } catch (InterruptedException | RuntimeException failure) {

@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
  * sentence that says so. It fails with {@link Refused} if the change will not be made.
  */
 public interface Admin {
+  /** In the refusal of a purge that has done all else. It follows the name of an entity. */
+  String PURGED_BUT_FOR_AN_EFFECT = " has a pending effect whose body holds a dropped field";
+
   /** The change was not made, for the reason in the message. */
   final class Refused extends RuntimeException {
     public Refused(String reason) {

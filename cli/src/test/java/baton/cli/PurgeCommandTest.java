@@ -1,0 +1,60 @@
+package baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.server.http.backend.Admin;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PurgeCommandTest {
+  private final List<HttpServer> workers = new ArrayList<>();
+  private final List<String> purgedStores = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() {
+    workers.forEach(worker -> worker.stop(0));
+  }
+
+  @Test
+  void aPendingEffectHoldsUpNoOtherWorkersStore() throws IOException {
+    String refusal = "Mailer/m" + Admin.PURGED_BUT_FOR_AN_EFFECT;
+    String urls =
+        String.join(",", worker("a", refusal), worker("b", refusal), worker("c", refusal));
+
+    var outcome = Commands.run("purge", "--url", urls);
+
+    assertThat(outcome.status()).isNotZero();
+    assertThat(outcome.errors()).contains(refusal);
+    assertThat(purgedStores).containsExactly("b", "c");
+  }
+
+  /** One that refuses a purge of the log. Returns its URL. */
+  private String worker(String name, String refusal) throws IOException {
+    HttpServer worker =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    worker.createContext(
+        "/",
+        exchange -> {
+          String uri = exchange.getRequestURI().toString();
+          boolean isOfStore = uri.endsWith("only=store");
+          if (isOfStore) {
+            purgedStores.add(name);
+          }
+          String body = "{\"name\":\"%s\",\"error\":{\"message\":\"%s\"}}".formatted(name, refusal);
+          exchange.sendResponseHeaders(isOfStore || uri.endsWith("status") ? 200 : 409, 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
+    worker.start();
+    workers.add(worker);
+    return "http://127.0.0.1:" + worker.getAddress().getPort();
+  }
+}
