@@ -17,6 +17,7 @@ A worker that is started by hand notes in its folder which kinds of protection i
 **Cost.** A cluster with tokens now uses TLS among its nodes, which was not measured, and `export`, `backup` and `restore` need the `--peer-` flags
 that `cluster up` prints. A folder of 0.2.0 has no record of variables, so its first `cluster up` still needs them.
 That cannot be mended: 0.2.0 writes nothing about a variable, so its folder is the same with a token and without, and a start without one must work. Such a start listens on loopback only, unless it is given `--open`.
+`KeptSettingsTest.knownIssueAFolderOfVersion020ForgetsATokenThatWasAVariable` shows it.
 
 A log node's folder remembers `--peer-cert` in the same way as a worker's: `OwnFilesTest.aLogNodeThatHadACertificateDoesNotStartWithout`.
 
