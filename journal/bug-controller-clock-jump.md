@@ -13,7 +13,9 @@ A follower's pause after a failed fetch reads the system's date directly, so `Fe
 Workers had the same bug. One whose connections to the log were reset while its clock was a day ahead served nobody afterwards, for the 40 s that we waited. Kafka's producers, consumers and admin clients take no other
 time, so `DateWatch` has them replaced when the date goes back by over a second. Baton's own connections to the brokers use `MonotonicTime`.
 
-**Test.** `ClockJumpTest`, which also moves the clocks of real nodes if there is a `gcc`, and `DateWatchTest`.
+So a node keeps the date with which it started, and falls behind while its host is suspended. Kafka refuses a record that is dated over an hour ahead, so such a node refused every purge. Log nodes now accept any date.
+And a purge dates its records past all others in the log, since Kafka would not begin a new file after one from a worker whose clock was ahead, and the purge would erase nothing.
 
-**Cost.** A node keeps the date with which it started. Kafka refuses a record that is dated over an hour ahead of that, as only a purge's can be, so a node that started
-far behind must be started again before a purge. A worker whose date is set back sends its appends that were under way again.
+**Test.** `ClockJumpTest`, which also moves the clocks of real nodes if there is a `gcc`, `DateWatchTest`, and `LogNodeTest.aWorkerCopes...`.
+
+**Cost.** A worker whose date is set back sends its appends that were under way again.

@@ -98,6 +98,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     // Only this note tells a damaged copy's committed records from the rest, if a peer's disk is
     // old.
     kafka.put("replica.high.watermark.checkpoint.interval.ms", "250");
+    // Only a purge dates records, by a worker's clock, which this node's may be any way behind.
+    kafka.put("log.message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
     // An idle controller still appends this often, which is what makes an old disk recognisable.
     kafka.put("metadata.max.idle.interval.ms", "200");
     kafka.put("metadata.log.segment.bytes", Integer.toString(8 << 20));

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One Kafka producer, made when it is first used. Safe for several threads. */
 final class KafkaAppender implements AutoCloseable {
-  /** A broker refuses a time that is an hour ahead of its own, and nothing here reads it. */
+  /** A broker may refuse a time that is an hour ahead of its own, and nothing here reads it. */
   private static final long NO_TIME = 0;
 
   private final KafkaSettings settings;

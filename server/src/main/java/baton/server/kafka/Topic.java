@@ -18,10 +18,13 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -78,9 +81,8 @@ public final class Topic {
 
   static void requireShortSegmentTime(Admin admin, KafkaSettings settings)
       throws InterruptedException {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
     try {
-      Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+      Config config = configOf(admin, settings);
       if (Long.parseLong(valueOf(config, "segment.ms")) > SEGMENT_MILLIS) {
         throw new FatalException(
             "A purge needs segment.ms=" + SEGMENT_MILLIS + " on " + settings + ".");
@@ -89,6 +91,31 @@ public final class Topic {
       throw new LogUnavailable(
           "Cannot read the topic's settings: " + failure.getMessage(), failure);
     }
+  }
+
+  /** Of all the records in the topic, or 0. */
+  static long latestDateMillis(Admin admin, KafkaSettings settings) throws InterruptedException {
+    Map<TopicPartition, OffsetSpec> streams = new HashMap<>();
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      streams.put(new TopicPartition(settings.topic(), stream), OffsetSpec.maxTimestamp());
+    }
+    try {
+      return admin.listOffsets(streams).all().get().values().stream()
+          .mapToLong(ListOffsetsResultInfo::timestamp)
+          .reduce(0, Math::max);
+    } catch (ExecutionException failure) {
+      throw new LogUnavailable("Cannot read the log's dates: " + failure.getMessage(), failure);
+    }
+  }
+
+  static Config configOf(Admin admin, KafkaSettings settings)
+      throws ExecutionException, InterruptedException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+    return admin.describeConfigs(List.of(resource)).all().get().get(resource);
+  }
+
+  static String refusal(KafkaSettings settings, List<String> flaws) {
+    return "Refusing " + settings + ", which could lose writes: " + String.join("; ", flaws) + ".";
   }
 
   private static FatalException cannotUse(KafkaSettings settings, Throwable failure) {
@@ -186,12 +213,9 @@ public final class Topic {
 
   private static String checked(Admin admin, KafkaSettings settings, TopicDescription topic)
       throws ExecutionException, InterruptedException {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
-    Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
-    List<String> flaws = flaws(topic, config);
+    List<String> flaws = flaws(topic, configOf(admin, settings));
     if (!flaws.isEmpty()) {
-      throw new FatalException(
-          "Refusing " + settings + ", which could lose writes: " + String.join("; ", flaws) + ".");
+      throw new FatalException(refusal(settings, flaws));
     }
     List<Integer> exposed = streamsThatNeedOneZone(topic);
     if (!exposed.isEmpty()) {
@@ -208,6 +232,12 @@ public final class Topic {
     if (topic.partitions().stream().anyMatch(part -> part.replicas().size() < REPLICAS)) {
       flaws.add("it must have at least " + REPLICAS + " replicas");
     }
+    flaws.addAll(flaws(config));
+    return flaws;
+  }
+
+  static List<String> flaws(Config config) {
+    List<String> flaws = new ArrayList<>();
     for (var required : new TreeMap<>(EXACTLY).entrySet()) {
       if (!required.getValue().equals(valueOf(config, required.getKey()))) {
         flaws.add(required.getKey() + " must be " + required.getValue());

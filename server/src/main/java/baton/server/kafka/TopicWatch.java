@@ -1,0 +1,75 @@
+package baton.server.kafka;
+
+import baton.engine.cluster.port.LogUnavailable;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the topic's settings again and again, since they can be changed under a running worker.
+ * While they could lose a write, nothing is appended, and so nothing is acknowledged.
+ */
+final class TopicWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicWatch.class);
+  private static final int POLL_MILLIS = 2_000;
+
+  private final KafkaSettings settings;
+  private final Supplier<Admin> admin;
+  private final Thread thread;
+  private volatile List<String> flaws = List.of();
+  private volatile boolean appending;
+
+  TopicWatch(KafkaSettings settings, Supplier<Admin> admin) {
+    this.settings = settings;
+    this.admin = admin;
+    thread = Thread.ofPlatform().name("topic-watch").daemon().start(this::run);
+  }
+
+  /** Call it before each append. The first call begins the checks, which readers do not need. */
+  void requireSafe() {
+    appending = true;
+    List<String> known = flaws;
+    if (!known.isEmpty()) {
+      throw new LogUnavailable(Topic.refusal(settings, known));
+    }
+  }
+
+  private void run() {
+    try {
+      for (; ; Thread.sleep(POLL_MILLIS)) {
+        if (appending) {
+          check();
+        }
+      }
+    } catch (InterruptedException closed) {
+      // The thread ends.
+    }
+  }
+
+  /** Without an answer the last one stands, so a failover delays no append. */
+  private void check() throws InterruptedException {
+    try {
+      List<String> found = Topic.flaws(Topic.configOf(admin.get(), settings));
+      if (found.equals(flaws)) {
+        return;
+      }
+      flaws = found;
+      if (found.isEmpty()) {
+        LOG.info("The settings of {} are safe again", settings);
+      } else {
+        LOG.error("{} This worker goes on once that is mended.", Topic.refusal(settings, found));
+      }
+    } catch (ExecutionException | KafkaException | LogUnavailable failure) {
+      LOG.debug("Cannot read the topic's settings: {}", failure.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}
