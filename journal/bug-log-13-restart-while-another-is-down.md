@@ -44,6 +44,12 @@ Where it is not, nobody leads until G is heard.
 
 `--trust-disk` skips all of this, and so also breaks any pledge.
 
+## More than three nodes
+
+They give no pledges, and a restart beside a dead node stalled each stream that has both among its three replicas. Of five or more, a node now starts without one if all the others serve under a leader of their own
+(`RejoinCheck.isMajorityServingWithout`). They are a majority and have each caught up, so one of them has every committed record. The missing node counts as a voter that is behind, and the starting one as behind in every stream.
+`AdmissionTest` has the rule. Five real nodes were tried by hand, with intact, old, damaged and empty disks. One of four still waits, which `AdmissionTest.knownIssue...` shows.
+
 ## What must still wait
 
 In each case a history in which all is well looks, to the two live nodes, like one in which the third has an acknowledged record that they lack.

@@ -29,4 +29,4 @@ candidate that lacks it, and one that has it stands for a later epoch. If not, i
 
 Logs X and Y are each founded on empty disks, so neither has a trace of the other. Stop every node, and start two disks of X with one of Y. If X came second, that is one stray
 disk, and must serve. If Y came second, it must not. Let the clocks be set back between the two, so that they show the same dates in either order: the disks are then the same, bit for bit.
-So only dates can tell, and only while one of them is right. Beyond that it takes a worker that kept its disk.
+So only dates can tell, and only while one of them is right. Beyond that it takes a worker that kept its disk. `IdentityCheckTest.knownIssue...` shows it.

@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -29,23 +28,14 @@ import org.slf4j.LoggerFactory;
 /**
  * The waits of a starting node, which cannot tell whether its disk is an old one: before its
  * controller may vote ({@link RejoinCheck}), and before its broker may run ({@link ReplicaCheck}).
- * It hears every other node, or else the one that holds its {@link Pledge}.
+ * It hears every other node, or else the one that holds its {@link Pledge}. Of five or more, it can
+ * do without one while the rest serve.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
   private static final int ASK_MILLIS = 200;
-  private static final NodeStatus UNHEARD =
-      new NodeStatus(
-          "",
-          RaftPosition.NONE,
-          Election.NONE,
-          false,
-          false,
-          false,
-          LogNodeHealth.ABSENT,
-          new Holdings(Map.of(), Set.of()));
 
   private final LogNodeSettings settings;
   private final KafkaFolder folder;
@@ -60,8 +50,8 @@ final class Admission {
 
   private RaftPosition mark = RaftPosition.NONE;
 
-  /** Present if the third node has not been heard. That one then counts as an empty disk. */
-  private OptionalInt voucher = OptionalInt.empty();
+  /** The other nodes that were heard, if one was not. That one then counts as an empty disk. */
+  private List<Integer> vouchers = List.of();
 
   Admission(LogNodeSettings settings, KafkaFolder folder, Peers peers, Pledges pledges) {
     this.pledges = pledges;
@@ -78,7 +68,7 @@ final class Admission {
 
   /** What the disk held before the broker started. */
   Holdings holdings() {
-    return new Holdings(replicas, behind, writtenMillis);
+    return new Holdings(replicas, behind, writtenMillis, folder.wasInSync());
   }
 
   /** Returns once this node's controller can be started. It formats an empty folder. */
@@ -95,26 +85,26 @@ final class Admission {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
         LOG.warn("{}", whyNoVote());
       }
-      if (voucher.isPresent() && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
+      if (vouchers.size() == 1 && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
         // The voucher cannot elect another leader by itself, so this node ends its own epoch.
-        folder.beginEpoch(nodes.get(voucher.getAsInt()).election().epoch() + 1);
+        folder.beginEpoch(nodes.get(vouchers.getFirst()).election().epoch() + 1);
       }
       Thread.sleep(POLL_MILLIS);
       hearAll();
       rejoinCheck = rejoinCheck.loweredTo(nodes);
     }
     mark = rejoinCheck.mark();
-    if (voucher.isPresent()) {
+    if (vouchers.size() == 1) {
       LOG.info(
-          "Log node {} vouches for this one, so it starts without the third", voucher.getAsInt());
-      pledges.admittedBy(voucher.getAsInt(), mark);
+          "Log node {} vouches for this one, so it starts without the third", vouchers.getFirst());
+      pledges.admittedBy(vouchers.getFirst(), mark);
     } else {
       pledges.admitted(mark);
     }
   }
 
   boolean isVouchedFor() {
-    return voucher.isPresent();
+    return !vouchers.isEmpty();
   }
 
   private String whyNoVote() {
@@ -142,21 +132,24 @@ final class Admission {
     if (!behind.isEmpty()) {
       LOG.info("This node is behind in {} streams, and catches up before it leads", behind.size());
     }
+    if (!replicas.keySet().containsAll(behind)) {
+      folder.forgetInSync();
+    }
     Files.deleteIfExists(folder.cutsFile());
     replicas = withoutCuts();
     behind = Set.of();
   }
 
   private boolean isHarmless(MetadataImage image, boolean inDoubt) {
-    if (voucher.isEmpty()) {
+    if (!isVouchedFor()) {
       return !hasTheOnlyCutRecords(behind) && ((!inDoubt && behind.isEmpty()) || isBarred(image));
     }
-    // Only Kafka can tell whether the voucher's copy of a stream is complete. If it is, the voucher
-    // comes to lead it. If not, nobody does until the third node is back.
+    // Only Kafka can tell whether a voucher's copy of a stream is complete. If it is, the voucher
+    // comes to lead it. If not, nobody does until the missing node is back.
     Map<StreamId, Leadership> streams = LeaderElector.leaderships(image);
     behind = Set.copyOf(streams.keySet());
     Set<StreamId> leaderless = new HashSet<>(behind);
-    leaderless.removeIf(stream -> streams.get(stream).leader() == voucher.getAsInt());
+    leaderless.removeIf(stream -> vouchers.contains(streams.get(stream).leader()));
     return !hasTheOnlyCutRecords(leaderless) && isBarred(image);
   }
 
@@ -201,18 +194,36 @@ final class Admission {
   }
 
   private List<NodeStatus> answers() throws IOException, InterruptedException {
-    // A disk without a vote makes no majority with the voucher, so it needs the third in any case.
     boolean isVoting = folder.isVoting();
-    List<Optional<NodeStatus>> heard =
-        peers.hearAll(peer -> isVoting && pledges.isVouchedForBy(peer));
-    voucher =
+    List<Optional<NodeStatus>> heard = peers.hearAll(some -> isEnough(some, isVoting));
+    vouchers =
         heard.contains(Optional.empty())
-            ? settings.others().stream()
-                .filter(node -> heard.get(node).isPresent())
-                .mapToInt(node -> node)
-                .findFirst()
-            : OptionalInt.empty();
-    return heard.stream().map(answer -> answer.orElse(UNHEARD)).toList();
+            ? settings.others().stream().filter(node -> heard.get(node).isPresent()).toList()
+            : List.of();
+    return heard.stream().map(answer -> answer.orElseGet(this::unheard)).toList();
+  }
+
+  private boolean isEnough(List<Optional<NodeStatus>> heard, boolean isVoting) {
+    // A disk without a vote makes no majority with one voucher, so it needs the third in any case.
+    return RejoinCheck.isMajorityServingWithout(settings.self(), heard)
+        || (isVoting
+            && settings.others().stream()
+                .flatMap(node -> heard.get(node).stream())
+                .anyMatch(pledges::isVouchedForBy));
+  }
+
+  /** Unless a pledge has this node ignore it, it may be voting with an old disk. */
+  private NodeStatus unheard() {
+    boolean mayVote = vouchers.size() > 1;
+    return new NodeStatus(
+        "",
+        RaftPosition.NONE,
+        Election.NONE,
+        mayVote,
+        mayVote,
+        false,
+        LogNodeHealth.ABSENT,
+        new Holdings(Map.of(), Set.of()));
   }
 
   /** False if the nodes must be heard again. */
@@ -266,7 +277,7 @@ final class Admission {
       latest.add(answers.get(node).orElse(nodes.get(node)));
     }
     nodes = latest;
-    if (voucher.isEmpty()) {
+    if (!isVouchedFor()) {
       behind = check().behind(settings.self());
     }
   }

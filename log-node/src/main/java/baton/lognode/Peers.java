@@ -50,18 +50,15 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
   }
 
   /**
-   * Waits for each of them, for as long as it takes, unless another vouches for this node.
+   * Waits for each of them, for as long as it takes, unless the answers so far are enough.
    *
    * @return empty for those that have not answered
    */
-  List<Optional<NodeStatus>> hearAll(Predicate<NodeStatus> vouches)
+  List<Optional<NodeStatus>> hearAll(Predicate<List<Optional<NodeStatus>>> areEnough)
       throws IOException, InterruptedException {
     List<Optional<NodeStatus>> heard = askAll(PATIENT_MILLIS);
     long remindedNanos = System.nanoTime();
-    while (heard.contains(Optional.empty())
-        && settings.others().stream()
-            .flatMap(node -> heard.get(node).stream())
-            .noneMatch(vouches)) {
+    while (heard.contains(Optional.empty()) && !areEnough.test(heard)) {
       if (System.nanoTime() - remindedNanos >= REMINDER_NANOS) {
         remindedNanos = System.nanoTime();
         remindOf(heard.indexOf(Optional.empty()));

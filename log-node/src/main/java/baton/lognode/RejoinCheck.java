@@ -5,6 +5,7 @@ import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +38,27 @@ public record RejoinCheck(int self, RaftPosition mark) {
   /** No controller can be elected, because too few of the disks that had a vote are left. */
   public static boolean hasLostItsMajority(List<NodeStatus> nodes) {
     return 2 * nodes.stream().filter(NodeStatus::voting).count() <= nodes.size();
+  }
+
+  /**
+   * Whether all the other nodes but one serve, under a leader of their own, and are a majority. A
+   * node serves only once it has caught up, so each committed record is then on one of them, and
+   * the mark can be taken without the missing node. That needs five nodes or more.
+   *
+   * @param heard empty for a node that has not answered
+   */
+  static boolean isMajorityServingWithout(int self, List<Optional<NodeStatus>> heard) {
+    List<Integer> serving =
+        IntStream.range(0, heard.size())
+            .filter(node -> node != self && heard.get(node).filter(NodeStatus::serving).isPresent())
+            .boxed()
+            .toList();
+    List<Election> elections =
+        serving.stream().map(node -> heard.get(node).orElseThrow().election()).distinct().toList();
+    return serving.size() >= heard.size() - 2
+        && 2 * serving.size() > heard.size()
+        && elections.size() == 1
+        && serving.contains(elections.getFirst().leader());
   }
 
   /** No controller has ever been elected, so there is nothing to lose. */

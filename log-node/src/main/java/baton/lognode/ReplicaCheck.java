@@ -46,7 +46,7 @@ record ReplicaCheck(List<Holdings> nodes) {
    * Kafka's note of what is committed is a moment old, so a damaged copy may have held acknowledged
    * records beyond it. But a leader that dies under load holds unacknowledged ones, and one damaged
    * disk must not stop the log. An acknowledged record was on two of the three copies, so it takes
-   * two that never came so far to tell these apart. An empty copy may have come any distance.
+   * two that never came so far to tell these apart. A lost copy may have come any distance.
    */
   private boolean mayDamageHideAcknowledged(StreamId stream, Replica best) {
     List<Replica> copies = copies(stream);
@@ -60,11 +60,20 @@ record ReplicaCheck(List<Holdings> nodes) {
                     ? copy.cut().heldOffset() > best.endOffset()
                     : copy.cut().heldEpoch() > best.epoch());
     long shorterCount =
-        copies.stream()
-            .filter(copy -> copy.endOffset() > 0 || copy.cut().heldOffset() > 0)
+        nodes.stream()
+            .filter(node -> !mayHaveLostItsCopy(node, stream))
+            .map(node -> node.of(stream))
             .filter(heldMore.negate())
             .count();
     return copies.stream().anyMatch(heldMore) && shorterCount < 2;
+  }
+
+  /** A copy is also empty if the stream is, or if its node has lagged since the first record. */
+  private static boolean mayHaveLostItsCopy(Holdings node, StreamId stream) {
+    Replica copy = node.of(stream);
+    return copy.endOffset() == 0
+        && copy.cut().heldOffset() == 0
+        && !(node.wasInSync() && node.replicas().containsKey(stream));
   }
 
   /**

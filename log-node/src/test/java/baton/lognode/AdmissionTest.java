@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import static baton.lognode.RejoinCheck.isMajorityServingWithout;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,9 +41,13 @@ class AdmissionTest {
 
   @BeforeEach
   void choosePorts() {
-    int first = LogNodes.freePorts(3 * LogNodePorts.COUNT);
+    choosePorts(3);
+  }
+
+  private void choosePorts(int nodeCount) {
+    int first = LogNodes.freePorts(nodeCount * LogNodePorts.COUNT);
     List<Address> addresses =
-        IntStream.range(0, 3)
+        IntStream.range(0, nodeCount)
             .mapToObj(node -> Address.loopback(first + node * LogNodePorts.COUNT))
             .toList();
     settings = new LogNodeSettings(addresses, 0, root, new Properties());
@@ -62,6 +68,47 @@ class AdmissionTest {
 
     StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> status(false, false));
     vote.get();
+  }
+
+  /** Or the streams that are on this node and on the missing one would have too few copies. */
+  @Test
+  void oneOfFiveRestartsWhileAnotherIsDownOnceTheOtherThreeServe() throws Exception {
+    choosePorts(5);
+    AtomicBoolean isThirdServing = new AtomicBoolean();
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true, false));
+    StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> status(true, false));
+    StatusServer.serve(
+        settings.statusServer(3), Optional.empty(), () -> status(isThirdServing.get(), false));
+    FutureTask<Void> vote = awaitVote();
+    assertThatThrownBy(() -> vote.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+
+    isThirdServing.set(true);
+    assertThat(vote).succeedsWithin(30, SECONDS);
+  }
+
+  @Test
+  void noNodeDoesWithoutTheLeaderOfTheOthersNorWithoutTwo() {
+    Optional<NodeStatus> serving = Optional.of(status(true, false));
+    Optional<NodeStatus> none = Optional.empty();
+    assertThat(isMajorityServingWithout(0, List.of(none, serving, serving, serving, none)))
+        .isTrue();
+    assertThat(isMajorityServingWithout(0, List.of(none, none, serving, serving, serving)))
+        .isFalse();
+    assertThat(isMajorityServingWithout(0, List.of(serving, serving, serving, none, none)))
+        .isFalse();
+    assertThat(isMajorityServingWithout(0, List.of(serving, serving, none))).isFalse();
+  }
+
+  /** In the README's known issues. The two that are left are no majority, and have no pledges. */
+  @Test
+  void knownIssueOneOfFourWaitsWhileAnotherIsDown() throws Exception {
+    choosePorts(4);
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true, false));
+    StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> status(true, false));
+    FutureTask<Void> vote = awaitVote();
+    assertThatThrownBy(() -> assertThat(vote).succeedsWithin(1, SECONDS))
+        .isInstanceOf(AssertionError.class);
+    vote.cancel(true);
   }
 
   private FutureTask<Void> awaitVote() throws IOException {

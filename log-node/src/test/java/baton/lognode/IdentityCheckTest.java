@@ -5,6 +5,7 @@ import static baton.lognode.IdentityCheck.Verdict.OTHER_LOG;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_CLUSTER_ID;
 import static baton.lognode.IdentityCheck.Verdict.WRONG_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Replica;
@@ -91,6 +92,14 @@ class IdentityCheckTest {
     NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
     assertNoneStarts(earlier, node(ClusterIds.draw(500), "topic", 2, 2_001, false));
     assertNoneStarts(earlier, node(ClusterIds.draw(1_001), "topic", 2, 1_500, false));
+  }
+
+  /** In the README's known issues. The clocks were set back between the two logs. */
+  @Test
+  void knownIssueTwoDisksOfAnEarlierLogOutvoteTheThirdIfBothDatesAreWrong() {
+    NodeStatus earlier = node(ClusterIds.draw(1_000), "other", 1, 2_000, false);
+    NodeStatus latest = node(ClusterIds.draw(500), "topic", 2, 600, false);
+    assertThatThrownBy(() -> assertNoneStarts(earlier, latest)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.server.kafka.KafkaLog;
 import baton.server.kafka.KafkaSettings;
 import baton.server.kafka.Topic;
 import baton.server.kafka.status.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,10 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +156,76 @@ class LogNodeTest {
       var found = admin.listOffsets(newest).all().get().values();
       assertThat(found.stream().mapToLong(each -> each.timestamp()).max()).hasValue(0);
     }
+  }
+
+  private void appendsNothingWhileTheTopicIsUnsafe() throws Exception {
+    KafkaSettings changed = nodes.settings("changed", new Properties());
+    Topic.prepare(changed);
+    try (KafkaLog log = new KafkaLog(changed)) {
+      awaitAppend(log, "");
+      nodes.configure("changed", "min.insync.replicas", "1");
+      awaitAppend(log, "min.insync.replicas must be at least 2");
+      nodes.configure("changed", "min.insync.replicas", "2");
+      awaitAppend(log, "");
+    }
+  }
+
+  /** Until one fails for that reason, or succeeds if there is none. */
+  private static void awaitAppend(KafkaLog log, String reason) throws InterruptedException {
+    for (; ; Thread.sleep(50)) {
+      try {
+        log.append(Streams.CONTROL, List.of(new byte[1]));
+        if (reason.isEmpty()) {
+          return;
+        }
+      } catch (LogUnavailable refused) {
+        if (!reason.isEmpty() && refused.getMessage().contains(reason)) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** The log nodes' clocks are behind the first purge's, and so is that of the second purge. */
+  private void aPurgeBeginsNewFilesWhateverTheClocksSay() throws Exception {
+    KafkaSettings purged = nodes.settings("purged", new Properties());
+    Topic.prepare(purged);
+    long aheadMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    var bytes = new ByteArraySerializer();
+    Map<String, Object> client = Map.of("bootstrap.servers", purged.bootstrapServers());
+    try (var producer = new KafkaProducer<>(client, bytes, bytes)) {
+      producer.send(new ProducerRecord<>("purged", 0, aheadMillis, null, new byte[1])).get();
+    }
+    try (KafkaLog log = new KafkaLog(purged)) {
+      long offset = Writers.patiently(log::beginNewFiles)[0];
+      assertThat(List.of(0, 1, 2))
+          .map(node -> folder.resolve("log-%d/purged-0/%020d.log".formatted(node, offset)))
+          .anyMatch(Files::exists);
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aWorkerCopesWithChangedSettingsAndWrongClocks() throws Exception {
+    appendsNothingWhileTheTopicIsUnsafe(); // One test, since starting a Kafka takes longest.
+    aPurgeBeginsNewFilesWhateverTheClocksSay();
+  }
+
+  /** That file has no checksum, and most streams of a small cluster have no record yet. */
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
+  void aWrongDigitInOneCheckpointDoesNotStopAnUnusedStream() throws Exception {
+    Topic.prepare(nodes.settings("unused", new Properties()));
+    for (int node = 0; node < 3; node++) {
+      while (!Files.exists(folder.resolve("log-" + node + "/unused-0/partition.metadata"))
+          || !nodes.status(node).holdings().wasInSync()) {
+        Thread.sleep(50);
+      }
+    }
+    nodes.kill(0, 1, 2);
+    Files.writeString(folder.resolve("log-1/replication-offset-checkpoint"), "0\n1\nunused 0 8\n");
+    nodes.startAll();
+    writers.assertNothingLost();
   }
 
   private void refusesAnUnsafeTopic() throws Exception {

@@ -1,11 +1,13 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.StreamId;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,8 +17,11 @@ class ReplicaCheckTest {
   private static final StreamId STREAM = new StreamId("topic", 0);
 
   private static ReplicaCheck check(Replica... copies) {
-    return new ReplicaCheck(
-        Stream.of(copies).map(copy -> new Holdings(Map.of(STREAM, copy), Set.of())).toList());
+    return new ReplicaCheck(Stream.of(copies).map(ReplicaCheckTest::holding).toList());
+  }
+
+  private static Holdings holding(Replica copy) {
+    return new Holdings(Map.of(STREAM, copy), Set.of());
   }
 
   private static Replica whole(int epoch, long endOffset) {
@@ -55,6 +60,30 @@ class ReplicaCheckTest {
     Replica shorter = Replica.NONE.with(new Cut(0, 3, 89));
     assertThat(check(cut, lagging, shorter).longest(STREAM)).containsExactly(1);
     assertThat(check(cut, whole(3, 90), cut).longest(STREAM)).containsExactly(1);
+  }
+
+  @Test
+  void aCopyThatNeverHadARecordIsNotTakenForALostOne() {
+    Holdings unused = new Holdings(Map.of(STREAM, Replica.NONE), Set.of(), 0, true);
+    Holdings wrongDigit = holding(Replica.NONE.with(new Cut(0, 0, 8)));
+    assertThat(new ReplicaCheck(List.of(wrongDigit, unused, unused)).longest(STREAM)).hasSize(3);
+
+    Holdings cut = holding(whole(3, 40).with(new Cut(50, 3, 90)));
+    Holdings follower = holding(whole(3, 89));
+    assertThat(new ReplicaCheck(List.of(cut, follower, unused)).longest(STREAM)).containsExactly(1);
+    Holdings withoutReplica = new Holdings(Map.of(), Set.of(), 0, true);
+    assertThat(new ReplicaCheck(List.of(cut, follower, withoutReplica)).longest(STREAM)).isEmpty();
+  }
+
+  /**
+   * In the README's known issues. The first two nodes acknowledged up to 90, and the second is back
+   * on a disk from just before. A leader that died under load looks the same.
+   */
+  @Test
+  void knownIssueAnOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
+    Replica cut = whole(3, 40).with(new Cut(60, 3, 90));
+    List<Integer> leaders = check(cut, whole(3, 60), whole(3, 60)).longest(STREAM);
+    assertThatThrownBy(() -> assertThat(leaders).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /** Appends to every stream without a pause, and remembers what was acknowledged. */
 final class Writers implements AutoCloseable {
@@ -86,10 +85,14 @@ final class Writers implements AutoCloseable {
     return log.readFrom(stream, 0);
   }
 
-  private static <T> T patiently(Supplier<T> read) throws InterruptedException {
+  interface Attempt<T> {
+    T get() throws InterruptedException;
+  }
+
+  static <T> T patiently(Attempt<T> attempt) throws InterruptedException {
     for (; ; Thread.sleep(50)) {
       try {
-        return read.get();
+        return attempt.get();
       } catch (LogUnavailable notYet) {
         // The test's timeout ends this.
       }

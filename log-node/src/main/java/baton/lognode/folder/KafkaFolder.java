@@ -45,12 +45,14 @@ public final class KafkaFolder {
 
   private final Path folder;
   private final Path joining;
+  private final Path inSync;
   private final Path brokerEpoch;
   private final Path suspicion;
 
   public KafkaFolder(Path folder) throws IOException {
     this.folder = PrivateFolders.create(folder);
     joining = folder.resolve("baton-joining");
+    inSync = folder.resolve("baton-was-in-sync");
     brokerEpoch = folder.resolve("baton-broker-epoch");
     suspicion = folder.resolve("baton-suspect");
   }
@@ -105,6 +107,21 @@ public final class KafkaFolder {
 
   public void markVoting() throws IOException {
     Files.deleteIfExists(joining);
+  }
+
+  /** Whether the node has ever been in sync in every stream since the folder was formatted. */
+  public boolean wasInSync() {
+    return Files.exists(inSync);
+  }
+
+  public void markInSync() throws IOException {
+    DurableFiles.replace(inSync, "");
+  }
+
+  /** Call it before an empty replica takes the place of one that may have had records. */
+  public void forgetInSync() throws IOException {
+    Files.deleteIfExists(inSync);
+    DurableFiles.sync(folder);
   }
 
   /** The end of the last whole batch in the controller's log, or else of its last snapshot. */

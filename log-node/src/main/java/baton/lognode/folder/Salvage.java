@@ -46,6 +46,7 @@ public record Salvage(Path folder) {
    * after a crash in between the replica is only shorter.
    */
   public void setAside(Path replica) throws IOException {
+    new KafkaFolder(folder).forgetInSync();
     for (Segment segment : KafkaFolder.segmentsOf(replica).reversed()) {
       Files.move(segment.file(), keepingPlace(segment.file()));
       DurableFiles.sync(replica);

@@ -11,10 +11,16 @@ import java.util.Set;
  *     been started
  * @param writtenMillis the date of the last record in its controller's log when the node started,
  *     or 0
+ * @param wasInSync whether this disk has ever been in sync in every stream. Until then an empty
+ *     copy may stand in for one that was lost
  */
 public record Holdings(
-    boolean known, Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis) {
-  public static final Holdings UNKNOWN = new Holdings(false, Map.of(), Set.of(), 0);
+    boolean known,
+    Map<StreamId, Replica> replicas,
+    Set<StreamId> behind,
+    long writtenMillis,
+    boolean wasInSync) {
+  public static final Holdings UNKNOWN = new Holdings(false, Map.of(), Set.of(), 0, false);
 
   /**
    * How far a copy had come before it was cut off at damage.
@@ -51,7 +57,15 @@ public record Holdings(
   }
 
   public Holdings(Map<StreamId, Replica> replicas, Set<StreamId> behind, long writtenMillis) {
-    this(true, Map.copyOf(replicas), Set.copyOf(behind), writtenMillis);
+    this(replicas, behind, writtenMillis, false);
+  }
+
+  public Holdings(
+      Map<StreamId, Replica> replicas,
+      Set<StreamId> behind,
+      long writtenMillis,
+      boolean wasInSync) {
+    this(true, Map.copyOf(replicas), Set.copyOf(behind), writtenMillis, wasInSync);
   }
 
   public Replica of(StreamId stream) {

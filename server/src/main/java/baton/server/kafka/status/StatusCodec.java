@@ -112,6 +112,7 @@ final class StatusCodec {
       write(stream, out);
     }
     out.writeLong(holdings.writtenMillis());
+    out.writeBoolean(holdings.wasInSync());
   }
 
   private static Holdings readHoldings(DataInputStream in) throws IOException {
@@ -130,7 +131,7 @@ final class StatusCodec {
     for (int left = readCount(in); left > 0; left--) {
       behind.add(readStream(in));
     }
-    return new Holdings(replicas, behind, in.readLong());
+    return new Holdings(replicas, behind, in.readLong(), in.readBoolean());
   }
 
   private static void write(StreamId stream, DataOutputStream out) throws IOException {
