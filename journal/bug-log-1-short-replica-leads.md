@@ -16,7 +16,7 @@ short ones as clean. Once no replica is in sync or eligible, Kafka elects the la
 2. If a stream is left with no candidate, the controller hears all of its replicas, and elects a longest one. Kafka has no request for either step,
    so `ControllerRecords` appends the records. Fencing whole brokers would not do: after a blackout under load, each is behind in some stream.
    It also elects a complete replica that Kafka has passed over. Kafka deposes a leader that reports a folder with a new ID, as after a damaged `meta.properties`, and left such streams idle for a minute.
-3. A missing or wrong `partition.metadata` is written again from the other replicas in the folder. A node that has to start afresh keeps its replicas.
+3. A missing or wrong `partition.metadata` is written again from the other replicas in the folder, and that of the controller's log from Kafka's constant. A node that has to start afresh keeps its replicas.
 4. As a second guard, a follower copies committed records to `damaged-*` before it drops them (`TruncationGuard`). The thread that starts the broker
    installs it, before the broker registers, and the node stops if that fails (`StartHookTest`).
 5. A replica that is cut off at damage says how far its records went. If [some may be acknowledged](bug-log-1-records-behind-damage.md) and on no other disk, nobody leads, and the node says why.

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.ControlRecordUtils;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -52,7 +53,8 @@ public record MetadataFileChecks(KafkaFolder folder) {
 
   /**
    * Writes a replica's topic ID again if it is missing or wrong, and most replicas of the topic in
-   * this folder agree on it. The records then count, and they may be the only copy.
+   * this folder agree on it. The records then count, and they may be the only copy. The ID of the
+   * controller's log is a constant.
    *
    * @return the files that were mended
    */
@@ -75,6 +77,13 @@ public record MetadataFileChecks(KafkaFolder folder) {
           mended.add(replica.topicIdFile());
         }
       }
+    }
+    ReplicaFolder controller = new ReplicaFolder(folder.controllerLog());
+    String constant = Uuid.METADATA_TOPIC_ID.toString();
+    if (Files.exists(controller.topicIdFile())
+        && !controller.topicId().equals(Optional.of(constant))) {
+      controller.writeTopicId(constant);
+      mended.add(controller.topicIdFile());
     }
     return mended;
   }

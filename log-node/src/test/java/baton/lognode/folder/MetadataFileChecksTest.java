@@ -116,6 +116,17 @@ class MetadataFileChecksTest {
     assertThat(missing).hasContent(TOPIC_ID);
   }
 
+  /** Kafka would fail on it at every start. */
+  @Test
+  void aWrongIdOfTheControllersLogIsWrittenAgain() throws IOException {
+    String whole = "version: 0\ntopic_id: AAAAAAAAAAAAAAAAAAAAAQ";
+    Path file = Files.writeString(folder.controllerLog().resolve("partition.metadata"), whole);
+    assertThat(files.mendTopicIds()).isEmpty();
+    spoil("__cluster_metadata-0/partition.metadata", " AAA", " AAQ");
+    assertThat(files.mendTopicIds()).containsExactly(file);
+    assertThat(file).hasContent(whole);
+  }
+
   @Test
   void recordsOfAnUnknownTopicAreSetAside() throws IOException {
     Path missing = root.resolve("baton-1/partition.metadata");
