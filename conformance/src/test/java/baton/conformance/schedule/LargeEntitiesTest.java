@@ -102,6 +102,7 @@ class LargeEntitiesTest {
               }
               """));
 
+  private final BatchSimulator.Options options = new BatchSimulator.Options();
   private int shelvesRead;
   private final Map<StateKey, byte[]> stored =
       new HashMap<>() {
@@ -184,6 +185,40 @@ class LargeEntitiesTest {
 
     start(2);
     log.forEach(batch -> assertThat(cluster.replay(List.of(batch))).isEqualTo(batch.digest()));
+  }
+
+  /** If another worker is larger, those that search too much are handed back instead. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void overdueRequestsBehindSuchAnAbortAreAnswered(int lastBudgetTimes) {
+    tuning = tuning.with("budgetBytes", 4 << 20).with("strikesBeforeOverdue", 1);
+    options.lastTuning = usual -> usual.with("budgetBytes", lastBudgetTimes * (4 << 20));
+    start(3);
+    cluster.serve(new Batch(0, 0, 11, 13, Limits.DEFAULT.withLoopTurns(100_000)));
+    run(Call.of("Shelf", "open", "s0", SHELF_BYTES));
+    run(Call.of("Shelf", "open", "s1", SHELF_BYTES));
+    for (int n = 0; n < 6; n++) {
+      Call call = Call.of("Shelf", "loans", n % 2 == 0 ? 500 : 20);
+      cluster.submit(0, SHELVES.submission("loans" + n, call));
+    }
+
+    List<SubmissionReply> replies = new ArrayList<>();
+    while (cluster.unansweredCount() > 0) {
+      BatchSimulator.Result result = cluster.runBatch(0);
+      for (BatchSimulator.Answer answer : result.answers()) {
+        if (answer.reply() instanceof SubmissionReply reply) {
+          replies.add(reply);
+          if (reply.status() == SubmissionReply.Status.ABORTED) {
+            assertThat(reply.position())
+                .as("an abort that nobody checks must not rest on the writes of others")
+                .isEqualTo(result.logged().batch().firstPosition());
+          }
+        }
+      }
+    }
+
+    assertThat(replies).hasSize(lastBudgetTimes == 1 ? 6 : 3);
+    assertThat(replies).filteredOn(it -> it.status() != SubmissionReply.Status.ABORTED).hasSize(3);
   }
 
   private String abortOf(Call call, List<BatchSimulator.Logged> log) {
@@ -279,7 +314,7 @@ class LargeEntitiesTest {
             tuning,
             stored,
             new SplittableRandom(1),
-            new BatchSimulator.Options());
+            options);
     cluster.serve(SerialRun.FIRST_BATCH);
   }
 

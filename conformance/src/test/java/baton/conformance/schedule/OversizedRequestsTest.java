@@ -81,6 +81,17 @@ class OversizedRequestsTest {
                   return sold;
                 }
 
+                // Likewise, at the end of a chain, along which owners send their busy entities.
+                @Workflow public static int inspect(int shows) {
+                  int link = 0;
+                  while (link < 12) link = get(Show.class, "link" + link).notes().length();
+                  return audit(shows);
+                }
+
+                @Workflow public static int reportBefore(long closingMillis, int shows) {
+                  return Request.time().toEpochMilli() < closingMillis ? report(shows) : 0;
+                }
+
                 public String notes() { return notes; }
 
                 public static class Sweep extends Entity implements Timed {
@@ -189,6 +200,54 @@ class OversizedRequestsTest {
       }
       assertThat(answers).allMatch(it -> it.reply().status() == Status.COMMITTED);
     }
+  }
+
+  /** Busy entities come unreserved, and batches go on between one owner's answer and the next. */
+  @Test
+  void norForOneThatItMadeUpFromBusyEntities() {
+    options.nanosPerLook = 1;
+    cluster = newCluster(3, SMALL.with("strikesBeforeOverdue", 1));
+    cluster.serve(SerialRun.FIRST_BATCH);
+    for (int n = 0; n < SHOW_COUNT; n++) {
+      run(0, "open" + n, Call.of("Show", "open", "s" + n, 0, n < 6 ? 0 : 30_000));
+    }
+    for (int n = 0; n < 12; n++) {
+      run(0, "link" + n, Call.of("Show", "open", "link" + n, 0, n + 1));
+    }
+
+    for (int n = 0; n < 20; n++) {
+      cluster.submit(0, SHOWS.submission("inspect" + n, Call.of("Show", "inspect", SHOW_COUNT)));
+    }
+    for (int batch = 0, openCount = 20; openCount > 0; batch++) {
+      for (String id : List.of("sale" + batch, "resale" + batch)) {
+        cluster.submit(1, SHOWS.submission(id, Call.of("Show", "sellAll", 6)));
+      }
+      for (BatchSimulator.Answer answer : cluster.runBatch(0).answers()) {
+        assertThat(answer.reply().status()).isEqualTo(Status.COMMITTED);
+        openCount -= answer.submission().name().startsWith("inspect") ? 1 : 0;
+      }
+    }
+  }
+
+  @Test
+  void norAtATimeWhenItWouldHaveFitted() {
+    start(3, 0, 30_000);
+
+    long nowMillis = 0;
+    SubmissionReply reply = null;
+    for (int lead = 1; lead < 12; lead++) {
+      long closingMillis = nowMillis + lead;
+      Call call = Call.of("Show", "reportBefore", closingMillis, SHOW_COUNT);
+      cluster.submit(0, SHOWS.submission("report" + lead, call));
+      while (cluster.unansweredCount() > 0) {
+        for (BatchSimulator.Answer answer : cluster.runBatch(++nowMillis).answers()) {
+          reply = answer.reply();
+        }
+      }
+      assertThat(reply.status())
+          .isEqualTo(reply.timeMillis() < closingMillis ? Status.ABORTED : Status.COMMITTED);
+    }
+    assertThat(reply.status()).isEqualTo(Status.ABORTED);
   }
 
   private SubmissionReply wake(int worker, String key) {

@@ -446,7 +446,7 @@ final class Huddle implements StepExecutor.Scope {
       int journalMark = executor.undo().mark();
       finish(call, result.outcome(), journalMark, journalMark, writeCount);
       return 0;
-    } else if (result.turns() > maxTurns) {
+    } else if (result.isOversized() || result.turns() > maxTurns) {
       strike(transaction, Strike.OVER_BUDGET, Footprint.EMPTY);
       return 0;
     } else if (result.turns() > turnsLeft || (transaction > 0 && !budget.hasMemory())) {

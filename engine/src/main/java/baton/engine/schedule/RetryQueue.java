@@ -272,12 +272,15 @@ final class RetryQueue {
   }
 
   /**
-   * An imposed abort is not checked in its batch. So only the first call may have one, since it
-   * alone has seen no writes of others that may yet be struck.
+   * The objects behind an imposed abort are not checked in its batch. So only the first call may
+   * have one, since it alone has seen no writes of others that may yet be struck. It is then the
+   * only result, since it may yet be set aside.
    */
   private static List<RehearsalResult> withoutLaterAborts(List<RehearsalResult> results) {
     int count = Math.min(1, results.size());
-    while (count < results.size() && !results.get(count).isOversized()) {
+    while (count < results.size()
+        && !results.getFirst().isOversized()
+        && !results.get(count).isOversized()) {
       count++;
     }
     return results.subList(0, count);
@@ -357,7 +360,7 @@ final class RetryQueue {
           if (result.isOversized()) {
             // It has read its objects at different times, so it may have gone where no serial run
             // would. Only a rehearsal with reservations can show that it must abort.
-            overdue.add(timed);
+            overdue.add(timed.with(result).with(null)); // It notes whether the time was read.
           } else {
             Attempt ready = needsResult ? timed.with(result) : timed.withKeysOf(result);
             queueOf(ready).add(ready);

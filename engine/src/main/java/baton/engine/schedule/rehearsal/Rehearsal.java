@@ -85,6 +85,11 @@ final class Rehearsal {
     return results;
   }
 
+  /** The result of the call in progress, if it is given up because its objects do not fit. */
+  RehearsalResult givenUp() {
+    return RehearsalResult.oversized(roomBytes).assuming(run.readTimeMillis(), run.readPosition());
+  }
+
   /** Roughly the memory that it holds. */
   long sizeBytes() {
     return sizeBytes;
@@ -250,7 +255,7 @@ final class Rehearsal {
       if (maxWalkedBytes(facts) < 0) {
         RehearsalResult imposed = RehearsalResult.searchedTooMuch(walkLimitOf(facts));
         finish(imposed.outcome());
-        results.set(number, imposed);
+        results.set(number, imposed.assuming(readTimeMillis(), readPosition()));
         return true;
       }
       if (outcome instanceof Outcome.Call next) {
@@ -353,6 +358,15 @@ final class Rehearsal {
       return provisional.position();
     }
 
+    /** The ID of an effect has the time as well as the position. */
+    private long readTimeMillis() {
+      return hasReadTime || hasReadPosition ? facts.timeMillis() : RehearsalResult.ANY_TIME;
+    }
+
+    private long readPosition() {
+      return hasReadPosition ? facts.position() : RehearsalResult.ANY_POSITION;
+    }
+
     private void finish(Outcome outcome) {
       boolean hasCommitted = outcome instanceof Outcome.Committed;
       if (!hasCommitted && !(outcome instanceof Outcome.Aborted)) {
@@ -373,11 +387,8 @@ final class Rehearsal {
         accesses.add(new RehearsalResult.Access(copy.type, copy.key, before, after));
       }
       executor.undo().clear();
-      // The ID of an effect has the time as well as the position.
-      long timeMillis =
-          hasReadTime || hasReadPosition ? facts.timeMillis() : RehearsalResult.ANY_TIME;
-      long position = hasReadPosition ? facts.position() : RehearsalResult.ANY_POSITION;
-      results.add(new RehearsalResult(outcome, accesses, turns, timeMillis, position, false));
+      results.add(
+          new RehearsalResult(outcome, accesses, turns, readTimeMillis(), readPosition(), false));
       sizeBytes += results.getLast().sizeBytes();
     }
   }

@@ -60,6 +60,10 @@ public record RehearsalResult(
         new Outcome.Aborted(error), List.of(), 0, ANY_TIME, ANY_POSITION, true);
   }
 
+  RehearsalResult assuming(long readTimeMillis, long readPosition) {
+    return new RehearsalResult(outcome, accesses, turns, readTimeMillis, readPosition, isOversized);
+  }
+
   /** Whether the time and the position that it read, if it did, were these. */
   public boolean assumed(Facts facts) {
     return (timeMillis == ANY_TIME || timeMillis == facts.timeMillis())

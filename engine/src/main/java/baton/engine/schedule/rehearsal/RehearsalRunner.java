@@ -253,8 +253,7 @@ public final class RehearsalRunner {
     if (hasEnded || (!fits && entry == large)) {
       deactivate(entry);
       boolean isOversized = !hasEnded && rehearsal.results().isEmpty();
-      entry.ended.accept(
-          isOversized ? List.of(RehearsalResult.oversized(roomBytes)) : rehearsal.results());
+      entry.ended.accept(isOversized ? List.of(rehearsal.givenUp()) : rehearsal.results());
     } else if (fits) {
       fetch(entry, wanted);
     } else if (large == null
