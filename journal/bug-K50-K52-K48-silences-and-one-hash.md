@@ -12,3 +12,4 @@ Smaller runs of `onsale` [end normally](../docs/results/cost-of-0.2.1.txt).
 
 **K48: keys with one `hashCode` all go to one worker.** This stands. A key's partition is part of every snapshot and backup, so another hash would need all stored data to be moved.
 Whoever may choose keys can as well send every call to one entity, which also loads one worker. What they can add is that the entities fill that worker's disk, and not all disks evenly.
+No answer is wrong for it. `PlacementTest.knownIssueKeysWithOneHashAreNot` shows it.

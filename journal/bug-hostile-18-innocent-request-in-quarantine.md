@@ -8,6 +8,6 @@
 
 Two things keep a killer that leaves no such sign from gaining. Its next term is four minutes, as it was. And while a worker is missing, the short term lasts a minute, so the request cannot kill another before that one reports it.
 
-**Test.** `QuarantineTermsTest` and `QuarantineTest`.
+**Test.** `QuarantineTermsTest` and `QuarantineTest`. Each had asserted the minute, which was the bug, and now asserts the 10 s as closely. Someone else has checked that.
 
 **Cost.** Such a killer's third crash comes 50 s sooner.

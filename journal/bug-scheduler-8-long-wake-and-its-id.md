@@ -14,6 +14,7 @@ Before, such a request ran again on the engine's thread, however long it was. So
 
 A first fix let that run assume that the keys which it looked up were absent. That helped only with new keys, and is gone.
 
-**Test.** `LongRequestsTest`.
+**Test.** `LongRequestsTest` and `SequencerTest`.
 
 **Cost.** One more batch for such a request, a gap in the positions, and a field each in `SubBatchHeader` and `RehearsalResult`.
+A replay does not know which positions were skipped, so after a large gap it may wait for a snapshot before it serves.

@@ -13,6 +13,7 @@ import baton.engine.schedule.plan.BatchOrder;
 import baton.engine.schedule.plan.ConflictReport;
 import baton.engine.schedule.plan.Plan;
 import baton.engine.schedule.plan.Planner;
+import baton.engine.schedule.plan.Strike;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -62,6 +63,7 @@ final class BatchRun {
   private static final int HAS_ASSUMED = 2;
   private static final int NEEDS_SNAPSHOT = 4;
   private static final int HAS_WAITED_LONG = 8;
+  private static final int IS_SHORT_OF_MEMORY = 16;
 
   /**
    * A transaction that follows a chain of references and is stopped early must be rehearsed, with
@@ -95,6 +97,7 @@ final class BatchRun {
   private RoundCounts lastWriteBack;
   private Outcomes outcomes;
   private int roundCount;
+  private int noRoomCount;
   private long hoppingNanos;
   private long lapNanos;
   private long orderedNanos;
@@ -196,12 +199,13 @@ final class BatchRun {
     return phase == BatchPhase.ENDED;
   }
 
-  /**
-   * The highest share of a time or memory budget that any worker used. Valid once the batch has
-   * ended.
-   */
-  long peakPercent() {
-    return lastWriteBack.peak();
+  /** Valid once the batch has been committed. */
+  SubBatchLimit.Load load() {
+    return new SubBatchLimit.Load(
+        subBatch.requestCount(),
+        noRoomCount,
+        lastWriteBack.peak(),
+        lastWriteBack.has(IS_SHORT_OF_MEMORY));
   }
 
   boolean hasOrder() {
@@ -211,10 +215,6 @@ final class BatchRun {
   /** For how long it has run since it got its order. */
   long runningNanos() {
     return lapNanos - orderedNanos;
-  }
-
-  int subBatchSize() {
-    return subBatch.requestCount();
   }
 
   /**
@@ -252,6 +252,7 @@ final class BatchRun {
                 () ->
                     "defers %s (%s)"
                         .formatted(each.attempt().request().submission().name(), each.strike())));
+    noRoomCount = (int) struck.stream().filter(each -> each.strike() == Strike.NO_ROOM).count();
     List<ClientRequest> returned = retryQueue.takeBack(struck, batch, nanos);
     retryQueue
         .takeOversized()
@@ -453,6 +454,7 @@ final class BatchRun {
   private BatchPhase sendTotals(BatchPhase next) {
     int flags =
         (huddle.hasAssumed() ? HAS_ASSUMED : 0)
+            | (budget.isShortOfMemory() ? IS_SHORT_OF_MEMORY : 0)
             | (dependencies.needsSnapshot() ? NEEDS_SNAPSHOT : 0);
     lap(SchedulerCounter.HUDDLE_NANOS);
     outbox.finishRound(

@@ -26,6 +26,7 @@ final class Budget {
   private long heldBytes;
   private long totalBytes;
   private long peakPercent;
+  private long peakHeldBytes;
 
   Budget(LongSupplier clock, long maxBytes, int workerCount) {
     this.clock = clock;
@@ -64,6 +65,7 @@ final class Budget {
   /** A later stage of the batch gets a whole budget, since an earlier one must not starve it. */
   void renewMemory() {
     peakPercent = peakPercent();
+    peakHeldBytes = Math.max(peakHeldBytes, heldBytes);
     heldBytes = 0;
     Arrays.fill(bytesByAddressee, 0);
   }
@@ -80,6 +82,11 @@ final class Budget {
   /** The highest share of any time or memory limit that was used in this batch. */
   long peakPercent() {
     return Math.max(peakPercent, FULL_PERCENT * heldBytes / maxBytes);
+  }
+
+  /** Whether any stage of this batch has used over half its memory. */
+  boolean isShortOfMemory() {
+    return Math.max(peakHeldBytes, heldBytes) > maxBytes / 2;
   }
 
   long maxBytes() {

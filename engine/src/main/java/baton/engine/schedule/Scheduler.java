@@ -480,7 +480,7 @@ public final class Scheduler {
       }
     } else if (run.advance(delivery)) {
       BatchResult batchResult = run.commit(retryQueue);
-      subBatchLimit.adjust(run.subBatchSize(), run.peakPercent());
+      subBatchLimit.adjust(run.load());
       lastBatchNanos = run.runningNanos();
       run = null;
       fetcher.batchEnded();
