@@ -25,8 +25,8 @@ And the first deploy over 0.2.0 took some of the compiler's new charges, such as
 A method has no `@Renamed`, so one that makes a stored lambda must keep its name.
 
 **Bugs of the outline.** It listed a method's branches but not where they lead. So over 0.2.0's jar it missed a statement that moved into an `if`, `break` for `continue`, and cases that changed places. It also missed another
-caught class, another cast, and a constant of the same name in another class. It now has all of these (`Jumps`). And it differed for unchanged code with `==` on a new string, or with some caches,
-which in a stored lambda blocked every deploy. Both compilers now give one outline for each of 3,373 methods of the corpus. The test is `CodeOutlineTest`, on a jar that 0.2.0 compiled.
+caught class, another cast, an early `return`, and a static member of the same name in another class. It now has all of these (`Jumps`). And it differed for unchanged code with `==` on a new string, or with some caches,
+which in a stored lambda blocked every deploy. Both compilers now give one outline for each of 8,291 methods of the corpus, the examples and a Kotlin application. The test is `CodeOutlineTest`, on a jar that 0.2.0 compiled.
 
 **Still open** over 0.2.0's jar of classes that were built without `-g`: two local variables may change places unseen. We tried comparing every slot. The compiler's own temporaries then made 43 of 3,038 unchanged methods
 of the corpus look edited, and a cluster that had stored such a lambda could never deploy again. With the table, one of them differed, in a way that is now allowed for.

@@ -60,6 +60,9 @@ class CodeOutlineTest {
           (short)               | (byte)
           n, n, m               | n, m, m
           n -> Gold             | n -> Iron
+          Integer.valueOf       | Long.valueOf
+          8, "8"                | "8", "8"
+          = 1; return;          | = 1;
           Duration.ofDays       | Period.ofDays
           """)
   void anEditThatKeepsEveryOperatorAndNameIsRefused(String before, String after)

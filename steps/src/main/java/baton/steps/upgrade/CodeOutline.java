@@ -24,6 +24,7 @@ import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +56,7 @@ final class CodeOutline {
   private static final String EXECUTION = "baton/abi/run/Execution";
   private static final String BARRIERS = "baton/abi/values/Barriers";
   private static final String CONSTANT = "constant ";
+  private static final String OF_THE_JDK = " of the JDK's ";
   private static final String VARIABLE = "variable ";
 
   private final Function<String, byte[]> entries;
@@ -73,8 +76,19 @@ final class CodeOutline {
     List<String> others = of(other);
     return own.stream().anyMatch(CodeOutline::isVariable)
             && others.stream().anyMatch(CodeOutline::isVariable)
-        ? own.equals(others)
-        : withoutVariables(own).equals(withoutVariables(others));
+        ? match(own, others)
+        : match(withoutVariables(own), withoutVariables(others));
+  }
+
+  /** Only one compiler may have replaced a method of the JDK, and then its class is not known. */
+  private static boolean match(List<String> own, List<String> others) {
+    return own.size() == others.size()
+        && IntStream.range(0, own.size())
+            .allMatch(
+                i ->
+                    own.get(i).equals(others.get(i))
+                        || own.get(i).startsWith(others.get(i) + OF_THE_JDK)
+                        || others.get(i).startsWith(own.get(i) + OF_THE_JDK));
   }
 
   private static List<String> of(Class<?> type) {
@@ -141,7 +155,13 @@ final class CodeOutline {
       boolean isAdded = isOfSuspension(previous);
       boolean followsDiscard = previous instanceof Instruction last && last.opcode() == Opcode.POP2;
       switch (element) {
-        case LabelTarget target -> words.addAll(jumps.wordsAt(target.label()));
+        case LabelTarget target -> {
+          // The compiler adds returns too, but none just before the target of an author's jump.
+          if (previous instanceof ReturnInstruction && jumps.isNamed(target.label())) {
+            words.add("return");
+          }
+          words.addAll(jumps.wordsAt(target.label()));
+        }
         case Instruction _ when isAdded -> {}
         case LoadInstruction load when load.slot() < parameterSlots ->
             addLoad("parameter " + load.slot(), previous);
@@ -153,6 +173,8 @@ final class CodeOutline {
             words.add("same"); // An == that the compiler knows to be false.
         case ConvertInstruction cast when cast.opcode() != Opcode.I2L ->
             words.add(cast.opcode().name());
+        case ConstantInstruction constant when constant.constantValue() instanceof String text ->
+            words.add(CONSTANT + '"' + text + '"');
         case ConstantInstruction constant -> words.add(CONSTANT + constant.constantValue());
         case OperatorInstruction operator -> words.add(operator.opcode().name());
         case IncrementInstruction increment -> {
@@ -225,8 +247,12 @@ final class CodeOutline {
     }
   }
 
-  private boolean isApplications(ClassEntry type) {
-    return entries.apply(type.asInternalName() + ".class") != null;
+  private void addMember(String word, ClassEntry owner, boolean isStatic) {
+    String className = owner.asInternalName();
+    if (isStatic && entries.apply(className + ".class") != null) {
+      addClass(owner);
+    }
+    words.add(isStatic && className.startsWith("java/") ? word + OF_THE_JDK + className : word);
   }
 
   private static String simple(String className) {
@@ -240,10 +266,8 @@ final class CodeOutline {
       addCodeOf(find(access.owner().asInternalName()), "<clinit>", "()V");
     } else if (!BOOKKEEPING.matcher(access.owner().asInternalName()).matches()) {
       if (!name.startsWith("baton")) {
-        if (access.opcode() == Opcode.GETSTATIC && isApplications(access.owner())) {
-          addClass(access.owner());
-        }
-        words.add(access.opcode() + " " + name);
+        addMember(
+            access.opcode() + " " + name, access.owner(), access.opcode() == Opcode.GETSTATIC);
       }
     } else if (name.equals("depth") && dropLast(Opcode.ISUB.name())) {
       dropLast(CONSTANT);
@@ -270,11 +294,7 @@ final class CodeOutline {
     } else if (name.startsWith("baton$set$")) {
       words.add(Opcode.PUTFIELD + " " + name.substring("baton$set$".length()));
     } else if (!BOOKKEEPING.matcher(owner).matches() && !name.startsWith("baton")) {
-      if (call.opcode() == Opcode.INVOKESTATIC
-          && (isApplications(call.owner()) || owner.startsWith("java/time/"))) {
-        addClass(call.owner());
-      }
-      words.add(name);
+      addMember(name, call.owner(), call.opcode() == Opcode.INVOKESTATIC);
     }
   }
 
