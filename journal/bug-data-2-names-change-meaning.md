@@ -24,7 +24,7 @@ So was an edit to a property of a stored Kotlin `object`, which lies in a static
 And the first deploy over 0.2.0 took some of the compiler's new charges, such as those of `String.format`, for an edit. The tests are `theHostOfAStoredLambdaMayBeRenamed` and `CodeOutlineTest`.
 A method has no `@Renamed`, so one that makes a stored lambda must keep its name.
 
-**Bugs of the outline.** It listed a method's branches but not where they lead. So over 0.2.0's jar it missed a statement that moved into an `if`, `break` for `continue`, and cases that changed places. It also missed another
+**Bugs of the outline.** It listed a method's branches but not where they lead. So over 0.2.0's jar it missed a statement that moved into an `if` or a `try`, `break` for `continue`, and cases that changed places. It also missed another
 caught class, another cast, an early `return`, and a static member of the same name in another class. It now has all of these (`Jumps`). And it differed for unchanged code with `==` on a new string, or with some caches,
 which in a stored lambda blocked every deploy. Both compilers now give one outline for each of 8,291 methods of the corpus, the examples and a Kotlin application. The test is `CodeOutlineTest`, on a jar that 0.2.0 compiled.
 

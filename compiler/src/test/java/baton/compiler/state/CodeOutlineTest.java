@@ -63,6 +63,7 @@ class CodeOutlineTest {
           Integer.valueOf       | Long.valueOf
           8, "8"                | "8", "8"
           = 1; return;          | = 1;
+          t = 5 / n; try {      | try { t = 5 / n;
           Duration.ofDays       | Period.ofDays
           """)
   void anEditThatKeepsEveryOperatorAndNameIsRefused(String before, String after)

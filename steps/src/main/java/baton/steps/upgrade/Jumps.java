@@ -9,6 +9,7 @@ import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.Set;
 /** Names the places that one method jumps to, so that a {@link CodeOutline} shows its nesting. */
 final class Jumps {
   private final Map<Label, String> names = new HashMap<>();
+  private final Set<Label> handlers = new HashSet<>();
   private final Map<Label, List<String>> words = new HashMap<>();
 
   /** Branches to the places that the compiler has added are passed over. */
@@ -57,7 +59,13 @@ final class Jumps {
         .catchType()
         .map(type -> type.asInternalName())
         .filter(name -> !name.equals("java/lang/Throwable"))
-        .ifPresent(name -> add(handler.handler(), "catch " + name));
+        .ifPresent(
+            name -> {
+              if (handlers.add(handler.handler())) { // Its later ranges only go on from the first.
+                add(handler.tryStart(), "try");
+              }
+              add(handler.handler(), "catch " + name);
+            });
   }
 
   private void add(Label place, String word) {
