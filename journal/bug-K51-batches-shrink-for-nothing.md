@@ -8,7 +8,8 @@ After that the use of time varied between about 30% and 170% at any size from 20
 
 **Fix.** Up to `firstSubBatchSize`, the limit shrinks for time only if over a quarter of the sub-batch found no room, and it grows if none did. Larger batches, and those that use over half their memory, are sized as before.
 
-**Test.** `SubBatchLimitTest`.
+**Test.** `SubBatchLimitTest`. In one starved run of `brief` before the fix, a tenth of the slow batches had at most 35 requests, and in one after it 213. Neither was run to its end, the host's load differed,
+and the second still had 42 s without an answer as it began. So the fix is not shown to keep `brief` within its limit there.
 
 **Cost.** Where only a few costly requests fit a batch, up to a quarter of each sub-batch is now started in vain.
 
