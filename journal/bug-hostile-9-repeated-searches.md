@@ -12,6 +12,9 @@ An array that may have been in a state still needs a search each time. Whether i
 size would abort ordinary requests, some of which logs of 0.2.0 hold as committed. So the rehearsal, where every such request ends up, bounds the bytes that it searches. Beyond that the request aborts,
 and the log keeps the abort, as for [one that does not fit](bug-scheduler-5-wide-request-is-never-answered.md). A replay does not run it.
 
-**Test.** `LargeEntitiesTest.eachIsSearchedOnceWhileNoArrayJoinsAState`, `orWhileOnlyOtherArraysDo` and `aRequestThatSearchesWithoutEndAbortsAndIsNotReplayed`.
+That limit at first aborted ordinary code. A job over 1,000 entities, each of which replaced a list of 100 strings and returned a new array, searched 1.2 GB, since every array was also looked for in
+all that the transaction had removed so far. Each removed value is now walked once, and the exact search, newest first, is made only if that walk or a later addition has met the array.
+
+**Test.** `RemovedArraysTest`, `LargeEntitiesTest.eachIsSearchedOnceWhileNoArrayJoinsAState`, `orWhileOnlyOtherArraysDo` and `aRequestThatSearchesWithoutEndAbortsAndIsNotReplayed`.
 
 **Cost.** A new limit: 8 bytes for each allowed loop turn and twice `budgetBytes`, which by default is about a gigabyte. At the speed of the first reproduction that is some ten seconds.

@@ -68,6 +68,16 @@ final class OneWorker implements Host {
         UTF_8);
   }
 
+  /** The state that the last transaction decoded or searched. */
+  long walkedBytes() {
+    return runner.usage().walkedBytes();
+  }
+
+  /** The estimate for the entity that was last encoded or decoded. */
+  long lastHeapBytes() {
+    return runner.lastHeapBytes();
+  }
+
   /** Encodes every live entity and forgets it. */
   Map<String, byte[]> store() {
     cells.values().stream()

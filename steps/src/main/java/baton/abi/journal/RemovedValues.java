@@ -1,8 +1,10 @@
 package baton.abi.journal;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -15,8 +17,13 @@ import java.util.Set;
  * unreachable.
  */
 public final class RemovedValues {
+  private static final class Removed {
+    final Set<Object> distinct = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    final List<Object> inOrder = new ArrayList<>(2);
+  }
+
   private final Journal journal;
-  private Map<Long, Set<Object>> byPosition = new HashMap<>();
+  private Map<Long, Removed> byPosition = new HashMap<>();
   private long position;
 
   RemovedValues(Journal journal) {
@@ -30,14 +37,18 @@ public final class RemovedValues {
   public void add(Object value) {
     if (!Leaves.isLeaf(value)) {
       journal.uncertainMarks.noteRemoval();
-      byPosition
-          .computeIfAbsent(position, _ -> Collections.newSetFromMap(new IdentityHashMap<>(2)))
-          .add(value);
+      Removed removed = byPosition.computeIfAbsent(position, _ -> new Removed());
+      if (removed.distinct.add(value)) {
+        removed.inOrder.add(value);
+      }
     }
   }
 
-  public Set<Object> ofThisTransaction() {
-    return byPosition.isEmpty() ? Set.of() : byPosition.getOrDefault(position, Set.of());
+  /** Each comes once, the oldest first. */
+  public List<Object> ofThisTransaction() {
+    return !byPosition.isEmpty() && byPosition.get(position) instanceof Removed removed
+        ? removed.inOrder
+        : List.of();
   }
 
   void clear() {

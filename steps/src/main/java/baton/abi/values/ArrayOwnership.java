@@ -2,6 +2,7 @@ package baton.abi.values;
 
 import baton.Entity;
 import baton.abi.codec.CodecTable;
+import baton.abi.codec.MapEntry;
 import baton.abi.codec.ObjectVisitor;
 import baton.abi.codec.Unencodable;
 import baton.abi.codec.ValueWriter;
@@ -30,10 +31,16 @@ final class ArrayOwnership implements ObjectVisitor {
   private final SizeAccounting accounting;
   private final ValueWriter writer;
   private final ByteWriter scratch = new ByteWriter();
+
+  /** What this transfer has found in the newest {@link #searchedRemovalCount} removed values. */
   private Set<Object> inRemoved;
+
+  private int searchedRemovalCount;
   private Set<Object> inState;
 
-  /** The set that {@link #meet} adds to: {@link #inRemoved} {@link #inState} or {@link #joined}. */
+  /**
+   * The set that {@link #meet} adds to: {@link #inRemoved}, {@link #inState} or {@link #joined}.
+   */
   private Set<Object> reached;
 
   private long unpaidBytes;
@@ -44,11 +51,19 @@ final class ArrayOwnership implements ObjectVisitor {
    */
   private Map<Entity, Set<Object>> searches = new IdentityHashMap<>();
 
-  /** What may have joined some state since the first of the searches, and all that it held. */
+  /**
+   * What may have joined some state or a removed value since the first of the searches, the first
+   * {@link #joinedRemovalCount} removed values themselves, and all that those held.
+   */
   private Set<Object> joined = Borrows.newIdentitySet();
 
   /** Those among them whose contents have not been added yet. */
   private List<Object> unwalked = new ArrayList<>();
+
+  private int joinedRemovalCount;
+
+  /** Whether one of them has no mark, so that it could be given an array without our being told. */
+  private boolean hasUnmarked;
 
   private long searchedVersion;
 
@@ -66,7 +81,6 @@ final class ArrayOwnership implements ObjectVisitor {
    * and a charge must be the same wherever the entities live.
    */
   boolean isHeld(Object array, Entity sender) {
-    searchRemoved();
     if (sender != null && mayBeInState(array, sender)) {
       searchState(sender);
     }
@@ -75,7 +89,7 @@ final class ArrayOwnership implements ObjectVisitor {
       unpaidBytes = 0;
       return true;
     }
-    return inRemoved.contains(array);
+    return mayBeInRemoved(array) && isInRemoved(array);
   }
 
   /**
@@ -86,11 +100,10 @@ final class ArrayOwnership implements ObjectVisitor {
     if (!MarkWord.isInState(mark) || !journal.uncertainMarks().contains(value)) {
       return MarkWord.isInState(mark);
     }
-    searchRemoved();
     if (sender != null) {
       searchState(sender);
     }
-    return inRemoved.contains(value) || (sender != null && inState.contains(value));
+    return (sender != null && inState.contains(value)) || isInRemoved(value);
   }
 
   private boolean mayBeInState(Object array, Entity sender) {
@@ -99,9 +112,22 @@ final class ArrayOwnership implements ObjectVisitor {
         && (found == null || found.contains(array) || hasJoined(array));
   }
 
+  /** Spares a job over many entities a search of all that it has removed, for each array. */
+  private boolean mayBeInRemoved(Object array) {
+    List<Object> removed = journal.removals().ofThisTransaction();
+    if (removed.isEmpty()) {
+      return false;
+    }
+    forgetIfOutdated();
+    unwalked.addAll(removed.subList(joinedRemovalCount, removed.size()));
+    joinedRemovalCount = removed.size();
+    return hasJoined(array) || hasUnmarked;
+  }
+
   private void noteJoined(Object value) {
+    forgetIfOutdated();
     // The elements of an array are told of separately.
-    if (!currentSearches().isEmpty() && joined.add(value) && !value.getClass().isArray()) {
+    if (hasSearched() && joined.add(value) && !value.getClass().isArray()) {
       unwalked.add(value);
     }
   }
@@ -118,13 +144,23 @@ final class ArrayOwnership implements ObjectVisitor {
   }
 
   private Map<Entity, Set<Object>> currentSearches() {
-    if (searchedVersion != accounting.arrayVersion() && !searches.isEmpty()) {
+    forgetIfOutdated();
+    return searches;
+  }
+
+  private boolean hasSearched() {
+    return !searches.isEmpty() || joinedRemovalCount > 0;
+  }
+
+  private void forgetIfOutdated() {
+    if (searchedVersion != accounting.arrayVersion() && hasSearched()) {
       searches = new IdentityHashMap<>();
       joined = Borrows.newIdentitySet();
       unwalked = new ArrayList<>();
+      joinedRemovalCount = 0;
+      hasUnmarked = false;
     }
     searchedVersion = accounting.arrayVersion();
-    return searches;
   }
 
   void forget() {
@@ -133,14 +169,19 @@ final class ArrayOwnership implements ObjectVisitor {
     reached = null;
   }
 
-  private void searchRemoved() {
+  /** The newest come first, since what is passed on has mostly just been taken out. */
+  private boolean isInRemoved(Object value) {
     if (inRemoved == null) {
       inRemoved = Borrows.newIdentitySet();
-      reached = inRemoved;
-      for (Object removed : journal.removals().ofThisTransaction()) {
-        search(() -> writer.writeValue(removed));
-      }
+      searchedRemovalCount = 0;
     }
+    reached = inRemoved;
+    List<Object> removed = journal.removals().ofThisTransaction();
+    while (searchedRemovalCount < removed.size() && !inRemoved.contains(value)) {
+      Object next = removed.get(removed.size() - ++searchedRemovalCount);
+      search(() -> writer.writeValue(next));
+    }
+    return inRemoved.contains(value);
   }
 
   private void searchState(Entity sender) {
@@ -166,7 +207,16 @@ final class ArrayOwnership implements ObjectVisitor {
 
   @Override
   public boolean meet(Object value, Object holder) {
+    hasUnmarked |= reached == joined && !tellsOfAdditions(value);
     return reached.add(value) && (!value.getClass().isArray() || value instanceof Object[]);
+  }
+
+  /** A frozen object gets its mark as it thaws. An entry goes by its map's, even once removed. */
+  private static boolean tellsOfAdditions(Object value) {
+    long mark =
+        MarkWord.of(
+            value instanceof MapEntry entry && entry.owner() != null ? entry.owner() : value);
+    return value.getClass().isArray() || MarkWord.isFrozen(mark) || MarkWord.isInState(mark);
   }
 
   @Override

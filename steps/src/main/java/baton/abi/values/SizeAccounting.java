@@ -189,6 +189,8 @@ final class SizeAccounting implements ObjectVisitor {
       } else {
         journal.uncertainMarks().add(value, true);
       }
+    } else {
+      arrayVersion++; // It has no mark, so nothing will tell what is put in it.
     }
     return true;
   }
