@@ -27,7 +27,26 @@ public final class Sizes {
   /** About what a JVM adds to the counted size of a value: a header, padding and a map's node. */
   private static final int HEAP_BYTES_FOR_A_VALUE = 32;
 
+  /** What each kind of collection takes beyond that, however few its elements. */
+  public static final int HEAP_BYTES_FOR_A_TABLE = 120;
+
+  public static final int HEAP_BYTES_FOR_A_TREE = 60;
+  public static final int HEAP_BYTES_FOR_A_SEQUENCE = 28;
+
+  /** Mostly its stack trace. */
+  static final int HEAP_BYTES_FOR_AN_EXCEPTION = 720;
+
+  private static final int HEAP_BYTES_FOR_HALF_A_NODE = 24;
+
   private Sizes() {}
+
+  /**
+   * What a map's key or value takes beyond the allowance for a value. That covers half a node
+   * beside a box or a small object, but a string needs all of it, and null has none.
+   */
+  public static int moreHeapInANode(Object value) {
+    return value == null || value instanceof String ? HEAP_BYTES_FOR_HALF_A_NODE : 0;
+  }
 
   /**
    * Roughly the heap that so many values take, given their counted size. No limit depends on it.

@@ -89,6 +89,7 @@ final class ThrowableCodec extends TypeCodec {
   }
 
   static void writeLinks(ValueWriter out, Throwable thrown) {
+    out.countHeap(Sizes.HEAP_BYTES_FOR_AN_EXCEPTION);
     out.writeValue(thrown instanceof EncodableThrowable own ? own.batonCause() : thrown.getCause());
     Throwable[] suppressed = thrown.getSuppressed();
     // A negative count says that the cause was set to null, and cannot be set again.
@@ -99,6 +100,7 @@ final class ThrowableCodec extends TypeCodec {
   }
 
   static void readLinks(ValueReader in, Throwable thrown) {
+    in.countHeap(Sizes.HEAP_BYTES_FOR_AN_EXCEPTION);
     Throwable cause = in.read();
     if (cause != null && thrown instanceof EncodableThrowable own) {
       own.batonCause(cause);

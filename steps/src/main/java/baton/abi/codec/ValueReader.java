@@ -84,6 +84,7 @@ public final class ValueReader {
     hasDropped = false;
     hasEarlierName = false;
     valueCount = 0;
+    heapBytes = 0;
     if (!(codecs.codecNumbered(readTag()) instanceof ClassCodec layout)
         || layout.type != stub.getClass()) {
       throw new MalformedBytes("this is not the state of " + stub);
@@ -92,7 +93,7 @@ public final class ValueReader {
     CompiledEntity entity = (CompiledEntity) stub;
     entity.batonMark(MarkWord.IN_STATE);
     entity.batonSizeBound = bytes.readUnsigned();
-    heapBytes = Sizes.onTheHeap(entity.batonSizeBound, valueCount);
+    heapBytes += Sizes.onTheHeap(entity.batonSizeBound, valueCount);
     // Another version's fields may add up to more than the stored size says.
     if (migrated) {
       entity.batonSizeBound = CompiledEntity.UNKNOWN_SIZE;
@@ -103,6 +104,11 @@ public final class ValueReader {
   /** Roughly the heap that the state which was last read takes. */
   public long heapBytes() {
     return heapBytes;
+  }
+
+  /** The counterpart of {@link ValueWriter#countHeap}. */
+  public void countHeap(int moreBytes) {
+    heapBytes += moreBytes;
   }
 
   /** Reads a value that was written apart from the state that is being read. */

@@ -1,6 +1,7 @@
 package baton.abi.util;
 
 import baton.abi.charges.JdkLoops;
+import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.Journal;
@@ -221,6 +222,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   @Override
   public void writeContents(ValueWriter out) {
     NodeCodec.write(out, this);
+    out.countHeap(Sizes.HEAP_BYTES_FOR_A_TABLE);
     boolean storesHashes = !table.allMatch(link -> TableKeys.isSimple(link.key));
     out.uncounted().writeBoolean(storesHashes);
     if (storesHashes) {
@@ -235,6 +237,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   @SuppressWarnings("unchecked")
   public void readContents(ValueReader in) {
     Link<K, V>[] links = NodeCodec.read(in, Link[]::new, Link::new);
+    in.countHeap(Sizes.HEAP_BYTES_FOR_A_TABLE);
     boolean storesHashes = in.readBoolean();
     int build = storesHashes ? in.uncounted().readInt() : in.build();
     staleBuild = build == in.build() ? null : build;

@@ -1,5 +1,6 @@
 package baton.abi.util;
 
+import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.MarkWord;
@@ -19,6 +20,7 @@ final class NodeCodec {
       Node<K, V> node = nodes.next();
       out.writeValue(node.key);
       out.writeValue(node.value);
+      out.countHeap(moreHeapOf(node));
       frozenCount += MarkWord.isFrozen(node.mark) ? 1 : 0;
     }
     out.uncounted().writeBoolean(frozenCount > 0);
@@ -34,6 +36,7 @@ final class NodeCodec {
     for (int i = 0; i < nodes.length; i++) {
       nodes[i] = blank.get();
       nodes[i].readContents(in);
+      in.countHeap(moreHeapOf(nodes[i]));
     }
     if (in.readBoolean()) {
       for (N node : nodes) {
@@ -41,5 +44,9 @@ final class NodeCodec {
       }
     }
     return nodes;
+  }
+
+  private static int moreHeapOf(Node<?, ?> node) {
+    return Sizes.moreHeapInANode(node.key) + Sizes.moreHeapInANode(node.value);
   }
 }

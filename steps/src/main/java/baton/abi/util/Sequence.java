@@ -1,6 +1,7 @@
 package baton.abi.util;
 
 import baton.abi.charges.JdkLoops;
+import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import baton.abi.journal.AddedValues;
@@ -408,6 +409,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   public void writeContents(ValueWriter out) {
+    out.countHeap(Sizes.HEAP_BYTES_FOR_A_SEQUENCE);
     out.uncounted().writeUnsigned(count());
     for (int i = 0; i < count; i++) {
       out.writeValue(slots[slotOf(i)]);
@@ -416,6 +418,7 @@ public class Sequence<E> extends TrackedList<E> {
 
   @Override
   public void readContents(ValueReader in) {
+    in.countHeap(Sizes.HEAP_BYTES_FOR_A_SEQUENCE);
     slots = new Object[in.uncounted().readCount()];
     head = 0;
     count = slots.length;

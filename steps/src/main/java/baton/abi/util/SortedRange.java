@@ -1,6 +1,7 @@
 package baton.abi.util;
 
 import baton.abi.charges.JdkLoops;
+import baton.abi.codec.Sizes;
 import baton.abi.codec.ValueReader;
 import baton.abi.codec.ValueWriter;
 import java.util.Comparator;
@@ -172,6 +173,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
     if (root == this) {
       out.writeValue(order);
       NodeCodec.write(out, this);
+      out.countHeap(Sizes.HEAP_BYTES_FOR_A_TREE);
       return;
     }
     out.writeValue(root);
@@ -187,6 +189,7 @@ public abstract class SortedRange<K, V> extends TrackedMap<K, V> {
     if (in.readBoolean()) {
       order = in.read();
       own.adopt(NodeCodec.read(in, Node[]::new, Node::new));
+      in.countHeap(Sizes.HEAP_BYTES_FOR_A_TREE);
       return;
     }
     root = in.read();
