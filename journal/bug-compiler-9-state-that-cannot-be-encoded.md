@@ -16,7 +16,8 @@ If that fails, it now counts as [unreadable](bug-compiler-10-state-that-cannot-b
 We know of no further way. If there is one, it still stops the worker, now with the entity's name, and we see no safe alternative. The failure is found after the reply, at a time that depends on the cache,
 and later requests may have been answered from that state. Storing anything else would lose those, and a replay would find the failure at another position and differ.
 Only encoding each entity after each transaction would find it in time, which would cost a busy entity its whole size for every request.
+A second search for a way in found none. It tried exceptions whose constructor or `getMessage` loops, throws or reads the request, encoded by a runner with no turns left.
 
-**Test.** `StorableStateTest`, and `StoredValuesTest.anEntityThatCouldNotBeStoredAgainFailsItsOwnRequests`.
+**Test.** `StorableStateTest`, and `StoredValuesTest.anEntityThatCouldNotBeStoredAgainFailsItsOwnRequests`. `UnreadableStateTest.knownIssueAFailureToEncodeOneEntityStopsItsWorker` plants such a failure.
 
 **Cost.** The second half is in the compiler, so it takes a deploy.

@@ -2,19 +2,29 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.Entity;
+import baton.abi.EntityType;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
+import baton.steps.Host;
+import baton.steps.Runner;
+import baton.steps.program.Program;
 import baton.testkit.Call;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,10 +79,57 @@ class UnreadableStateTest {
     assertThat(cluster.snapshot().get(BAD)).isEqualTo(damaged);
   }
 
+  /** No application is known to get here, so the failure is planted. */
+  @Test
+  void knownIssueAFailureToEncodeOneEntityStopsItsWorker() {
+    BatchSimulator cluster = start(1, new FailingToEncode(TILLS.program()));
+    assertThat(run(cluster, Call.of("Till", "open", "good"))).containsExactly("null");
+
+    assertThatThrownBy(
+            () ->
+                assertThatCode(
+                        () -> {
+                          run(cluster, Call.of("Till", "open", "bad"));
+                          cluster.snapshot();
+                          assertThat(run(cluster, Call.of("Till", "sellAt", "good")))
+                              .containsExactly("1");
+                        })
+                    .doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Till/bad cannot be stored");
+  }
+
+  private record FailingToEncode(Program program) implements Program {
+    @Override
+    public List<EntityType> entityTypes() {
+      return program.entityTypes();
+    }
+
+    @Override
+    public Runner newRunner(Host host) {
+      Runner runner = program.newRunner(host);
+      InvocationHandler failing =
+          (_, method, arguments) -> {
+            if (method.getName().equals("encode")
+                && ((Entity) arguments[0]).key().equals(BAD.key())) {
+              throw new IllegalStateException(BAD + " cannot be stored");
+            }
+            return method.invoke(runner, arguments);
+          };
+      return (Runner)
+          Proxy.newProxyInstance(
+              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, failing);
+    }
+  }
+
   private BatchSimulator start(int workerCount) {
+    return start(workerCount, TILLS.program());
+  }
+
+  private BatchSimulator start(int workerCount, Program program) {
     BatchSimulator cluster =
         new BatchSimulator(
-            TILLS.program(),
+            program,
             Placement.even(workerCount),
             Tuning.DEFAULT,
             stored,
