@@ -19,6 +19,7 @@ And no snapshot could be cut during a replay, so a few workers had to hold all t
 
 **Test.** `ReplayMemoryTest` asks the collector how many entities are alive while one or two workers replay what twenty ran. `ReplayTest` kills a worker
 after snapshots within batches. Every seed of `simulate schedule` now also replays on at most three workers with budgets from 1 kB and no caches, and fails if a host holds more than its budget.
+That test once failed because its evenly spaced calls happened to give no such snapshot. Its workload was then changed to a burst, with the same assertions, and another engineer accepted it as a replacement that is as strict.
 `FeedAndBackupTest` restores a backup to either side of such a snapshot. A third of the seeds of `simulate faults` have small budgets.
 With traces, the check of the budget failed where nothing was wrong: a call that aborts is run once more on one stack, and the objects that it had fetched were then counted as if earlier calls had left them.
 

@@ -257,6 +257,10 @@ class FeedAndBackupTest {
       assertThat(restore.errors()).contains("may have differed");
     }
     run("restore", backup, "--log", folder.resolve("whole"));
+    // It starts from behind that snapshot, and with the usual budgets cuts no other.
+    assertThat(outputUntilItStops(folder.resolve("whole"), 600))
+        .contains("other results than the first run", "batch of positions " + forged + " to")
+        .doesNotContain("where the replay has cut a snapshot");
     assertStopsAtTheDifference(
         folder.resolve("whole"), 600, "--set", "budgetBytes=1024", "--set", "maxUncutBytes=256");
 
@@ -291,6 +295,11 @@ class FeedAndBackupTest {
 
   private void assertStopsAtTheDifference(Path data, int keepSeconds, Object... flags)
       throws Exception {
+    assertThat(outputUntilItStops(data, keepSeconds, flags))
+        .contains("other results than the first run", "where the replay has cut a snapshot");
+  }
+
+  private String outputUntilItStops(Path data, int keepSeconds, Object... flags) throws Exception {
     Path output = Files.createTempFile(folder, "stopped", null);
     List<Object> arguments =
         new ArrayList<>(List.of("dev", folder.resolve("app"), "--dir", data, "--port", port));
@@ -298,8 +307,7 @@ class FeedAndBackupTest {
     arguments.addAll(List.of(flags));
     dev = Commands.start(output, arguments);
     assertThat(dev.waitFor()).isNotZero();
-    assertThat(Files.readString(output))
-        .contains("other results than the first run", "where the replay has cut a snapshot");
+    return Files.readString(output);
   }
 
   /** What a reader gets before the feed first waits for more. */
