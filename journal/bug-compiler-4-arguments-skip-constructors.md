@@ -17,6 +17,12 @@ It still refused a class that only a builder or fluent setters can make, and a p
 A builder is preferred to a constructor that is not public, since it may have the only checks. It also still assigned any field that was not private, even one in another package, or one that
 a constructor checks or computes while another constructor takes nothing. Such a field now counts as private.
 
+Choosing methods by name then did harm of its own. A `refund(cents)` that took money from an entity was called for a field `refund`, and a `scale(factor)` changed another field without a word.
+A wither that returned a constant let reflection write to that constant, and `admin()` was taken for `builder()`. Now `EntityUses` rules out such actions, fluent setters come after any assignment,
+what they leave is compared with what was sent, and a builder with a special name comes after the plain one. Constructors and setters that are not public no longer count in a package without workflows.
+A constructor that copies or parses no longer hides the fields, and a missing field again has the value that the constructor without parameters gives it.
+A builder's methods are trusted as a constructor's parameters are, so they may change a value.
+
 **Test.** `PlainArgumentsTest` and `ValueClassesTest`, which run plain and compiled.
 
 **Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. A class with a checking constructor needs setters before a client may send only some of its fields. A jar of 0.2.0 has no marks, and makes its arguments as before,

@@ -169,6 +169,71 @@ class PlainArgumentsTest {
         @Workflow public static Cart cart(Cart it) { return it; }
         @Workflow public static Bill bill(Bill it) { return it; }
         @Workflow public static bank.Loan loan(bank.Loan it) { return it; }
+        static class Wither {
+          static final Wither ZERO = new Wither();
+          private long cents;
+          public String note;
+          Wither withCents(long cents) { if (cents == 0) return ZERO; Wither next = new Wither(); next.cents = cents; return next; }
+        }
+        static class Actions {
+          public Home home;
+          public long amount;
+          public long scale = 1;
+          private long discount;
+          private long refund;
+          private final List<Long> payments = new ArrayList<>();
+          Actions scale(long factor) { Actions next = new Actions(); next.amount = amount * factor; return next; }
+          void discount(long percent) { discount = amount * percent / 100; }
+          void refund(long cents) { Optional.of(home).ifPresent(Home::visit); refund = cents; }
+          void addAndCharge(long cents) { home.visit(); payments.add(cents); }
+        }
+        static class Mail {
+          private final List<String> to = new ArrayList<>();
+          private final List<String> cc = new ArrayList<>();
+          void addTo(String name) { if (!cc.contains(name)) to.add(name); }
+          void addCc(String name) { if (!to.contains(name)) cc.add(name); }
+        }
+        static class Tab {
+          private final List<Long> lines = new ArrayList<>();
+          long total;
+          private int table;
+          public void setTable$shop(int table) { this.table = table; }
+          void addLine(long cents) { lines.add(cents); total += cents; }
+        }
+        @Workflow public static bank.Note note(bank.Note it) { return it; }
+        @Workflow public static Tab tab(Tab it) { return it; }
+        static final class User {
+          private final String role;
+          private final String name;
+          private User(Builder builder) { role = builder.role; name = builder.name; }
+          static Builder admin() { Builder builder = new Builder(); builder.role = "admin"; return builder; }
+          static class Builder {
+            private String role = "guest";
+            private String name;
+            Builder name(String name) { this.name = name; return this; }
+            User build() { return new User(this); }
+          }
+        }
+        static class Row {
+          String sku;
+          int quantity;
+          Row() {}
+          Row(Row other) { sku = other.sku; quantity = other.quantity; }
+          Row(String text) { sku = text.split(",")[0]; quantity = Integer.parseInt(text.split(",")[1]); }
+        }
+        static final class Sum {
+          private final String currency;
+          private final long cents;
+          Sum() { this("EUR", 1); }
+          Sum(String currency, long cents) { this.currency = currency; this.cents = positive(cents); }
+        }
+        @Workflow public static Wither wither(Wither it) { return it; }
+        @Workflow public static Actions actions(Actions it) { return it; }
+        @Workflow public static Mail mail(Mail it) { return it; }
+        @Workflow public static User user(User it) { return it; }
+        @Workflow public static Row row(Row it) { return it; }
+        @Workflow public static Sum sum(Sum it) { return it; }
+        @Workflow public static bank.Grant grant(bank.Grant it) { return it; }
         static class Item { int quantity = 1; }
         static class Part { int quantity = 2; }
         static class Batch<T> { List<T> items; }
@@ -206,6 +271,29 @@ class PlainArgumentsTest {
             SHOP,
             "bank/Loan.java",
             "package bank; public class Loan { public long cents; boolean approved; }",
+            "bank/Note.java",
+            """
+            package bank;
+            public class Note {
+              private int rank;
+              protected Note() {}
+              public Note(int rank) { this.rank = rank; }
+              public void setRank(int rank) { this.rank = rank; }
+            }
+            """,
+            "bank/Grant.java",
+            """
+            package bank;
+            public class Grant {
+              private final long cents;
+              private boolean approved;
+              private int rate = 5;
+              public Grant(int cents) { this(Math.max(cents, 1), false); }
+              Grant(long cents, boolean approved) { this.cents = cents; this.approved = approved; }
+              void setApproved(boolean approved) { this.approved = approved; }
+              Grant rate(int rate) { this.rate = rate; return this; }
+            }
+            """,
             "kotlin/jvm/internal/DefaultConstructorMarker.java",
             "package kotlin.jvm.internal; public final class DefaultConstructorMarker {}"));
   }
@@ -269,6 +357,25 @@ class PlainArgumentsTest {
           Shop.bill [{"cents": 70, "fee": -7}]                | Bill.fee cannot be given
           Shop.loan [{"cents": 7}]                            | {"cents":7,"approved":false}
           Shop.loan [{"cents": 7, "approved": true}]          | Loan.approved cannot be given
+          Shop.grant [{"cents": 7, "approved": false}]        | {"cents":7,"approved":false,"rate":5}
+          Shop.grant [{"cents": -7, "approved": false}]       | Grant.cents cannot be given
+          Shop.grant [{"cents": 7, "approved": true}]         | Grant.approved cannot be given
+          Shop.grant [{"cents": 7, "rate": 0}]                | Grant.rate cannot be given
+          Shop.wither [{"cents": 0, "note": "n"}]             | Wither.note cannot be given
+          Shop.wither [{"cents": 7}]                          | {"cents":7,"note":null}
+          Shop.actions [{"amount": 5, "scale": 3}]            | "amount":5,"scale":3
+          Shop.actions [{"amount": 10, "discount": 50}]       | Actions.discount cannot be given
+          Shop.actions [{"home": "h", "refund": 7}]           | Actions.refund cannot be given
+          Shop.actions [{"home": "h", "payments": [7]}]       | Actions.payments cannot be given
+          Shop.mail [{"to": ["a"], "cc": ["b"]}]              | {"to":["a"],"cc":["b"]}
+          Shop.tab [{"lines": [1, 2], "total": 3}]            | {"lines":[1,2],"total":3,"table":0}
+          Shop.tab [{"table": 4}]                             | "table":4
+          Shop.note [{}]                                      | {"rank":0}
+          Shop.user [{"name": "ada"}]                         | {"role":"guest","name":"ada"}
+          Shop.row [{"sku": "tea", "quantity": 2}]            | {"sku":"tea","quantity":2}
+          Shop.sum [{"cents": 7}]                             | {"currency":"EUR","cents":7}
+          Shop.sum [{"currency": "USD"}]                      | {"currency":"USD","cents":1}
+          Shop.sum [{"cents": -7}]                            | not positive
           Shop.order [{"items": [{}]}]                        | committed 1
           Shop.part [{}]                                      | committed 2
           Home/h.set [{"street": "High"}]                     | Address[street=High]

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,22 +31,32 @@ final class JsonBridges {
 
   private final List<ClassNode> lineage;
   private final ClassNode type;
+  private final EntityUses entities;
   private final Function<String, ClassNode> classes;
 
-  JsonBridges(List<ClassNode> lineage, Function<String, ClassNode> classes) {
+  /** Whether a workflow is in the class's package, and so can call what is not public. */
+  private final boolean isAmongCallers;
+
+  JsonBridges(
+      List<ClassNode> lineage, Function<String, ClassNode> classes, boolean isAmongCallers) {
+    this.isAmongCallers = isAmongCallers;
     this.lineage = lineage;
     this.classes = classes;
     type = lineage.getFirst();
+    entities = new EntityUses(lineage, classes);
   }
 
-  /** The ways to get a builder. A static method is preferred, and then few parameters. */
+  /** The ways to get a builder, best first. Of several that have special names, none is chosen. */
   List<Builder> builders() {
-    Stream<Builder> fromMethods =
+    List<Builder> fromMethods =
         callable(List.of(type))
             .filter(Method::isStatic)
             .filter(start -> (start.node().name + resultOf(start)).matches(".*[bB]uilder.*"))
             .filter(start -> !start.node().desc.contains("L" + type.name + ";"))
-            .map(start -> builder(start, resultOf(start)));
+            .map(start -> builder(start, resultOf(start)))
+            .filter(Objects::nonNull)
+            .toList();
+    long specialCount = fromMethods.stream().filter(each -> rank(each.start) > 0).count();
     Stream<Builder> fromConstructors =
         Stream.concat(
                 type.innerClasses.stream()
@@ -60,21 +71,31 @@ final class JsonBridges {
             .filter(Method::isConstructor)
             .filter(start -> !start.node().desc.contains("L" + type.name + ";"))
             .map(start -> builder(start, start.owner().name));
-    return Stream.concat(fromMethods, fromConstructors)
+    return Stream.concat(
+            fromMethods.stream().filter(each -> rank(each.start) == 0 || specialCount == 1),
+            fromConstructors)
         .filter(Objects::nonNull)
         .sorted(
-            Comparator.comparing((Builder each) -> each.start.isConstructor())
+            Comparator.comparing((Builder each) -> rank(each.start))
                 .thenComparing(each -> Type.getArgumentCount(each.start.node().desc)))
         .toList();
   }
 
-  private Builder builder(Method start, String className) {
-    List<ClassNode> builder = new ArrayList<>();
-    for (ClassNode each = classes.apply(className);
-        each != null;
-        each = classes.apply(each.superName)) {
-      builder.add(each);
+  /**
+   * A method with a special name may preset fields, as {@code admin()} would. It may also have the
+   * checks that a constructor which is not public leaves out.
+   */
+  private static int rank(Method start) {
+    if (start.isConstructor()) {
+      return start.is(ACC_PUBLIC) ? 1 : 3;
+    } else if (start.node().name.matches("builder|newBuilder")) {
+      return 0;
     }
+    return start.is(ACC_PUBLIC) || Type.getArgumentCount(start.node().desc) > 0 ? 2 : 4;
+  }
+
+  private Builder builder(Method start, String className) {
+    List<ClassNode> builder = EntityUses.lineageOf(className, classes);
     return instanceMethods(builder, 0)
         .filter(build -> build.node().name.matches("build|create"))
         .filter(build -> resultOf(build).equals(type.name))
@@ -109,7 +130,11 @@ final class JsonBridges {
             lineage,
             field,
             each ->
-                isNamedFor(each, field) && (assigns(each, field) || returnsOneOf(lineage, each)));
+                isNamedFor(each, field)
+                    && (mayFill
+                        ? assigns(each, field) || returnsOneOf(lineage, each)
+                        : assigns(each, field) && !accesses(each, GETFIELD, field))
+                    && (each.node().name.matches("with[A-Z].*") || !entities.mayBeUsedBy(each)));
     if (fluent.isPresent()) {
       mark(lineage, fluent.get(), FromJson.Bridge.SETS, field);
     } else if (mayFill && adder(lineage, field).orElse(null) instanceof Method add) {
@@ -118,7 +143,7 @@ final class JsonBridges {
         && field.desc.matches("Ljava/util/\\w*(Collection|List|Set|Map|Deque|Queue);")) {
       instanceMethods(lineage, 0)
           .filter(each -> isNamed(each, "get", field.name) || each.node().name.equals(field.name))
-          .filter(each -> resultOf(each).startsWith("java/util/"))
+          .filter(each -> resultOf(each).startsWith("java/util/") && !entities.mayBeUsedBy(each))
           .findFirst()
           .ifPresent(getter -> mark(lineage, getter, FromJson.Bridge.EXPOSES, field));
     }
@@ -140,7 +165,22 @@ final class JsonBridges {
         .filter(each -> signature.matches("Ljava/util/\\w*(Collection|List|Set|Deque|Queue)<.*"))
         .filter(each -> signature.matches(".*?<L" + Pattern.quote(elementOf(each)) + "[;<].*"))
         .filter(each -> accesses(each, GETFIELD, field))
-        .findFirst();
+        .filter(each -> likeness(each, field) > 0 || !entities.mayBeUsedBy(each))
+        .max(Comparator.comparingInt(each -> likeness(each, field)));
+  }
+
+  /** Whether the adder is named after the field (2), or its element or nothing (1), or not (0). */
+  private static int likeness(Method adder, FieldNode field) {
+    String what = adder.node().name.substring("add".length()).toLowerCase(Locale.ROOT);
+    String stem = what.replaceFirst("y$", "");
+    if (!stem.isEmpty()
+        && field
+            .name
+            .toLowerCase(Locale.ROOT)
+            .matches(Pattern.quote(stem) + "(y|ys|s|es|ies|ren|list|set)?")) {
+      return 2;
+    }
+    return elementOf(adder).toLowerCase(Locale.ROOT).endsWith(what) ? 1 : 0;
   }
 
   private static boolean isNamedFor(Method method, FieldNode field) {
@@ -182,7 +222,7 @@ final class JsonBridges {
         .filter(each -> Type.getArgumentCount(each.node().desc) == parameterCount);
   }
 
-  /** What code in the class's package may call. */
+  /** What a workflow may call. */
   private Stream<Method> callable(List<ClassNode> owner) {
     return owner.stream()
         .flatMap(each -> each.methods.stream().map(node -> new Method(each, node)))
@@ -190,7 +230,9 @@ final class JsonBridges {
         .filter(
             each ->
                 each.is(ACC_PUBLIC)
-                    || JsonMembers.packageOf(each.owner()).equals(JsonMembers.packageOf(type)));
+                    || (isAmongCallers
+                        && JsonMembers.packageOf(each.owner())
+                            .equals(JsonMembers.packageOf(type))));
   }
 
   private static String elementOf(Method adder) {

@@ -50,7 +50,11 @@ public final class JsonMembers {
 
   private final ValueClasses valueClasses;
 
-  private JsonMembers(List<ClassNode> lineage, ValueClasses valueClasses) {
+  private final Predicate<String> hasCallers;
+
+  private JsonMembers(
+      List<ClassNode> lineage, ValueClasses valueClasses, Predicate<String> hasCallers) {
+    this.hasCallers = hasCallers;
     this.valueClasses = valueClasses;
     this.lineage = lineage;
     type = lineage.getFirst();
@@ -75,8 +79,9 @@ public final class JsonMembers {
     ClassNode type = lineage.getFirst();
     if (!has(type.visibleAnnotations, FromJson.Examined.class)) {
       type.visibleAnnotations = with(type.visibleAnnotations, FromJson.Examined.class);
-      new JsonMembers(lineage, new ValueClasses(classes))
-          .markMakersAndBridges(new JsonBridges(lineage, classes));
+      new JsonMembers(lineage, new ValueClasses(classes), hasCallers)
+          .markMakersAndBridges(
+              new JsonBridges(lineage, classes, hasCallers.test(packageOf(type))));
     }
   }
 
@@ -168,15 +173,16 @@ public final class JsonMembers {
   private static void markField(
       List<ClassNode> ownerAndHeirs, FieldNode field, Predicate<String> hasCallers) {
     if ((field.access & ACC_PRIVATE) == 0) {
-      ownerAndHeirs.forEach(each -> markSetter(each, field));
+      ownerAndHeirs.forEach(each -> markSetter(each, field, hasCallers));
     }
     ClassNode owner = ownerAndHeirs.getLast();
     boolean isOpen =
         (field.access & ACC_PUBLIC) != 0
             || ((field.access & ACC_PRIVATE) == 0
                 && hasCallers.test(packageOf(owner))
-                && owner.methods.stream().noneMatch(method -> guards(method, field)));
-    if (markSetter(owner, field) || !isOpen) {
+                && owner.methods.stream()
+                    .noneMatch(method -> guards(method, field) && !unpacks(owner, method)));
+    if (markSetter(owner, field, hasCallers) || !isOpen) {
       return;
     } else if ((field.access & ACC_FINAL) == 0) {
       field.visibleAnnotations =
@@ -209,16 +215,34 @@ public final class JsonMembers {
     return method.name.equals("<init>") && doesMore && assigns;
   }
 
+  /** Whether it fills the fields from something else, as one that copies or parses does. */
+  private static boolean unpacks(ClassNode owner, MethodNode constructor) {
+    List<Type> parameters = List.of(Type.getArgumentTypes(constructor.desc));
+    boolean takesAField = false;
+    int slot = 1;
+    for (int i = 0; i < parameters.size(); i++) {
+      String name = nameOf(constructor, i, slot);
+      takesAField |= owner.fields.stream().anyMatch(field -> field.name.equals(name));
+      slot += parameters.get(i).getSize();
+    }
+    long guarded =
+        instanceFields(owner).stream().filter(field -> guards(constructor, field)).count();
+    return !takesAField
+        && (parameters.contains(Type.getObjectType(owner.name))
+            || (parameters.equals(List.of(Type.getType(String.class))) && guarded > 1));
+  }
+
   private static boolean isFixed(AbstractInsnNode value) {
     return value instanceof MethodInsnNode call
         ? call.name.equals("<init>") && call.desc.equals("()V")
         : value.getOpcode() >= ACONST_NULL && value.getOpcode() <= LDC;
   }
 
-  private static boolean markSetter(ClassNode owner, FieldNode field) {
+  private static boolean markSetter(
+      ClassNode owner, FieldNode field, Predicate<String> hasCallers) {
     Optional<MethodNode> found =
         owner.methods.stream()
-            .filter(method -> isSetter(method, field))
+            .filter(method -> isSetter(method, field) && isSeen(owner, method, hasCallers))
             .min(
                 Comparator.comparing(each -> !accepts(Type.getArgumentTypes(each.desc)[0], field)));
     found.ifPresent(
@@ -228,11 +252,13 @@ public final class JsonMembers {
     return found.isPresent();
   }
 
-  /** Kotlin's setter of {@code isOpen} is {@code setOpen}. */
+  /**
+   * Kotlin's setter of {@code isOpen} is {@code setOpen}. An internal one ends in {@code $module}.
+   */
   private static boolean isSetter(MethodNode method, FieldNode field) {
     String name = field.name.substring(0, 1).toUpperCase(Locale.ROOT) + field.name.substring(1);
-    return (method.name.equals("set" + name)
-            || method.name.equals("set" + name.replaceFirst("^Is(?=[A-Z])", "")))
+    String own = method.name.replaceFirst("\\$\\w+$", "");
+    return (own.equals("set" + name) || own.equals("set" + name.replaceFirst("^Is(?=[A-Z])", "")))
         && (method.access & (ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC)) == 0
         && Type.getArgumentCount(method.desc) == 1
         && converts(Type.getArgumentTypes(method.desc)[0], field);
@@ -240,7 +266,7 @@ public final class JsonMembers {
 
   /** A constructor that is less visible than a factory may leave its checks to that factory. */
   private List<Maker> makers(boolean guesses) {
-    List<Maker> all =
+    List<Maker> matched =
         type.methods.stream()
             .filter(method -> method.name.equals("<init>") || isFactory(method))
             .filter(
@@ -250,18 +276,20 @@ public final class JsonMembers {
             .filter(
                 method -> valueClasses.checksOf(type, method).stream().noneMatch(Check::isPrivate))
             .map(this::match)
-            .filter(each -> each != null && (guesses || each.guessed.isEmpty()))
+            .filter(each -> each != null && !(isFactory(each.method) && each.fields.isEmpty()))
+            .toList();
+    int leastVisibility = hasCallers.test(packageOf(type)) ? 0 : visibility(matched);
+    List<Maker> all =
+        matched.stream()
+            .filter(each -> visibility(each.method) >= leastVisibility || isBeanConstructor(each))
+            .filter(each -> guesses || each.guessed.isEmpty())
             .toList();
     List<Maker> constructors =
         all.stream()
             .filter(each -> !isFactory(each.method) && visibility(each.method) > 0)
             .toList();
     List<Maker> factories =
-        all.stream()
-            .filter(
-                each ->
-                    isFactory(each.method) && visibility(each.method) > 0 && !each.fields.isEmpty())
-            .toList();
+        all.stream().filter(each -> isFactory(each.method) && visibility(each.method) > 0).toList();
     if (factories.size() > 1) {
       factories =
           factories.stream().filter(each -> each.method.name.matches("of|valueOf")).toList();
@@ -284,6 +312,11 @@ public final class JsonMembers {
         : constructors;
   }
 
+  /** It gives away nothing that the setters do not. */
+  private boolean isBeanConstructor(Maker maker) {
+    return maker.fields.isEmpty() && fields.keySet().stream().allMatch(this::canBeSet);
+  }
+
   private boolean canBeSet(String name) {
     FieldNode field = fields.get(name);
     return hasMark(field.visibleAnnotations) || hasSetter(field);
@@ -291,8 +324,17 @@ public final class JsonMembers {
 
   private boolean hasSetter(FieldNode field) {
     return lineage.stream()
-        .flatMap(each -> each.methods.stream())
-        .anyMatch(method -> isSetter(method, field));
+        .anyMatch(
+            each ->
+                each.methods.stream()
+                    .anyMatch(
+                        method -> isSetter(method, field) && isSeen(each, method, hasCallers)));
+  }
+
+  /** What is not public in a package without workflows is that package's own business. */
+  private static boolean isSeen(ClassNode owner, MethodNode method, Predicate<String> hasCallers) {
+    return ((method.access & ACC_PUBLIC) != 0 && !method.name.contains("$"))
+        || hasCallers.test(packageOf(owner));
   }
 
   private boolean isFactory(MethodNode method) {

@@ -41,7 +41,7 @@ final class Bridges {
 
   /** Such a collection may have had elements already, so it must be compared afterwards. */
   boolean isAddedTo(String field) {
-    return find(ADDS, field) != null || find(BUILDER_ADDS, field) != null;
+    return find(BUILDER_ADDS, field) != null;
   }
 
   /** Takes what the class's maker gave, which is the object itself unless it has a builder. */
@@ -57,9 +57,10 @@ final class Bridges {
     return build.invoke(null, builder);
   }
 
-  /** Returns the object to go on with. */
+  /** Returns the object to go on with, whose field must be compared afterwards. */
   Object set(Object made, String field, Object value) throws ReflectiveOperationException {
-    return give(made, SETS, ADDS, field, value);
+    Object next = give(made, SETS, ADDS, field, value);
+    return next != null && next.getClass() == made.getClass() ? next : made;
   }
 
   /** What the field's getter returns, or null if it has none. */

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,12 +40,6 @@ public final class PlainClass {
       return IntStream.range(0, fields.size())
           .filter(i -> !given.contains(fields.get(i)) && !optional.contains(fields.get(i)));
     }
-
-    Stream<String> missingPrimitives(Set<String> given) {
-      return missing(given)
-          .filter(i -> code.getParameterTypes()[i].isPrimitive())
-          .mapToObj(fields::get);
-    }
   }
 
   private final Class<?> type;
@@ -52,6 +47,9 @@ public final class PlainClass {
   private final Map<String, Method> setters = new HashMap<>();
   private final List<Maker> makers = new ArrayList<>();
   private final Bridges bridges;
+
+  /** Null unless it is one of the makers. */
+  private Constructor<?> withoutParameters;
 
   /** The fields are those of its JSON form, and must be accessible. */
   public PlainClass(Class<?> type, List<Field> fields) {
@@ -92,6 +90,9 @@ public final class PlainClass {
       }
     }
     code.setAccessible(true);
+    if (code instanceof Constructor<?> constructor && code.getParameterCount() == 0) {
+      withoutParameters = constructor;
+    }
     return new Maker(
         code,
         List.of(makes.value()),
@@ -119,11 +120,17 @@ public final class PlainClass {
     if (makers.isEmpty()) {
       return type.getSimpleName() + " has no constructor that takes its fields";
     }
-    return makerFor(given)
-        .missingPrimitives(given)
+    return missingPrimitives(makerFor(given), given)
         .map(name -> "'" + name + "' is missing")
         .findFirst()
         .orElse(null);
+  }
+
+  private Stream<String> missingPrimitives(Maker maker, Set<String> given) {
+    return maker
+        .missing(given)
+        .filter(i -> maker.code.getParameterTypes()[i].isPrimitive() && !hasDefaults(maker))
+        .mapToObj(maker.fields::get);
   }
 
   private Maker makerFor(Set<String> given) {
@@ -131,7 +138,7 @@ public final class PlainClass {
       return makers.getFirst();
     }
     Comparator<Maker> fit =
-        Comparator.<Maker>comparingLong(maker -> maker.missingPrimitives(given).count())
+        Comparator.<Maker>comparingLong(maker -> missingPrimitives(maker, given).count())
             .thenComparingLong(maker -> given.stream().filter(name -> !covers(maker, name)).count())
             .thenComparingLong(maker -> maker.missing(given).count());
     return makers.stream().sorted(fit).findFirst().orElseThrow();
@@ -159,42 +166,98 @@ public final class PlainClass {
     Maker maker = makerFor(given.keySet());
     List<String> left =
         given.keySet().stream().filter(name -> !maker.fields.contains(name)).toList();
-    Object made = bridges.build(call(maker, given), left, given);
+    Object made = bridges.build(call(maker, withDefaults(maker, given)), left, given);
     if (made == null) {
       return null;
     }
-    List<String> unassigned = new ArrayList<>();
+    Map<String, Object> expected = new LinkedHashMap<>();
+    List<String> bridged = new ArrayList<>();
     for (String name : given.keySet()) {
-      if (maker.guessed.contains(name)) {
-        unassigned.add(name);
-      } else if (maker.fields.contains(name)) {
-        continue;
-      } else if (bridges.isBuilt(name)) {
-        if (bridges.isAddedTo(name)) {
-          unassigned.add(name);
-        }
-      } else if (setters.get(name) instanceof Method setter) {
-        setter.invoke(
-            made, Conversions.convert(name, given.get(name), setter.getParameterTypes()[0]));
-      } else if (bridges.canSet(name)) {
-        made = bridges.set(made, name, given.get(name));
-        if (bridges.isAddedTo(name)) {
-          unassigned.add(name);
-        }
-      } else if (isAssignable(maker, fields.get(name))) {
-        fields.get(name).set(made, given.get(name));
-      } else {
-        unassigned.add(name);
+      boolean isMade = maker.fields.contains(name) || bridges.isBuilt(name);
+      if (!isMade && bridges.canSet(name) && !setters.containsKey(name)) {
+        bridged.add(name);
+      }
+      if (isMade
+          ? maker.guessed.contains(name) || bridges.isAddedTo(name)
+          : bridged.contains(name) || !assign(maker, made, name, given.get(name))) {
+        expected.put(name, given.get(name));
       }
     }
+    if (!bridged.isEmpty()) {
+      made = callBridges(maker, made, bridged, given, expected);
+    }
     try {
-      for (String name : unassigned) {
-        fillOrCompare(fields.get(name), made, given.get(name));
+      for (Map.Entry<String, Object> each : expected.entrySet()) {
+        fillOrCompare(fields.get(each.getKey()), made, each.getValue());
       }
     } catch (RuntimeException refusal) {
       throw new InvocationTargetException(refusal);
     }
     return made;
+  }
+
+  /** False if the field has no setter, and is not open either. */
+  private boolean assign(Maker maker, Object made, String name, Object value)
+      throws ReflectiveOperationException {
+    if (setters.get(name) instanceof Method setter) {
+      setter.invoke(made, Conversions.convert(name, value, setter.getParameterTypes()[0]));
+    } else if (isAssignable(maker, fields.get(name))) {
+      fields.get(name).set(made, value);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Fluent setters and adders come last, since one may return a shared object, which reflection
+   * must not change. Only their names say what they do, so this adds to what is expected that the
+   * other given fields end up as they were.
+   */
+  private Object callBridges(
+      Maker maker,
+      Object made,
+      List<String> bridged,
+      Map<String, Object> given,
+      Map<String, Object> expected)
+      throws ReflectiveOperationException {
+    Map<String, Object> earlier = new LinkedHashMap<>();
+    for (String name : given.keySet()) {
+      if (!expected.containsKey(name)) {
+        earlier.put(name, fields.get(name).get(made));
+      }
+    }
+    Object last = made;
+    for (String name : bridged) {
+      last = bridges.set(last, name, given.get(name));
+    }
+    for (String name : earlier.keySet()) {
+      // An adder may have added to a total that was given too.
+      if (last == made && !isAsGiven(fields.get(name).get(made), earlier.get(name))) {
+        var _ = assign(maker, made, name, given.get(name));
+      }
+    }
+    expected.putAll(earlier);
+    return last;
+  }
+
+  /** Adds what the constructor without parameters gives to the fields that the maker lacks. */
+  private Map<String, Object> withDefaults(Maker maker, Map<String, Object> given)
+      throws ReflectiveOperationException {
+    List<String> missing = maker.missing(given.keySet()).mapToObj(maker.fields::get).toList();
+    if (missing.isEmpty() || !hasDefaults(maker)) {
+      return given;
+    }
+    Object blank = withoutParameters.newInstance();
+    Map<String, Object> all = new HashMap<>(given);
+    for (String name : missing) {
+      all.put(name, fields.get(name).get(blank));
+    }
+    return all;
+  }
+
+  private boolean hasDefaults(Maker maker) {
+    return withoutParameters != null && maker.guessed.isEmpty();
   }
 
   private static Object call(Maker maker, Map<String, Object> given)
