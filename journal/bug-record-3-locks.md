@@ -10,7 +10,9 @@ The locks that 0.2.0 stored have no ID, and are counted together.
 
 Three smaller things were fixed with it. `assert` never fired on a worker, and now does in the application's own classes. `AtomicReference.updateAndGet` aborted on a `BigDecimal`.
 So did a hand-written loop of `get` and `compareAndSet`, since an equal `BigDecimal` may be a copy. `SureCompareAndSets` now turns the call into a `set` where nothing in between sets any atomic reference.
+That includes what the JDK calls back, also from an inherited method or from a record's `hashCode`.
 
 **Test.** `LockHoldsTest`, `AtomicReferencesTest`, and `corpus/values/locks-atomics-and-assertions.java`.
 
 **Cost.** Eight bytes in a stored lock, and ten in the messages of a transaction for each lock that it holds. It may hold 1,000.
+Two unusual things abort that used to work: `tryLock` on a constant's write lock while any read lock is held, and a lock that a copy makes on first use, which is another at each use.

@@ -17,8 +17,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -120,7 +122,7 @@ public final class SureCompareAndSets {
     while (!pending.isEmpty()) {
       AbstractInsnNode at = pending.pop();
       if (seen.add(at)) {
-        if (at instanceof MethodInsnNode other && maySet(other)) {
+        if (maySet(at)) {
           return true;
         }
         pending.addAll(predecessorsOf(at, flow));
@@ -139,13 +141,18 @@ public final class SureCompareAndSets {
         .toList();
   }
 
-  private boolean maySet(MethodInsnNode call) {
+  private boolean maySet(AbstractInsnNode instruction) {
     if (setters == null) {
       findSetters();
     }
+    if (!(instruction instanceof MethodInsnNode call)) {
+      // A record's generated methods call those of its components.
+      return jdkMayCallASetter && instruction instanceof InvokeDynamicInsnNode;
+    }
     return hierarchy.targets(call).stream().anyMatch(setters::contains)
         || (jdkMayCallASetter
-            && !application.contains(call.owner)
+            && !(hierarchy.resolve(call) instanceof Method own
+                && application.contains(own.owner().name))
             && !call.owner.matches("java/math/.*|java/lang/Math"));
   }
 
@@ -161,7 +168,7 @@ public final class SureCompareAndSets {
       known = setters.size();
       jdkMayCallASetter = setters.stream().anyMatch(hierarchy::isCallback);
       application.methods().stream()
-          .filter(method -> Instructions.calls(method.node()).stream().anyMatch(this::maySet))
+          .filter(method -> Stream.of(method.node().instructions.toArray()).anyMatch(this::maySet))
           .toList()
           .forEach(setters::add);
     }

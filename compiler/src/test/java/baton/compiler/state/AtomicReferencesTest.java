@@ -77,6 +77,37 @@ class AtomicReferencesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"names.forEach(sets)", "boxed.hashCode()"})
+  void aChangeThatTheJdkCallsBackIsNoticed(String change) {
+    String source =
+        """
+        import java.util.concurrent.atomic.AtomicReference;
+        public class Main {
+          static class Names extends java.util.AbstractList<String> {
+            public String get(int index) { return "b"; }
+            public int size() { return 1; }
+          }
+          record Boxed(Object inside) {}
+          record Renames(AtomicReference<String> name) {
+            public int hashCode() { name.set("b"); return 0; }
+          }
+          @Workflow public static boolean run() {
+            AtomicReference<String> name = new AtomicReference<>("a");
+            Names names = new Names();
+            Boxed boxed = new Boxed(new Renames(name));
+            java.util.function.Consumer<String> sets = name::set;
+            String old = name.get();
+            %s;
+            return name.compareAndSet(old, "c");
+          }
+        }
+        """;
+    assertThat(
+            new OneWorker(OneWorker.compile(source.formatted(change)), Map.of()).run("run", "[]"))
+        .isEqualTo("false");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"replaced", "another", "twice", "earlier"})
   void aValueThatIsOnlyEqualIsNotTakenForTheSame(String workflow) {
     assertThat(new OneWorker(PROGRAM, Map.of()).run(workflow, "[]")).contains("baton.Unsupported");
