@@ -12,13 +12,15 @@ The first version followed only the user's own fields, and took any clearing for
 - The inputs are all that the computation reads, also in a stored lambda, and in the `toString`, `hashCode` or `compareTo` that the JDK calls for it.
 - `FieldChanges` takes whatever a collection or a library's object holds or hands out for a part of it, and fields that may refer to one object share their changes.
 - A change is harmless only if every path through it clears the cache (`CacheClearing`), in its own method or in all of its callers.
+  A `throw` is a way out too, since a caller may catch it. Only a boolean result, or a test of the result itself, excuses a path that does not clear.
+- Assigning a field of a new object that has not been passed or stored yet is no change.
 
 **What was tried.** Applying that rule to Guava as it stands found `ImmutableMap.entrySet` stale, through calls that cannot happen. So a library's cached collection that is made from another of its collections is taken for a view.
 Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
-**Still open.** It is not a proof. It does not tell one object of a class from another, so clearing the wrong one's cache passes for clearing. It also misses a cache that is filled between the clearing and the change,
+**Still open.** It is not a proof. It does not tell one object of a class from another, so clearing the wrong one's cache passes for clearing. It also misses a cache that is filled between the clearing and the change, an exception that a callee throws between the two,
 a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
-**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
 
 **Cost.** Such a request aborts even if the input would never have changed afterwards. An application with Guava takes about a second longer to compile.

@@ -1,5 +1,7 @@
 package baton.compiler.values;
 
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Says whether a method surely clears one cache whenever it runs a certain instruction. */
@@ -25,6 +28,7 @@ final class CacheClearing {
   private final Method filler;
   private final Field cache;
   private final Map<Method, Boolean> alwaysClears = new HashMap<>();
+  private final Map<Method, OperandSources> sources = new HashMap<>();
 
   CacheClearing(Hierarchy hierarchy, Method filler, Field cache) {
     this.hierarchy = hierarchy;
@@ -33,20 +37,38 @@ final class CacheClearing {
   }
 
   /**
-   * It may clear before or after. A call whose result is used may say that it changed nothing, as
-   * in {@code if (lines.remove(line)) total = null}, so for that one path is enough.
+   * It may clear before or after. A call's result may say that it changed nothing, as in {@code if
+   * (lines.remove(line)) total = null}. So one path is enough after a boolean, and one branch of a
+   * test of any other result.
    */
   boolean clearsAround(Method method, AbstractInsnNode at) {
     Predicate<AbstractInsnNode> clears = instruction -> clears(method, instruction);
-    boolean isResultUsed =
+    boolean isBooleanUsed =
         at instanceof MethodInsnNode call
-            && !call.desc.endsWith(")V")
+            && call.desc.endsWith(")Z")
             && at.getNext().getOpcode() != POP;
+    Predicate<AbstractInsnNode> clearsOnOneBranch =
+        instruction ->
+            instruction instanceof JumpInsnNode test
+                && testsResultOf(method, at, test)
+                && !(reaches(test.label, CacheClearing::isExit, clears)
+                    && reaches(test.getNext(), CacheClearing::isExit, clears));
     AbstractInsnNode first = method.node().instructions.getFirst();
     // Only a handler is not reached from the start at all.
     return (reaches(first, at::equals, _ -> false) && !reaches(first, at::equals, clears))
-        || !reaches(at, Instructions::isReturn, clears)
-        || (isResultUsed && reaches(at, clears, _ -> false));
+        || !reaches(at, CacheClearing::isExit, clears.or(clearsOnOneBranch))
+        || (isBooleanUsed && reaches(at, clears, _ -> false));
+  }
+
+  /** A caller may catch what is thrown, and keep the change. */
+  private static boolean isExit(AbstractInsnNode instruction) {
+    return Instructions.isReturn(instruction) || instruction.getOpcode() == ATHROW;
+  }
+
+  private boolean testsResultOf(Method method, AbstractInsnNode call, JumpInsnNode test) {
+    return call instanceof MethodInsnNode
+        && test.getOpcode() != GOTO
+        && sources.computeIfAbsent(method, OperandSources::new).of(test, 0).contains(call);
   }
 
   private boolean clears(Method method, AbstractInsnNode instruction) {
@@ -75,7 +97,7 @@ final class CacheClearing {
   }
 
   /** Whether control can get from there to a goal without passing an obstacle, or throwing. */
-  private static boolean reaches(
+  static boolean reaches(
       AbstractInsnNode from,
       Predicate<AbstractInsnNode> isGoal,
       Predicate<AbstractInsnNode> isObstacle) {

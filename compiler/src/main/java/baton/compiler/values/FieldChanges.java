@@ -171,6 +171,7 @@ final class FieldChanges {
   private boolean changes(CallTarget call, int operand) {
     Callees called = calleesOf(call);
     return called.effect.changedOperand() == operand
+        || (operand == 1 && called.isTheJdks && call.name().equals("toArray"))
         || (!(call.name().equals("<init>") && operand == 0)
             && called.flows.stream().anyMatch(callee -> callee.changed.contains(operand)));
   }
@@ -448,7 +449,8 @@ final class FieldChanges {
         }
       }
       if (at.getOpcode() == PUTFIELD
-          && hierarchy.resolve((FieldInsnNode) at) instanceof Field field) {
+          && hierarchy.resolve((FieldInsnNode) at) instanceof Field field
+          && !(isOwn(flow) && flow.sources.worksOnUnseenObject(at))) {
         note(new Change(flow.method, at, field, true, flow.sources.worksOnNewObject(at)));
       }
     }

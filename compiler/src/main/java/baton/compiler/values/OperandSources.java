@@ -1,5 +1,6 @@
 package baton.compiler.values;
 
+import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASM9;
@@ -7,12 +8,20 @@ import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFLE;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
+import java.util.Collections;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -54,9 +63,31 @@ final class OperandSources {
     return of(instruction, 0).stream().allMatch(source -> source.getOpcode() == NEW);
   }
 
+  /** Whether it works on a new object that has not yet been passed or stored anywhere. */
+  boolean worksOnUnseenObject(AbstractInsnNode instruction) {
+    Set<AbstractInsnNode> made = of(instruction, 0);
+    return worksOnNewObject(instruction)
+        && Stream.of(method.node().instructions.toArray())
+            .filter(other -> handsOn(other, made))
+            .noneMatch(other -> CacheClearing.reaches(other, instruction::equals, _ -> false));
+  }
+
+  private boolean handsOn(AbstractInsnNode instruction, Set<AbstractInsnNode> made) {
+    int first =
+        switch (instruction) {
+          case MethodInsnNode call -> call.name.equals("<init>") ? 1 : 0;
+          case InvokeDynamicInsnNode _ -> 0;
+          default ->
+              instruction.getOpcode() == PUTFIELD || instruction.getOpcode() == AASTORE ? 1 : -1;
+        };
+    return first >= 0
+        && IntStream.range(first, operandCount(instruction))
+            .anyMatch(operand -> !Collections.disjoint(of(instruction, operand), made));
+  }
+
   /**
-   * Of a call, a return, an {@code ==}, or an access to a variable, a field or an array. A lambda's
-   * are what it captures.
+   * Of a call, a return, a test, or an access to a variable, a field or an array. A lambda's are
+   * what it captures.
    */
   static int operandCount(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
@@ -64,7 +95,9 @@ final class OperandSources {
       case MethodInsnNode call -> Instructions.operandCount(call);
       case InvokeDynamicInsnNode lambda -> Type.getArgumentCount(lambda.desc);
       default -> {
-        if (opcode == ARETURN || opcode == ASTORE || opcode == GETFIELD) {
+        boolean testsOne =
+            (opcode >= IFEQ && opcode <= IFLE) || opcode == IFNULL || opcode == IFNONNULL;
+        if (testsOne || opcode == ARETURN || opcode == ASTORE || opcode == GETFIELD) {
           yield 1;
         }
         yield opcode >= IASTORE && opcode <= SASTORE ? 3 : 2;
