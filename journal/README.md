@@ -14,6 +14,7 @@ needs the commit that its page names. Many figures come from a busy machine. Run
 A page for each bug of 0.2.0: how it showed, its cause, the fix and the test. An ID such as `log-1` names the reproduction that first showed it. Reproductions of one bug share a page.
 Those that are still open are in [the known issues](../README.md#known-issues).
 
+- [The log served without records that were only behind damage](bug-log-1-records-behind-damage.md)
 - [An empty, old or damaged replica led, and the good ones were cut to match](bug-log-1-short-replica-leads.md)
 - [The successor of a killed controller halted](bug-log-3-successor-halts.md)
 - [log-4, log-20, log-21 and promises-2: a deposed broker's end was taken for the present](bug-log-4-deposed-leader.md)
@@ -21,6 +22,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [Damage that no checksum shows](bug-log-6-damage-without-a-checksum.md)
 - [One disk that disagreed about the log stopped the other two](bug-log-9-a-disk-that-disagrees.md)
 - [log-11 and log-12: a worker erased the last copy, or mixed two histories](bug-log-11-12-workers-are-witnesses.md)
+- [A log node that restarted while another was down waited for it](bug-log-13-restart-while-another-is-down.md)
 - [log-14: with one log node down, a slow disk answered nothing](bug-log-14-slow-disk.md)
 - [log-19: `baton dev` took a damaged last record for a torn one](bug-log-19-damaged-last-record.md)
 - [scheduler-1, scheduler-1b: a collection is changed while a transaction waits inside it](bug-scheduler-1-collection-changed-under-a-fiber.md)
@@ -82,12 +84,21 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [hostile-15: silent strangers used up a worker's files](bug-hostile-15-silent-strangers.md)
 - [A stranger spoke for a log node that was down](bug-hostile-16-a-stranger-speaks-for-a-log-node.md)
 - [hostile-17: an orderly leave refused heavy requests](bug-hostile-17-leave-refuses-large-requests.md)
+- [hostile-18: two kills put an honest request in quarantine for a minute](bug-hostile-18-innocent-request-in-quarantine.md)
 - [record-1: a comment hid part of a regular expression from its estimate](bug-record-1-regex-with-a-comment.md)
 - [record-3: locks gave other answers than the JDK's](bug-record-3-locks.md)
 - [record-4: the judge let a 410 excuse a lost reply](bug-record-4-expiry-excuses-a-lost-reply.md)
+- [K47: a leader's `allocatedBytes` was checked against its own heap only](bug-K47-leaders-limit-exceeds-a-heap.md)
+- [K50, K52, K48: two silences on large clusters, and keys with one hash](bug-K50-K52-K48-silences-and-one-hash.md)
+- [A cache that was slightly too small kept almost nothing](bug-cache-thrashes.md)
 - [A claim gave up while Kafka was still failing over](bug-claim-gives-up-too-soon.md)
-- [Open: a log node stays out of sync after its clock has jumped](bug-controller-clock-jump.md)
+- [A log node stayed out of sync after its clock had jumped](bug-controller-clock-jump.md)
+- [K43: a full log node ended with a `ClassCastException`](bug-full-log-disk.md)
+- [`==` was true of a string and a new one that equals it](bug-identity-of-strings.md)
+- [K42: the log nodes' disks filled](bug-k42-log-disks-fill.md)
+- [Opening a store took one large record on each core](bug-large-records-at-a-start.md)
 - [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)
+- [P11, P13: long waits on a cold cluster under heavy conflict](bug-overload-long-waits.md)
 - [Smaller bugs in values, with no ID](bug-values-smaller-things.md)
 
 ## The compiler
@@ -175,6 +186,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 | 79 | [One fault harness, and where each earlier fault went](79-one-fault-harness.md) |
 | 93 | [Faults on twelve machines](93-faults-on-twelve-machines.md) |
 | 94 | [An independent check of 0.2.0](94-independent-check-0.2.0.md) |
+| 95 | [Planted bugs and the judges](95-planted-bugs-and-the-judges.md) |
+| 96 | [Verdicts on what 0.2.0 admitted](96-verdicts-on-old-admissions.md) |
 
 ## The ways in
 
