@@ -6,6 +6,7 @@ import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,8 @@ import scala.Option;
  * such as fencing a broker, through Kafka's internal classes and reflection.
  */
 final class RunningKafka {
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
+
   private final KafkaRaftServer server;
   private final BrokerServer broker;
   private final ControllerServer controller;
@@ -63,10 +66,22 @@ final class RunningKafka {
           try {
             beforeStop.run();
           } finally {
-            server.shutdown();
+            stopInTime();
           }
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "kafka-shutdown"));
+  }
+
+  /**
+   * Kafka asks the controllers' leave to stop, and with no majority waits five minutes for it. To
+   * end without it is a crash, which loses nothing, since every record is synced.
+   */
+  private void stopInTime() {
+    try {
+      Thread.ofPlatform().name("kafka-stop").start(server::shutdown).join(LONGEST_STOP);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   void startController(RaftFilter filter) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.PledgeStatus;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -59,6 +60,18 @@ class TwoNodesTest {
     if (writers != null) {
       writers.close();
     }
+  }
+
+  @Test
+  void theLastNodeStopsWhenItIsToldToAndLosesNothing() throws Exception {
+    start();
+    nodes.kill(0, 1);
+    var exit = ProcessHandle.of(nodes.pid(2)).orElseThrow().onExit();
+    nodes.signal(2, "TERM");
+
+    assertThat(exit).succeedsWithin(Duration.ofSeconds(90));
+    nodes.startAll();
+    writers.assertNothingLost();
   }
 
   @Test
