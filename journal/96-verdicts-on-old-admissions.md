@@ -35,12 +35,12 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | A leader's retries pad a log that has gone back | Fixed. An append below a known end stops the worker. |
 | `baton log` takes no lock on its folder | Fixed. |
 | A message told the operator to empty a folder that may hold the log | Fixed. |
-| A topic's settings are checked only as a worker starts | TOPIC |
+| A topic's settings are checked only as a worker starts | [Fixed](bug-topic-settings-change.md). |
 | A feed's mark names no cluster; `restore --log` takes a URL for a folder | Fixed (operations-8), and refused. |
 | Each deploy reviews every earlier version, so after a few thousand none would end within its minute | Stands. It was worked out from the times of 120, and never seen. |
 | A replay can differ with a very small `valueBytes` | Fixed (scheduler-3). |
 | Under G1 with a small heap, a deep fiber cannot park | Not a bug of workers, which use other collectors. |
-| The text of a `LimitExceeded` depends on placement; two arguments are moved though their sender sees them | Fixed, with no test of their own. |
+| The text of a `LimitExceeded` depends on placement; two arguments are moved though their sender sees them | Changed so that they should not happen, but with no test of their own. |
 | An entity that passes its map's entries and then stores them; Lombok's lazy hash; a `Locale` that reads back as another | Fixed. |
 | `assert`; `updateAndGet` on a `BigDecimal`; `tryLock` under a read lock; a key twice in a call's JSON | Fixed. |
 | `reversed().replaceAll`, a `Stack`'s `subList`, `Arrays.asList(...).removeIf` | Fixed. |

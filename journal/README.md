@@ -90,15 +90,21 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [record-4: the judge let a 410 excuse a lost reply](bug-record-4-expiry-excuses-a-lost-reply.md)
 - [K47: a leader's `allocatedBytes` was checked against its own heap only](bug-K47-leaders-limit-exceeds-a-heap.md)
 - [K50, K52, K48: two silences on large clusters, and keys with one hash](bug-K50-K52-K48-silences-and-one-hash.md)
+- [K51: batches shrank although their time did not depend on their size](bug-K51-batches-shrink-for-nothing.md)
 - [A cache that was slightly too small kept almost nothing](bug-cache-thrashes.md)
 - [A claim gave up while Kafka was still failing over](bug-claim-gives-up-too-soon.md)
 - [A log node stayed out of sync after its clock had jumped](bug-controller-clock-jump.md)
 - [K43: a full log node ended with a `ClassCastException`](bug-full-log-disk.md)
+- [Small collections took several times the heap that the cache counted](bug-heap-estimate-of-collections.md)
 - [`==` was true of a string and a new one that equals it](bug-identity-of-strings.md)
 - [K42: the log nodes' disks filled](bug-k42-log-disks-fill.md)
+- [Open: a post of calls that each allocate much can cost a failover](bug-large-allocations-pause-a-worker.md)
 - [Opening a store took one large record on each core](bug-large-records-at-a-start.md)
+- [The last log node took five minutes to stop](bug-last-log-node-does-not-stop.md)
 - [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)
 - [P11, P13: long waits on a cold cluster under heavy conflict](bug-overload-long-waits.md)
+- [Workers went on appending after the topic's settings had become unsafe](bug-topic-settings-change.md)
+- [The way back from an upgrade ended in a log that 0.2.0 could not read](bug-upgrade-way-back.md)
 - [Smaller bugs in values, with no ID](bug-values-smaller-things.md)
 
 ## The compiler
