@@ -48,6 +48,7 @@ Where it is not, nobody leads until G is heard.
 
 They give no pledges, and a restart beside a dead node stalled each stream that has both among its three replicas. Of five or more, a node now starts without one if all the others serve under a leader of their own
 (`RejoinCheck.isMajorityServingWithout`). They are a majority and have each caught up, so one of them has every committed record. The missing node counts as a voter that is behind, and the starting one as behind in every stream.
+They must all say so in one round of questions. At first an earlier answer counted too, from a node that might since have come back on an old disk, and so made a majority with the starting node and the missing one.
 `AdmissionTest` has the rule. Five real nodes were tried by hand, with intact, old, damaged and empty disks. One of four still waits, which `AdmissionTest.knownIssue...` shows.
 
 ## What must still wait

@@ -50,24 +50,29 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
   }
 
   /**
-   * Waits for each of them, for as long as it takes, unless the answers so far are enough.
+   * Waits for each of them, for as long as it takes, unless one round's answers are enough. Earlier
+   * ones do not count for that, since a node may have lost its disk after it answered.
    *
    * @return empty for those that have not answered
    */
   List<Optional<NodeStatus>> hearAll(Predicate<List<Optional<NodeStatus>>> areEnough)
       throws IOException, InterruptedException {
-    List<Optional<NodeStatus>> heard = askAll(PATIENT_MILLIS);
+    List<Optional<NodeStatus>> latest = askAll(PATIENT_MILLIS);
+    List<Optional<NodeStatus>> heard = new ArrayList<>(latest);
     long remindedNanos = System.nanoTime();
-    while (heard.contains(Optional.empty()) && !areEnough.test(heard)) {
+    while (heard.contains(Optional.empty())) {
+      if (areEnough.test(latest)) {
+        return latest;
+      }
       if (System.nanoTime() - remindedNanos >= REMINDER_NANOS) {
         remindedNanos = System.nanoTime();
         remindOf(heard.indexOf(Optional.empty()));
       }
       Thread.sleep(POLL_MILLIS);
-      List<Optional<NodeStatus>> later = askAll(PATIENT_MILLIS);
+      latest = askAll(PATIENT_MILLIS);
       for (int node = 0; node < heard.size(); node++) {
-        if (later.get(node).isPresent()) {
-          heard.set(node, later.get(node));
+        if (latest.get(node).isPresent()) {
+          heard.set(node, latest.get(node));
         }
       }
     }

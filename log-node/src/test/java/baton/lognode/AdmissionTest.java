@@ -86,6 +86,30 @@ class AdmissionTest {
     assertThat(vote).succeedsWithin(30, SECONDS);
   }
 
+  /** It may be back on an old disk, and make a majority with this one and the missing node. */
+  @Test
+  void aNodeThatHasGoneSinceItAnsweredIsNotOneOfTheThree() throws Exception {
+    choosePorts(5);
+    AtomicBoolean isSecondGone = new AtomicBoolean();
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(true, false));
+    StatusServer.serve(
+        settings.statusServer(2),
+        Optional.empty(),
+        () -> {
+          if (isSecondGone.get()) {
+            throw new IOException("gone");
+          }
+          return status(true, false);
+        });
+    StatusServer.serve(
+        settings.statusServer(3),
+        Optional.empty(),
+        () -> status(isSecondGone.getAndSet(true), false));
+    FutureTask<Void> vote = awaitVote();
+    assertThatThrownBy(() -> vote.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+    vote.cancel(true);
+  }
+
   @Test
   void noNodeDoesWithoutTheLeaderOfTheOthersNorWithoutTwo() {
     Optional<NodeStatus> serving = Optional.of(status(true, false));
