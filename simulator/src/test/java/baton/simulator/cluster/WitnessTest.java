@@ -233,6 +233,16 @@ class WitnessTest {
     assertThat(eventLoop.counters.get("positions_replayed")).isOne();
   }
 
+  /** The console draws its throughput from that counter. */
+  @Test
+  void norDoesTheCountOfOrderedRequests() {
+    markTheLogAsRestored();
+    long before = eventLoop.counters.getOrDefault("requests_ordered", 0L);
+    serve(witness, 2);
+    assertThat(latest().position()).isGreaterThan(RESTORE_MICROS);
+    assertThat(eventLoop.counters.get("requests_ordered")).isEqualTo(before + 2);
+  }
+
   /** Damage leaves only the stamp, which is the old cluster's until the new one has a snapshot. */
   @Test
   void aStoreThatWasEmptiedForDamageDoesNotReplaceTheCopy() {

@@ -27,8 +27,6 @@ export function showTraffic(status) {
 }
 
 function sample(before, after, elapsedSeconds, seconds) {
-  // A recovery winds the position back and replays, which is not traffic.
-  const isSteady = before.ready && after.ready;
   const rate = (group, name) => {
     const growth = after[group][name] - before[group][name];
     return growth >= 0 ? growth / elapsedSeconds : NaN;
@@ -36,7 +34,8 @@ function sample(before, after, elapsedSeconds, seconds) {
   const hasReplies = rate('http', 'committed') + rate('http', 'aborted') + rate('http', 'read') > 0;
   return {
     seconds,
-    throughput: isSteady ? rate('gauges', 'position') : NaN,
+    // Not the position, which jumps after a restore and in a replay.
+    throughput: rate('counters', 'requests_ordered'),
     batches: rate('counters', 'batches'),
     rounds: rate('counters', 'rounds') / rate('counters', 'batches'),
     aborted: rate('http', 'aborted'),
