@@ -14,5 +14,10 @@ That includes what the JDK calls back, also from an inherited method or from a r
 
 **Test.** `LockHoldsTest`, `AtomicReferencesTest`, and `corpus/values/locks-atomics-and-assertions.java`.
 
-**Cost.** Eight bytes in a stored lock, and ten in the messages of a transaction for each lock that it holds. It may hold 1,000.
-Two unusual things abort that used to work: `tryLock` on a constant's write lock while any read lock is held, and a lock that a copy makes on first use, which is another at each use.
+**Cost.** Eight bytes in a stored lock, and eighteen in the messages of a transaction for each lock that it holds. It may hold 1,000.
+
+**Bugs of the fix.** `tryLock` on a constant's write lock aborted while any read lock was held, since a constant has no ID. The class loader now remembers which halves were made together.
+And a lock that a copy makes on first use is another at each use, so its `unlock` aborted. It has the same name each time, by which `unlock` now finds the hold. `LockHoldsTest` shows both.
+
+**Still open.** Two things abort that used to work, and have `knownIssue` tests. A read lock that a copy makes on first use cannot be released: `tryLock` on its write lock would not see the hold, and an abort is better than a wrong answer.
+And `tryLock` under any read lock aborts on a write lock whose other half is unknown, as is that of one which 0.2.0 stored.

@@ -35,6 +35,7 @@ public class ReentrantReadWriteLock implements ReadWriteLock, Serializable {
     long id = LockHolds.newId();
     readLock = new ReadLock(id);
     writeLock = new WriteLock(id);
+    LockHolds.pair(readLock, writeLock);
   }
 
   public ReentrantReadWriteLock(boolean isFair) {

@@ -1,9 +1,11 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,6 +17,9 @@ class LockHoldsTest {
           public class Main {
             static final Lock FIRST = new ReentrantLock();
             static final Lock SECOND = new ReentrantLock();
+            static final ReadWriteLock PRICES = new ReentrantReadWriteLock();
+            static final ReadWriteLock STOCK = new ReentrantReadWriteLock();
+            static final Lock UNPAIRED = new ReentrantReadWriteLock().writeLock();
             static Till till(String key) { return Entity.get(Till.class, key); }
             @Workflow public static void open() { new Till("a"); new Till("b"); }
             @Workflow public static void made() { new ReentrantLock().lock(); new ReentrantLock().unlock(); }
@@ -33,10 +38,35 @@ class LockHoldsTest {
               return tries;
             }
             @Workflow public static void leaks() { new ReentrantReadWriteLock().readLock().lock(); }
+            @Workflow public static String upgradesConstants() {
+              PRICES.readLock().lock();
+              String tries = PRICES.writeLock().tryLock() + " " + STOCK.writeLock().tryLock();
+              PRICES.readLock().unlock();
+              return tries + " " + PRICES.writeLock().tryLock();
+            }
+            @Workflow public static boolean unpaired() {
+              PRICES.readLock().lock();
+              try { return UNPAIRED.tryLock(); } finally { PRICES.readLock().unlock(); }
+            }
+            @Workflow public static String lazy() { return till("a").drawer().count(); }
+            @Workflow public static String lazyTwice() { Drawer one = till("a").drawer(); one.lock().lock(); one.count(); one.lock().unlock(); return "released"; }
+            @Workflow public static void lazyOfAnother() { till("a").drawer().lock().lock(); till("b").drawer().lock().unlock(); }
+            @Workflow public static void lazyTooOften() { Drawer one = till("a").drawer(); one.count(); one.lock().unlock(); }
+            @Workflow public static String lazyPair() { return till("a").drawer().read(); }
+          }
+          class Drawer {
+            private transient Lock lock;
+            private transient ReadWriteLock pair;
+            Lock lock() { if (lock == null) lock = new ReentrantLock(); return lock; }
+            ReadWriteLock pair() { if (pair == null) pair = new ReentrantReadWriteLock(); return pair; }
+            String count() { lock().lock(); try { return "counted"; } finally { lock().unlock(); } }
+            String read() { pair().readLock().lock(); try { return "counted"; } finally { pair().readLock().unlock(); } }
           }
           class Till extends Entity {
             final Lock lock = new ReentrantLock();
+            final Drawer drawer = new Drawer();
             Till(String key) { super(key); }
+            Drawer drawer() { return drawer; }
             void release() { lock.unlock(); }
           }
           """);
@@ -48,12 +78,39 @@ class LockHoldsTest {
     "stored, does not hold",
     "copies, released",
     "upgrades, false true",
-    "leaks, still held"
+    "leaks, still held",
+    "upgradesConstants, false true true",
+    "lazy, counted",
+    "lazyTwice, released",
+    "lazyOfAnother, does not hold",
+    "lazyTooOften, does not hold"
   })
   void eachLockIsCountedByItself(String workflow, String expected) {
+    assertThat(run(workflow)).contains(expected);
+  }
+
+  /** In the README's known issues. */
+  @Test
+  void knownIssueAReadLockThatACopyMakesOnFirstUseCannotBeReleased() {
+    String result = run("lazyPair");
+    assertThatThrownBy(() -> assertThat(result).contains("counted"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("does not hold");
+  }
+
+  /** So is this. A write lock that 0.2.0 stored has no ID and no known read lock either. */
+  @Test
+  void knownIssueAWriteLockWithNoIdOrPairCannotBeTriedUnderAnyReadLock() {
+    String result = run("unpaired");
+    assertThatThrownBy(() -> assertThat(result).isEqualTo("true"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("trying a write lock");
+  }
+
+  private static String run(String workflow) {
     OneWorker worker = new OneWorker(PROGRAM, Map.of());
     worker.run("open", "[]");
     worker.store();
-    assertThat(worker.run(workflow, "[]")).contains(expected);
+    return worker.run(workflow, "[]");
   }
 }

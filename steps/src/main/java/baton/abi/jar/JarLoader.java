@@ -3,6 +3,7 @@ package baton.abi.jar;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,9 @@ public final class JarLoader extends ResourceLoader {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final Map<String, byte[]> entries = new HashMap<>();
+
+  /** Only the static initialisers add to it, before any other thread runs the application. */
+  private final Map<Object, Object> readLocksByWriteLock = new IdentityHashMap<>();
 
   public JarLoader(byte[] jar) {
     super(NAME, JarLoader.class.getClassLoader());
@@ -52,6 +56,16 @@ public final class JarLoader extends ResourceLoader {
     SortedMap<String, byte[]> all = new TreeMap<>(entries);
     all.putAll(replacements);
     return Jars.of(all);
+  }
+
+  /** Notes the halves of a read-write lock that a static initialiser has made. */
+  public void pairLocks(Object readLock, Object writeLock) {
+    readLocksByWriteLock.put(writeLock, readLock);
+  }
+
+  /** Null unless a static initialiser made that lock. */
+  public Object readLockOf(Object writeLock) {
+    return readLocksByWriteLock.get(writeLock);
   }
 
   Set<String> entryNames() {
