@@ -15,6 +15,9 @@ and the log keeps the abort, as for [one that does not fit](bug-scheduler-5-wide
 That limit at first aborted ordinary code. A job over 1,000 entities, each of which replaced a list of 100 strings and returned a new array, searched 1.2 GB, since every array was also looked for in
 all that the transaction had removed so far. Each removed value is now walked once, and the exact search, newest first, is made only if that walk or a later addition has met the array.
 
+**Still open.** Each stored array that leaves an entity costs a search of it. A queue of 1,000 small arrays that is drained in one request searches 2.6 MB (`RemovedArraysTest.knownIssue...`).
+That grows with the square, so some 20,000 would reach the default limit.
+
 **Test.** `RemovedArraysTest`, `LargeEntitiesTest.eachIsSearchedOnceWhileNoArrayJoinsAState`, `orWhileOnlyOtherArraysDo` and `aRequestThatSearchesWithoutEndAbortsAndIsNotReplayed`.
 
 **Cost.** A new limit: 8 bytes for each allowed loop turn and twice `budgetBytes`, which by default is about a gigabyte. At the speed of the first reproduction that is some ten seconds.

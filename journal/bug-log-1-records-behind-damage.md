@@ -20,6 +20,8 @@ An old disk looks like a sound one, so there only the checkpoint helps. Kafka no
 
 **Cost.** Four small synced writes a second on each node. With two bad disks the log may wait for records that were never acknowledged, until [the operator's word](../docs/operations.md#when-the-only-copy-is-damaged).
 So it may if a power loss leaves other bytes than whole sectors of zeros at the end of two copies, or if one disk has both a damaged replica and too high a digit for it in the checkpoint.
+And a node that has lost its oldest file, and has a last record that its voucher lacks, refuses to start while the third is down, since that one may have acknowledged the record.
+Each of these three was found by reading, and has a `knownIssue` test in `ReplicaCheckTest`. In each, the check is given the same as if an acknowledged record were at stake, so a fix has to tell it more.
 
 ## What cannot be seen
 

@@ -216,6 +216,8 @@ public class Library {
     private transient String quote;
     private transient String quoteOfDiscount;
     private transient String quoteOfExtras;
+    private int tax;
+    private transient String quoteOfTax;
 
     public void raise() {
       cents++;
@@ -235,6 +237,25 @@ public class Library {
         quoteOfDiscount = "" + discount;
       }
       return quoteOfDiscount;
+    }
+
+    public void raiseTax() {
+      tax++;
+      requireNoTax();
+      quoteOfTax = null;
+    }
+
+    private void requireNoTax() {
+      if (tax > 0) {
+        throw new IllegalStateException("taxed");
+      }
+    }
+
+    public String quoteOfTax() {
+      if (quoteOfTax == null) {
+        quoteOfTax = "" + tax;
+      }
+      return quoteOfTax;
     }
 
     public List<Integer> fees() {

@@ -28,6 +28,11 @@ public class UsesLibrary {
       price.addExtra();
       price.fees().add(1);
       price.discount(new Price());
+      try {
+        price.raiseTax();
+      } catch (IllegalStateException expected) {
+        // The tax has risen all the same.
+      }
       return quote(price, change);
     }
   }
@@ -60,6 +65,7 @@ public class UsesLibrary {
       case "raise" -> price.quote();
       case "add" -> price.quoteOfExtras();
       case "fee" -> "" + price.firstFees();
+      case "tax" -> price.quoteOfTax();
       default -> price.quoteOfDiscount();
     };
   }

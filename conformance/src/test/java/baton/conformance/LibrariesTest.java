@@ -143,6 +143,12 @@ class LibrariesTest {
     assertThatThrownBy(() -> requireFirstValueKept("discount")).isInstanceOf(AssertionError.class);
   }
 
+  /** So is this. */
+  @Test
+  void knownIssueACacheForgetsItsFirstValueIfACalleeThrowsBeforeTheClearing() {
+    assertThatThrownBy(() -> requireFirstValueKept("tax")).isInstanceOf(AssertionError.class);
+  }
+
   private static void requireFirstValueKept(String change) {
     compare(
         read("UsesLibrary.java", library),

@@ -86,6 +86,25 @@ class ReplicaCheckTest {
     assertThatThrownBy(() -> assertThat(leaders).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
+  /**
+   * In the README's known issues. A power loss left garbage after record 90 on two disks, which
+   * looks the same as an acknowledged record that is damaged on both.
+   */
+  @Test
+  void knownIssueNobodyLeadsIfTwoCopiesEndInGarbage() {
+    Replica torn = whole(3, 90).with(new Cut(80, 3, 91));
+    List<Integer> leaders = check(torn, torn, whole(3, 90)).longest(STREAM);
+    assertThatThrownBy(() -> assertThat(leaders).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** In the README's known issues. The damaged disk's checkpoint said 80, and now says 180. */
+  @Test
+  void knownIssueNobodyLeadsIfADamagedCopysCheckpointIsAlsoTooHigh() {
+    Replica cut = whole(3, 40).with(new Cut(180, 3, 180));
+    List<Integer> leaders = check(cut, whole(3, 90), whole(3, 90)).longest(STREAM);
+    assertThatThrownBy(() -> assertThat(leaders).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void recordsBehindDamageAreComparedByEpochFirst() {
     Replica cut = whole(2, 40).with(new Cut(0, 3, 90));
@@ -118,5 +137,19 @@ class ReplicaCheckTest {
     Replica late = new Replica(10, 100, 3, 200);
     assertThat(check(late, late, whole(3, 195)).canBeReplaced(0, STREAM, 190)).isFalse();
     assertThat(check(late, late, whole(3, 200)).canBeReplaced(0, STREAM, 190)).isTrue();
+  }
+
+  /**
+   * In the README's known issues. The third node is down, and never got the last record. This check
+   * is not told that, and so has to refuse. A fix must tell it more, or copy the missing start.
+   */
+  @Test
+  void knownIssueACopyWithoutItsStartIsKeptForAnUnacknowledgedEndWhileANodeIsDown() {
+    Holdings unheard = new Holdings(Map.of(), Set.of());
+    Holdings late = holding(new Replica(10, 100, 3, 200));
+    ReplicaCheck check = new ReplicaCheck(List.of(late, holding(whole(3, 199)), unheard));
+    assertThat(check.hasLostItsStart(0, STREAM)).isTrue();
+    assertThatThrownBy(() -> assertThat(check.canBeReplaced(0, STREAM, 199)).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 }

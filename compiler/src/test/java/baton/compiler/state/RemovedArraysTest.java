@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.util.Map;
@@ -25,6 +26,13 @@ class RemovedArraysTest {
               return total;
             }
 
+            @Workflow public static void stock(int count) { shop(0).stock(count); }
+            @Workflow public static int drain(int count) {
+              int total = 0;
+              for (int i = 0; i < count; i++) total += shop(0).next().length;
+              return total;
+            }
+
             @Workflow public static void scribble(String way) {
               shop(0).close("list");
               shop(0).hide(way)[0] = 1;
@@ -35,10 +43,14 @@ class RemovedArraysTest {
             Day today = new Day();
             Map<String, Day> days = new HashMap<>(Map.of("monday", today));
             Day spare;
+            Deque<int[]> queue = new ArrayDeque<>();
             Shop(String key) {
               super(key);
               for (int i = 0; i < 20; i++) today.orders.add("order " + i + " of " + key);
             }
+
+            void stock(int count) { for (int i = 0; i < count; i++) queue.add(new int[1]); }
+            int[] next() { return queue.remove(); }
 
             int[] close(String way) {
               int[] count = {today.orders.size()};
@@ -95,5 +107,15 @@ class RemovedArraysTest {
   @Test
   void anotherIsMoved() {
     assertThat(worker.run("scribble", "[\"free\"]")).isEqualTo("null");
+  }
+
+  /** In the README's known issues. Some thousands of arrays reach the limit on searches. */
+  @Test
+  void knownIssueAnEntityIsSearchedAgainForEachStoredArrayThatItPassesOn() {
+    worker.run("stock", "[1000]");
+    worker.store();
+    assertThat(worker.run("drain", "[1000]")).isEqualTo("1000");
+    assertThatThrownBy(() -> assertThat(worker.walkedBytes()).isLessThan(200_000L))
+        .isInstanceOf(AssertionError.class);
   }
 }

@@ -14,9 +14,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Stands in for jars, so that no seed pays for loading classes. A release's code is its number. */
-record SimulatedReleases(List<Program> programs) implements ProgramLoader {
+record SimulatedReleases(List<Program> programs, Runnable onComparison) implements ProgramLoader {
   static final byte[] INCOMPATIBLE = {0, 0};
   private static final int LONGEST_PLAIN_CODE = 4;
+
+  SimulatedReleases(List<Program> programs) {
+    this(programs, () -> {});
+  }
 
   static byte[] codeOf(int release) {
     return new byte[] {(byte) release};
@@ -55,6 +59,7 @@ record SimulatedReleases(List<Program> programs) implements ProgramLoader {
 
   @Override
   public List<String> obstacles(byte[] earlierCode, byte[] nextCode, BitSet storedKinds) {
+    onComparison.run();
     boolean strands =
         Arrays.equals(nextCode, INCOMPATIBLE)
             || Arrays.equals(nextCode, stranding(earlierCode[0]))

@@ -26,12 +26,20 @@ abstract class ClusterFixture {
   final SimulatedWorkload workload = new Relays(1, 0);
   final List<Program> programs = new ArrayList<>(workload.releases());
   final SimulatedCluster cluster =
-      new SimulatedCluster(eventLoop, Settings.DEFAULT, new SimulatedReleases(programs));
+      new SimulatedCluster(
+          eventLoop, Settings.DEFAULT, new SimulatedReleases(programs, this::compareVersions));
   final LogOracle oracle = new LogOracle(eventLoop, cluster.log, workload);
   final SimulatedClients clients = new SimulatedClients(cluster, oracle, workload.calls());
   final List<LifecycleEvent> notices = new ArrayList<>();
 
   @Parameter boolean inlinesBatches;
+
+  /** How long a review takes to compare two versions. */
+  long comparisonMicros;
+
+  private void compareVersions() {
+    cluster.spentMicros += comparisonMicros;
+  }
 
   void form(int workerCount) {
     if (!inlinesBatches) {

@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
@@ -129,13 +130,59 @@ class StateSearchTest extends ClusterFixture {
     assertThat(clients.openCount()).isZero();
   }
 
+  /** In the README's known issues. */
+  @Test
+  void knownIssueADeployIsRefusedIfItsSearchTakesOverAMinute() {
+    long[] leftMicros = {65 * SECOND};
+    readKindsBy(
+        (_, _, _) -> {
+          cluster.spentMicros += leftMicros[0];
+          leftMicros[0] = 0;
+          return new BitSet();
+        });
+    form(3);
+    serveFor(5 * SECOND);
+
+    deployAndWait();
+
+    assertThatTheLastDeployRunsOutOfTime(1);
+  }
+
+  /** So is this. A real comparison is much quicker, so it takes thousands of versions. */
+  @Test
+  void knownIssueEachDeployTakesLongerThanTheLastUntilNoneFitsItsMinute() {
+    comparisonMicros = 25 * SECOND;
+    form(1);
+    for (int count = 1; count <= 2; count++) {
+      int wanted = count;
+      deploy(0, SimulatedReleases.codeOf(count % 2));
+      assertThat(eventLoop.runUntil(() -> verdicts.size() == wanted, 60 * SECOND)).isTrue();
+    }
+    assertThat(verdicts).containsOnly(Optional.empty());
+
+    deploy(0, SimulatedReleases.codeOf(1));
+
+    assertThatTheLastDeployRunsOutOfTime(3);
+  }
+
+  private void assertThatTheLastDeployRunsOutOfTime(int deployCount) {
+    assertThat(eventLoop.runUntil(() -> verdicts.size() == deployCount, 120 * SECOND)).isTrue();
+    assertThatThrownBy(() -> assertThat(verdicts.getLast()).isEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("within a minute");
+  }
+
   private void deployAndWait() {
-    DeployRequest request = new DeployRequest(SimulatedReleases.droppingAKind(1));
-    machineOf(1)
+    deploy(1, SimulatedReleases.droppingAKind(1));
+    eventLoop.runFor(10 * SECOND);
+  }
+
+  private void deploy(int member, byte[] code) {
+    DeployRequest request = new DeployRequest(code);
+    machineOf(member)
         .process()
         .orElseThrow()
         .post(worker -> worker.deploy(request, result -> verdicts.add(result.refusal())));
-    eventLoop.runFor(10 * SECOND);
   }
 
   private void assertRefused() {
