@@ -4,6 +4,7 @@ import java.util.concurrent.locks.*;
 /** What exists for threads or for tests gives the plain answer, or aborts. */
 public class Main extends Boxes {
   static final ReentrantReadWriteLock SHARED = new ReentrantReadWriteLock();
+  static final ReentrantReadWriteLock OTHER = new ReentrantReadWriteLock();
 
   @Workflow
   public static int locksThatAreHeldAcrossCalls() {
@@ -19,6 +20,50 @@ public class Main extends Boxes {
       SHARED.writeLock().unlock();
     }
     return sum;
+  }
+
+  static class Drawer {
+    private transient Lock lock;
+
+    Lock lock() {
+      if (lock == null) {
+        lock = new ReentrantLock();
+      }
+      return lock;
+    }
+  }
+
+  static class Till extends Entity {
+    final Drawer drawer = new Drawer();
+
+    Till(String key) {
+      super(key);
+    }
+
+    Drawer drawer() {
+      return drawer;
+    }
+  }
+
+  @Workflow
+  public static int lockThatACopyMakesOnFirstUse() {
+    Till till = Entity.find(Till.class, "till").orElseGet(() -> new Till("till"));
+    Drawer drawer = till.drawer();
+    drawer.lock().lock();
+    int sum = a().tick() + b().tick();
+    drawer.lock().unlock();
+    return sum;
+  }
+
+  @Workflow
+  public static String constantsThatAreTried() {
+    SHARED.readLock().lock();
+    a().tick();
+    String tries = SHARED.writeLock().tryLock() + " " + OTHER.writeLock().tryLock();
+    b().tick();
+    OTHER.writeLock().unlock();
+    SHARED.readLock().unlock();
+    return tries;
   }
 
   // > shares
