@@ -21,6 +21,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [log-5: one bit in an index made a worker skip records](bug-log-5-gap-in-a-read.md)
 - [Damage that no checksum shows](bug-log-6-damage-without-a-checksum.md)
 - [One disk that disagreed about the log stopped the other two](bug-log-9-a-disk-that-disagrees.md)
+- [Open: a starting log node trusts an answer from a peer that has since gone](bug-log-10-answers-of-different-rounds.md)
 - [log-11 and log-12: a worker erased the last copy, or mixed two histories](bug-log-11-12-workers-are-witnesses.md)
 - [A log node that restarted while another was down waited for it](bug-log-13-restart-while-another-is-down.md)
 - [log-14: with one log node down, a slow disk answered nothing](bug-log-14-slow-disk.md)

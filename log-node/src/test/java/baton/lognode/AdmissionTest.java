@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,32 @@ class AdmissionTest {
     FutureTask<Void> vote = awaitVote();
     assertThatThrownBy(() -> vote.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
     vote.cancel(true);
+  }
+
+  /** Expected to fail, as the README's known issues say. The first may be back on an old disk. */
+  @Test
+  void knownIssueAPeerThatHasGoneSinceItAnsweredCountsAsHeard() throws Exception {
+    AtomicInteger questionsToFirst = new AtomicInteger();
+    StatusServer.serve(
+        settings.statusServer(1),
+        Optional.empty(),
+        () -> statusIf(questionsToFirst.incrementAndGet() <= 5));
+    StatusServer.serve(
+        settings.statusServer(2), Optional.empty(), () -> statusIf(questionsToFirst.get() > 10));
+    FutureTask<Void> vote = awaitVote();
+
+    assertThatThrownBy(
+            () ->
+                assertThatThrownBy(() -> vote.get(30, SECONDS))
+                    .isInstanceOf(TimeoutException.class))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private NodeStatus statusIf(boolean isUp) throws IOException {
+    if (!isUp) {
+      throw new IOException("down");
+    }
+    return status(false, false);
   }
 
   @Test
