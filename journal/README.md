@@ -104,6 +104,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [The last log node took five minutes to stop](bug-last-log-node-does-not-stop.md)
 - [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)
 - [P11, P13: long waits on a cold cluster under heavy conflict](bug-overload-long-waits.md)
+- [Open: a standby is still being built when the simulator audits the disks](bug-standby-is-late-for-the-audit.md)
 - [Workers went on appending after the topic's settings had become unsafe](bug-topic-settings-change.md)
 - [The way back from an upgrade ended in a log that 0.2.0 could not read](bug-upgrade-way-back.md)
 - [Smaller bugs in values, with no ID](bug-values-smaller-things.md)

@@ -1,6 +1,7 @@
 package baton.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.conformance.faults.FaultCampaign;
 import baton.conformance.seeds.CampaignResults;
@@ -32,6 +33,15 @@ class FaultCampaignTest {
   @Test
   void aSlowWorkerThatIsCalledBackEarlyDoesNotStayOutLongerForIt() {
     assertThat(new FaultCampaign().run(Seeds.only(3940)).failures()).isEmpty();
+  }
+
+  /** Expected to fail, as the README's known issues say. */
+  @Test
+  void knownIssueAStandbyIsStillBeingBuiltWhenTheClusterHasFallenQuiet() {
+    CampaignResults<String> report = new FaultCampaign().run(Seeds.only(26_730));
+
+    assertThatThrownBy(() -> assertThat(report.failures()).isEmpty())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
