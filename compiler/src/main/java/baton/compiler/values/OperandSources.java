@@ -3,9 +3,7 @@ package baton.compiler.values;
 import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
-import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.ASTORE;
-import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.IFEQ;
@@ -18,6 +16,7 @@ import static org.objectweb.asm.Opcodes.SASTORE;
 
 import baton.compiler.application.Method;
 import baton.compiler.code.Instructions;
+import baton.compiler.code.OriginInterpreter;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -30,7 +29,6 @@ import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
@@ -105,28 +103,12 @@ final class OperandSources {
     };
   }
 
-  private static final class Sources extends SourceInterpreter {
+  private static final class Sources extends OriginInterpreter {
     private int parameterCount;
-
-    Sources() {
-      super(ASM9);
-    }
 
     @Override
     public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
       return new SourceValue(type.getSize(), new VarInsnNode(ALOAD, parameterCount++));
-    }
-
-    @Override
-    public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
-      return value;
-    }
-
-    @Override
-    public SourceValue unaryOperation(AbstractInsnNode instruction, SourceValue value) {
-      return instruction.getOpcode() == CHECKCAST
-          ? value
-          : super.unaryOperation(instruction, value);
     }
   }
 }
