@@ -2,19 +2,15 @@ package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.EntityType;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
-import baton.steps.Host;
+import baton.simulator.batch.InterceptedProgram;
 import baton.steps.Outcome;
-import baton.steps.Runner;
 import baton.steps.program.Program;
 import baton.testkit.Call;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +66,7 @@ class ClosedObjectsTest {
   void neitherSeesTheOther(String first, String second) {
     BatchSimulator cluster =
         new BatchSimulator(
-            new AbortWatch(SHELVES.program(), aborts),
+            notingAborts(SHELVES.program(), aborts),
             new Placement(2, partition -> partition == Partitions.of("far") ? 1 : 0),
             Tuning.DEFAULT.with("minHops", 8),
             new HashMap<>(),
@@ -95,26 +91,15 @@ class ClosedObjectsTest {
   }
 
   /** Notes every abort that a later visit ends in, whether or not that run counts. */
-  private record AbortWatch(Program program, List<Outcome> aborts) implements Program {
-    @Override
-    public List<EntityType> entityTypes() {
-      return program.entityTypes();
-    }
-
-    @Override
-    public Runner newRunner(Host host) {
-      Runner runner = program.newRunner(host);
-      InvocationHandler watcher =
-          (_, method, arguments) -> {
-            Object result = method.invoke(runner, arguments);
-            if (method.getName().equals("resume") && result instanceof Outcome.Aborted aborted) {
-              aborts.add(aborted);
-            }
-            return result;
-          };
-      return (Runner)
-          Proxy.newProxyInstance(
-              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, watcher);
-    }
+  private static Program notingAborts(Program program, List<Outcome> aborts) {
+    return new InterceptedProgram(
+        program,
+        (runner, method, arguments) -> {
+          Object result = method.invoke(runner, arguments);
+          if (method.getName().equals("resume") && result instanceof Outcome.Aborted aborted) {
+            aborts.add(aborted);
+          }
+          return result;
+        });
   }
 }

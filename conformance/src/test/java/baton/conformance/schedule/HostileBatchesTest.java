@@ -2,7 +2,6 @@ package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.EntityType;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -11,12 +10,9 @@ import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
-import baton.steps.Host;
-import baton.steps.Runner;
+import baton.simulator.batch.InterceptedProgram;
 import baton.steps.program.Program;
 import baton.testkit.Call;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -126,7 +122,7 @@ class HostileBatchesTest {
   void aWaitingRehearsalHoldsNothingOfItsRunAhead() {
     List<Integer> journalSizes = new ArrayList<>();
     tuning = tuning.with("budgetAllocatedBytes", VALUE_BYTES / 2);
-    start(new JournalWatch(HEAPS.program(), journalSizes), 1); // So only a rehearsal resumes.
+    start(notingJournalSizes(HEAPS.program(), journalSizes), 1); // So only a rehearsal resumes.
 
     run(List.of(call("open", Call.of("Heap", "open", "h", VALUE_BYTES))));
 
@@ -210,25 +206,14 @@ class HostileBatchesTest {
   }
 
   /** Notes the size of a runner's journal whenever a transaction resumes on it. */
-  private record JournalWatch(Program program, List<Integer> sizes) implements Program {
-    @Override
-    public List<EntityType> entityTypes() {
-      return program.entityTypes();
-    }
-
-    @Override
-    public Runner newRunner(Host host) {
-      Runner runner = program.newRunner(host);
-      InvocationHandler watcher =
-          (_, method, arguments) -> {
-            if (method.getName().equals("resume")) {
-              sizes.add(runner.undo().mark());
-            }
-            return method.invoke(runner, arguments);
-          };
-      return (Runner)
-          Proxy.newProxyInstance(
-              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, watcher);
-    }
+  private static Program notingJournalSizes(Program program, List<Integer> sizes) {
+    return new InterceptedProgram(
+        program,
+        (runner, method, arguments) -> {
+          if (method.getName().equals("resume")) {
+            sizes.add(runner.undo().mark());
+          }
+          return method.invoke(runner, arguments);
+        });
   }
 }

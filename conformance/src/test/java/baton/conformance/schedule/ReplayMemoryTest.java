@@ -3,7 +3,6 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.Entity;
-import baton.abi.EntityType;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
@@ -11,14 +10,13 @@ import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
-import baton.steps.Host;
+import baton.simulator.batch.InterceptedProgram;
 import baton.steps.Runner;
 import baton.steps.program.Program;
 import baton.steps.run.Programs;
 import baton.testkit.Call;
 import java.lang.ref.WeakReference;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +89,8 @@ class ReplayMemoryTest {
   private final Map<StateKey, byte[]> stored = new HashMap<>();
   private final SerialRun serial = new SerialRun(SHOWS);
   private final List<BatchSimulator.Logged> log = new ArrayList<>();
-  private final Census census = new Census(SHOWS.program());
+  private final Census census = new Census();
+  private final Program counted = new InterceptedProgram(SHOWS.program(), census);
   private BatchSimulator cluster;
   private int requestCount;
 
@@ -150,7 +149,7 @@ class ReplayMemoryTest {
     start(SHOWS.program(), 1, SMALL);
     run(SHOW_COUNT, show -> Call.of("Show", "open", show, SEATS, false));
     cluster.snapshot();
-    start(census, 1, SMALL);
+    start(counted, 1, SMALL);
 
     run(2 * SHOW_COUNT, sale -> Call.of("Show", "sell", sale / 2));
 
@@ -165,7 +164,7 @@ class ReplayMemoryTest {
     log.clear();
     run(100, _ -> Call.of("Show", "sell", 0));
 
-    BatchSimulator other = newCluster(census, 1, SMALL, snapshot);
+    BatchSimulator other = newCluster(counted, 1, SMALL, snapshot);
     other.replay(log);
 
     assertThat(census.decodedCount).isOne();
@@ -205,7 +204,7 @@ class ReplayMemoryTest {
     log.clear();
     run(1, _ -> Call.of("Show", "sellBack", links - 1));
 
-    BatchSimulator other = newCluster(census, 1, SMALL.with("budgetBytes", 1_024), snapshot);
+    BatchSimulator other = newCluster(counted, 1, SMALL.with("budgetBytes", 1_024), snapshot);
     other.replay(log);
 
     assertThat(other.acrossWorkers(SchedulerCounter.ENTITY_CALLS).getSum()).isLessThan(4L * links);
@@ -213,7 +212,7 @@ class ReplayMemoryTest {
   }
 
   private BatchSimulator replayAndCompare(Map<StateKey, byte[]> snapshot, int workerCount) {
-    BatchSimulator other = newCluster(census, workerCount, SMALL, snapshot);
+    BatchSimulator other = newCluster(counted, workerCount, SMALL, snapshot);
     for (BatchSimulator.Logged batch : log) {
       assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest());
     }
@@ -252,37 +251,21 @@ class ReplayMemoryTest {
   }
 
   /** Counts the decoded shows of full size that the collector cannot free. */
-  private static final class Census implements Program {
+  private static final class Census implements InterceptedProgram.Interceptor {
     private static final int DECODES_BETWEEN_COUNTS = 37;
 
-    private final Program program;
     private final List<WeakReference<Entity>> decoded = new ArrayList<>();
     private int decodedCount;
     private int mostAlive;
 
-    Census(Program program) {
-      this.program = program;
-    }
-
     @Override
-    public List<EntityType> entityTypes() {
-      return program.entityTypes();
-    }
-
-    @Override
-    public Runner newRunner(Host host) {
-      Runner runner = program.newRunner(host);
-      InvocationHandler watcher =
-          (_, method, arguments) -> {
-            Object result = method.invoke(runner, arguments);
-            if (method.getName().equals("decode")) {
-              note((Entity) result, runner.lastHeapBytes() >= SEATS);
-            }
-            return result;
-          };
-      return (Runner)
-          Proxy.newProxyInstance(
-              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, watcher);
+    public Object call(Runner runner, Method method, Object[] arguments)
+        throws ReflectiveOperationException {
+      Object result = method.invoke(runner, arguments);
+      if (method.getName().equals("decode")) {
+        note((Entity) result, runner.lastHeapBytes() >= SEATS);
+      }
+      return result;
     }
 
     private void note(Entity entity, boolean isLarge) {

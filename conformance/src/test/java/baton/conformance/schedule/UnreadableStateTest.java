@@ -6,18 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
-import baton.abi.EntityType;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;
-import baton.steps.Host;
-import baton.steps.Runner;
+import baton.simulator.batch.InterceptedProgram;
 import baton.steps.program.Program;
 import baton.testkit.Call;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -82,7 +78,7 @@ class UnreadableStateTest {
   /** No application is known to get here, so the failure is planted. */
   @Test
   void knownIssueAFailureToEncodeOneEntityStopsItsWorker() {
-    BatchSimulator cluster = start(1, new FailingToEncode(TILLS.program()));
+    BatchSimulator cluster = start(1, failingToEncode(TILLS.program()));
     assertThat(run(cluster, Call.of("Till", "open", "good"))).containsExactly("null");
 
     assertThatThrownBy(
@@ -99,27 +95,16 @@ class UnreadableStateTest {
         .hasMessageContaining("Till/bad cannot be stored");
   }
 
-  private record FailingToEncode(Program program) implements Program {
-    @Override
-    public List<EntityType> entityTypes() {
-      return program.entityTypes();
-    }
-
-    @Override
-    public Runner newRunner(Host host) {
-      Runner runner = program.newRunner(host);
-      InvocationHandler failing =
-          (_, method, arguments) -> {
-            if (method.getName().equals("encode")
-                && ((Entity) arguments[0]).key().equals(BAD.key())) {
-              throw new IllegalStateException(BAD + " cannot be stored");
-            }
-            return method.invoke(runner, arguments);
-          };
-      return (Runner)
-          Proxy.newProxyInstance(
-              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, failing);
-    }
+  private static Program failingToEncode(Program program) {
+    return new InterceptedProgram(
+        program,
+        (runner, method, arguments) -> {
+          if (method.getName().equals("encode")
+              && ((Entity) arguments[0]).key().equals(BAD.key())) {
+            throw new IllegalStateException(BAD + " cannot be stored");
+          }
+          return method.invoke(runner, arguments);
+        });
   }
 
   private BatchSimulator start(int workerCount) {

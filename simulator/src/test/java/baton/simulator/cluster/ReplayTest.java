@@ -4,14 +4,10 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.abi.EntityType;
 import baton.engine.cluster.port.LifecycleEvent;
-import baton.steps.Host;
+import baton.simulator.batch.InterceptedProgram;
 import baton.steps.Runner;
-import baton.steps.program.Program;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.List;
+import java.lang.reflect.Method;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,8 +20,8 @@ class ReplayTest extends ClusterFixture {
 
   @Test
   void nobodyIsDismissedWhileARequestIsReplayedForMinutes() {
-    SlowProgram slow = new SlowProgram(programs.getFirst());
-    programs.set(0, slow);
+    SlowRequest slow = new SlowRequest();
+    programs.set(0, new InterceptedProgram(programs.getFirst(), slow));
     form(4);
     serveFor(5 * SECOND);
 
@@ -92,33 +88,17 @@ class ReplayTest extends ClusterFixture {
   }
 
   /** Its next request keeps whichever thread runs it busy for that long. */
-  private final class SlowProgram implements Program {
-    private final Program program;
+  private final class SlowRequest implements InterceptedProgram.Interceptor {
     private long nextMicros;
 
-    SlowProgram(Program program) {
-      this.program = program;
-    }
-
     @Override
-    public List<EntityType> entityTypes() {
-      return program.entityTypes();
-    }
-
-    @Override
-    public Runner newRunner(Host host) {
-      Runner runner = program.newRunner(host);
-      InvocationHandler handler =
-          (_, method, arguments) -> {
-            if (method.getName().equals("start")) {
-              cluster.spentMicros += nextMicros;
-              nextMicros = 0;
-            }
-            return method.invoke(runner, arguments);
-          };
-      return (Runner)
-          Proxy.newProxyInstance(
-              Runner.class.getClassLoader(), new Class<?>[] {Runner.class}, handler);
+    public Object call(Runner runner, Method method, Object[] arguments)
+        throws ReflectiveOperationException {
+      if (method.getName().equals("start")) {
+        cluster.spentMicros += nextMicros;
+        nextMicros = 0;
+      }
+      return method.invoke(runner, arguments);
     }
   }
 }
