@@ -1,13 +1,23 @@
-# Open: a starting log node trusts an answer from a peer that has since gone
+# A starting log node trusted answers that were out of date, and could vote twice
 
-This may be the rest of log-10. It was found by reading, and no loss was seen.
+This is the rest of log-10. All three were found by reading, and no loss was seen on real nodes.
 
-**How it shows.** A starting node asks its peers again and again until it has heard each. One may answer, stop, and come back on an old disk before the last is heard. The starting node then judges by a disk that is no longer there.
+**How it showed.**
 
-**Cause.** `Peers.hearAll` keeps each peer's latest answer, from whichever round.
+1. A starting node asked its peers until it had heard each. One could answer, stop, and come back on an old disk before the last was heard.
+2. One round of questions takes time too. Two nodes on old disks could each see the other as current or as waiting, and both be admitted. Together they outvote the third.
+3. An old disk has forgotten its votes. If one was still on its way to the candidate, the node could vote again in that epoch, and make a second leader.
 
-**Fix.** None was tried. Requiring all answers in one round would narrow the window, and make a start wait for a peer that keeps failing.
+**Cause.** `Peers.hearAll` kept each peer's latest answer, from whichever round. A node said that it ran only after it had decided to. And `RejoinCheck` compares logs, which show no election that is still open.
 
-Of five nodes, an old disk may also vote twice in one epoch, if a candidate's request is delayed across that node's whole restart. That has no test.
+**Fix.** All must answer in one round. A node that may start then says that it runs, and asks once more (`Admission.confirms`). If it is no longer admitted, it takes that back.
+Each of two nodes says so before it asks, so at least one sees the other. A peer that restarts after the last question sees this node running.
 
-**Test.** `AdmissionTest.knownIssueAPeerThatHasGoneSinceItAnsweredCountsAsHeard` shows the stale answer being used, and not a loss.
+Before its controller starts, a node notes a vote for nobody in the latest epoch that any peer knows, unless its file already has a vote or a leader for it (`KafkaFolder.abstainThrough`).
+A candidate writes down its epoch before it asks for votes, so a forgotten vote that can still count is for that epoch or an earlier one.
+Of five nodes, the candidate may be the one that is not heard. To stand in epoch *e* it had to win a pre-vote, which brought a majority to *e* - 1, and so one of the three that are heard.
+There the node therefore abstains for one epoch more. Of three, [the pledge](bug-log-13-restart-while-another-is-down.md#why-it-is-safe) has ended every election that involved the missing node.
+
+**Test.** `AdmissionTest`: `aPeerThatHasGone...`, `aPeerThatComesBackOld...`, `aNodeSaysThatItRuns...`, and the two `anOldDisk...`, which ask Kafka's own rule whether the file allows a vote.
+
+**Cost.** One more round of questions at each start. Peers that are never up at the same time keep a node waiting. One of five that starts while another is down causes an election of the controller.

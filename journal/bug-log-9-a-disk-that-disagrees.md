@@ -21,7 +21,7 @@ The two win only if the odd log was not founded later, and was last written befo
 
 ## A wrong epoch or vote
 
-By reasoning only. Too high an epoch forces an election, as any candidate may. Too low a one, or a wrong vote, is what an old disk has too: the node may vote twice in one epoch. That matters only if
+By reasoning only. Too high an epoch forces an election, as any candidate may. Too low a one, or a wrong vote, is what an old disk has too: the node might vote twice in one epoch. It [abstains](bug-log-10-answers-of-different-rounds.md) in every epoch that a peer knows, unless its file already names a vote or a leader there. A wrong vote matters only if
 its first vote made a leader, whose log then has a record of that epoch, and so the mark of `RejoinCheck` is at or beyond that record. If this node has the record, it refuses every
 candidate that lacks it, and one that has it stands for a later epoch. If not, it is below the mark, as such a candidate is, and those that run below the mark are kept a minority.
 

@@ -44,6 +44,7 @@ final class Admission {
   private volatile Map<StreamId, Replica> replicas = Map.of();
   private volatile Set<StreamId> behind = Set.of();
   private volatile long writtenMillis;
+  private volatile boolean isAboutToRun;
 
   /** The latest from each node. It stays empty under {@code --trust-disk}. */
   private List<NodeStatus> nodes = List.of();
@@ -81,19 +82,22 @@ final class Admission {
     } else {
       folder.distrustBroker();
     }
-    for (int polls = 1; !rejoinCheck.admits(nodes); polls++) {
+    for (int polls = 1; !rejoinCheck.admits(nodes) || !confirms(rejoinCheck); polls++) {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
         LOG.warn("{}", whyNoVote());
       }
       if (vouchers.size() == 1 && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
         // The voucher cannot elect another leader by itself, so this node ends its own epoch.
-        folder.beginEpoch(nodes.get(vouchers.getFirst()).election().epoch() + 1);
+        folder.abstainThrough(nodes.get(vouchers.getFirst()).election().epoch() + 1);
       }
       Thread.sleep(POLL_MILLIS);
       hearAll();
       rejoinCheck = rejoinCheck.loweredTo(nodes);
     }
     mark = rejoinCheck.mark();
+    if (folder.isVoting()) {
+      folder.abstainThrough(RejoinCheck.lastEpochOfAnyVote(nodes, vouchers.size() > 1));
+    }
     if (vouchers.size() == 1) {
       LOG.info(
           "Log node {} vouches for this one, so it starts without the third", vouchers.getFirst());
@@ -101,6 +105,29 @@ final class Admission {
     } else {
       pledges.admitted(mark);
     }
+  }
+
+  /**
+   * A peer may restart on an old disk just after it has answered, and be admitted beside this node.
+   * So this one first says that it runs, and then asks once more. Of two that do so, at least one
+   * sees the other.
+   */
+  private boolean confirms(RejoinCheck rejoinCheck) throws IOException {
+    isAboutToRun = true;
+    List<Optional<NodeStatus>> again = new ArrayList<>(peers.askAll(Peers.PATIENT_MILLIS));
+    again.set(settings.self(), Optional.of(nodes.get(settings.self())));
+    IdentityCheck identities = new IdentityCheck(withUnheard(again));
+    isAboutToRun =
+        othersIn(again).equals(isVouchedFor() ? vouchers : settings.others())
+            && (!isVouchedFor() || isEnough(again, folder.isVoting()))
+            && !identities.isUndecided()
+            && rejoinCheck.admits(identities.believed());
+    return isAboutToRun;
+  }
+
+  /** From then on, the others must count this node's vote. */
+  boolean isAboutToRun() {
+    return isAboutToRun;
   }
 
   boolean isVouchedFor() {
@@ -196,10 +223,15 @@ final class Admission {
   private List<NodeStatus> answers() throws IOException, InterruptedException {
     boolean isVoting = folder.isVoting();
     List<Optional<NodeStatus>> heard = peers.hearAll(some -> isEnough(some, isVoting));
-    vouchers =
-        heard.contains(Optional.empty())
-            ? settings.others().stream().filter(node -> heard.get(node).isPresent()).toList()
-            : List.of();
+    vouchers = heard.contains(Optional.empty()) ? othersIn(heard) : List.of();
+    return withUnheard(heard);
+  }
+
+  private List<Integer> othersIn(List<Optional<NodeStatus>> heard) {
+    return settings.others().stream().filter(node -> heard.get(node).isPresent()).toList();
+  }
+
+  private List<NodeStatus> withUnheard(List<Optional<NodeStatus>> heard) {
     return heard.stream().map(answer -> answer.orElseGet(this::unheard)).toList();
   }
 

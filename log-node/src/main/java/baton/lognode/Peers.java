@@ -50,33 +50,23 @@ record Peers(LogNodeSettings settings, Optional<PeerTls> tls, StatusServer.Sourc
   }
 
   /**
-   * Waits for each of them, for as long as it takes, unless one round's answers are enough. Earlier
-   * ones do not count for that, since a node may have lost its disk after it answered.
+   * Asks until all answer in one round, or enough of them. Earlier answers do not count, since a
+   * node may have come back on another disk after it answered.
    *
    * @return empty for those that have not answered
    */
   List<Optional<NodeStatus>> hearAll(Predicate<List<Optional<NodeStatus>>> areEnough)
       throws IOException, InterruptedException {
-    List<Optional<NodeStatus>> latest = askAll(PATIENT_MILLIS);
-    List<Optional<NodeStatus>> heard = new ArrayList<>(latest);
-    long remindedNanos = System.nanoTime();
-    while (heard.contains(Optional.empty())) {
-      if (areEnough.test(latest)) {
-        return latest;
+    for (long remindedNanos = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      List<Optional<NodeStatus>> heard = askAll(PATIENT_MILLIS);
+      if (!heard.contains(Optional.empty()) || areEnough.test(heard)) {
+        return heard;
       }
       if (System.nanoTime() - remindedNanos >= REMINDER_NANOS) {
         remindedNanos = System.nanoTime();
         remindOf(heard.indexOf(Optional.empty()));
       }
-      Thread.sleep(POLL_MILLIS);
-      latest = askAll(PATIENT_MILLIS);
-      for (int node = 0; node < heard.size(); node++) {
-        if (latest.get(node).isPresent()) {
-          heard.set(node, latest.get(node));
-        }
-      }
     }
-    return heard;
   }
 
   NodeStatus hear(int node) throws InterruptedException {

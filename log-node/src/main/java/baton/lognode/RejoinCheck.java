@@ -61,6 +61,16 @@ public record RejoinCheck(int self, RaftPosition mark) {
         && serving.contains(elections.getFirst().leader());
   }
 
+  /**
+   * The latest epoch in which a starting node may have cast a vote that its disk does not show, and
+   * that can still elect somebody. A candidate notes its epoch before it asks for votes. One that
+   * was not heard had first to win a pre-vote, which brought a majority to the epoch before.
+   */
+  static int lastEpochOfAnyVote(List<NodeStatus> nodes, boolean mayCandidateBeUnheard) {
+    int heard = nodes.stream().mapToInt(node -> node.election().epoch()).max().orElseThrow();
+    return mayCandidateBeUnheard ? heard + 1 : heard;
+  }
+
   /** No controller has ever been elected, so there is nothing to lose. */
   public boolean isFirstStart() {
     return mark.equals(RaftPosition.NONE);

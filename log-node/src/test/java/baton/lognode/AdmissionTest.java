@@ -28,7 +28,15 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.raft.ReplicaKey;
+import org.apache.kafka.raft.UnattachedState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +47,8 @@ class AdmissionTest {
   @TempDir Path root;
 
   LogNodeSettings settings;
+  NodeStatus own = status(false, false);
+  volatile Admission admission;
 
   @BeforeEach
   void choosePorts() {
@@ -111,23 +121,120 @@ class AdmissionTest {
     vote.cancel(true);
   }
 
-  /** Expected to fail, as the README's known issues say. The first may be back on an old disk. */
+  /** The first may be back on an old disk. */
   @Test
-  void knownIssueAPeerThatHasGoneSinceItAnsweredCountsAsHeard() throws Exception {
+  void aPeerThatHasGoneSinceItAnsweredDoesNotCountAsHeard() throws Exception {
     AtomicInteger questionsToFirst = new AtomicInteger();
     StatusServer.serve(
         settings.statusServer(1),
         Optional.empty(),
-        () -> statusIf(questionsToFirst.incrementAndGet() <= 5));
+        () -> statusIf(questionsToFirst.incrementAndGet() % 4 == 1));
     StatusServer.serve(
-        settings.statusServer(2), Optional.empty(), () -> statusIf(questionsToFirst.get() > 10));
-    FutureTask<Void> vote = awaitVote();
+        settings.statusServer(2),
+        Optional.empty(),
+        () -> statusIf(questionsToFirst.get() % 4 == 3));
+    assertThat(isAdmittedBefore(() -> questionsToFirst.get() > 12)).isFalse();
+  }
 
-    assertThatThrownBy(
-            () ->
-                assertThatThrownBy(() -> vote.get(30, SECONDS))
-                    .isInstanceOf(TimeoutException.class))
-        .isInstanceOf(AssertionError.class);
+  /** Each was the only one behind when it asked. Together they could outvote the third. */
+  @Test
+  void aPeerThatComesBackOldJustAfterItAnsweredIsNoticed() throws Exception {
+    own = at(50, false);
+    AtomicInteger questions = new AtomicInteger();
+    StatusServer.serve(
+        settings.statusServer(1),
+        Optional.empty(),
+        () -> questions.incrementAndGet() == 1 ? at(90, true) : at(40, true));
+    StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> at(90, true));
+    assertThat(isAdmittedBefore(() -> questions.get() > 4)).isFalse();
+  }
+
+  @Test
+  void aNodeSaysThatItRunsBeforeItAsksForTheLastTime() throws Exception {
+    own = at(90, false);
+    AtomicBoolean wasSaid = new AtomicBoolean();
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> at(90, true));
+    StatusServer.serve(
+        settings.statusServer(2),
+        Optional.empty(),
+        () -> {
+          wasSaid.set(admission.isAboutToRun());
+          return at(90, true);
+        });
+    awaitVote().get();
+    assertThat(wasSaid).isTrue();
+  }
+
+  /** Its first vote may still be on its way to the candidate. */
+  @Test
+  void anOldDiskDoesNotVoteInAnEpochThatAPeerHasBegun() throws Exception {
+    StatusServer.serve(settings.statusServer(1), Optional.empty(), () -> status(false, false));
+    StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> status(false, false));
+    awaitVote().get();
+    assertThat(firstEpochWithAVote()).isEqualTo(5);
+  }
+
+  /** The three are in epoch 4, so the missing node may have had this one's vote in epoch 5. */
+  @Test
+  void anOldDiskOfFiveDoesNotVoteInAnEpochThatTheMissingNodeMayHaveBegun() throws Exception {
+    choosePorts(5);
+    for (int node = 1; node <= 3; node++) {
+      StatusServer.serve(settings.statusServer(node), Optional.empty(), () -> status(true, false));
+    }
+    awaitVote().get();
+    assertThat(firstEpochWithAVote()).isEqualTo(6);
+  }
+
+  /** By Kafka's own rule, for a candidate whose log is up to date. */
+  private int firstEpochWithAVote() throws IOException {
+    ElectionState state =
+        new FileQuorumStateStore(new KafkaFolder(root).electionFile().toFile())
+            .readElectionState()
+            .orElse(ElectionState.withUnknownLeader(0, Set.of()));
+    UnattachedState kafka =
+        new UnattachedState(
+            Time.SYSTEM,
+            state.epoch(),
+            state.optionalLeaderId(),
+            state.optionalVotedKey(),
+            Set.of(),
+            Optional.empty(),
+            1,
+            new LogContext());
+    boolean grants =
+        IntStream.range(0, settings.nodes().size())
+            .anyMatch(node -> kafka.canGrantVote(ReplicaKey.of(node, Uuid.ONE_UUID), true, false));
+    return grants ? state.epoch() : state.epoch() + 1;
+  }
+
+  /**
+   * In the README's known issues. The peer has not yet taken the silent node for down, so it holds
+   * no pledge.
+   */
+  @Test
+  void knownIssueANodeThatCrashesInTheFirstMinuteOfAnothersSilenceWaitsForIt() throws Exception {
+    AtomicInteger questions = new AtomicInteger();
+    StatusServer.serve(
+        settings.statusServer(1),
+        Optional.empty(),
+        () -> {
+          questions.incrementAndGet();
+          return status(true, false);
+        });
+    boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 5);
+    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  private boolean isAdmittedBefore(BooleanSupplier isOver) throws Exception {
+    FutureTask<Void> vote = awaitVote();
+    while (!vote.isDone() && !isOver.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+    if (vote.cancel(true)) {
+      return false;
+    }
+    vote.get();
+    return true;
   }
 
   private NodeStatus statusIf(boolean isUp) throws IOException {
@@ -165,16 +272,28 @@ class AdmissionTest {
   private FutureTask<Void> awaitVote() throws IOException {
     KafkaFolder folder = new KafkaFolder(root);
     Files.writeString(folder.identityFile(), "cluster.id=cluster\n");
-    Peers peers = new Peers(settings, Optional.empty(), () -> status(false, false));
+    Peers peers = new Peers(settings, Optional.empty(), () -> own);
     Pledges pledges = new Pledges(peers, new RaftFilter(), Optional::empty);
+    admission = new Admission(settings, folder, peers, pledges);
     FutureTask<Void> vote =
         new FutureTask<>(
             () -> {
-              new Admission(settings, folder, peers, pledges).awaitVote();
+              admission.awaitVote();
               return null;
             });
     Thread.ofPlatform().daemon().start(vote);
     return vote;
+  }
+
+  private static NodeStatus at(long endOffset, boolean running) {
+    return new NodeStatus(
+        "cluster",
+        new RaftPosition(4, endOffset),
+        new Election(4, 2),
+        running,
+        true,
+        running,
+        LogNodeHealth.ABSENT);
   }
 
   private static NodeStatus status(boolean serving, boolean holdsPledge) {

@@ -30,6 +30,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.raft.ReplicaKey;
 import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 
@@ -41,6 +42,8 @@ public final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
   private static final String HELD = "held.";
   private static final int RECOVERED_SEGMENTS = 2;
+  private static final ReplicaKey NO_NODE =
+      ReplicaKey.of(Integer.MAX_VALUE, ReplicaKey.NO_DIRECTORY_ID);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path folder;
@@ -164,11 +167,22 @@ public final class KafkaFolder {
     return new Election(state.path("leaderEpoch").asInt(0), state.path("leaderId").asInt(-1));
   }
 
-  /** While Kafka is stopped: has the controller start in that epoch, with no leader and no vote. */
-  public void beginEpoch(int epoch) {
-    new FileQuorumStateStore(electionFile().toFile())
-        .writeElectionState(
-            ElectionState.withUnknownLeader(epoch, Set.of()), KRaftVersion.KRAFT_VERSION_1);
+  /**
+   * While Kafka is stopped: keeps the controller from voting or standing in that epoch and all
+   * before it. Kafka does neither once it has voted in an epoch, or knows who leads it.
+   */
+  public void abstainThrough(int epoch) throws IOException {
+    FileQuorumStateStore store = new FileQuorumStateStore(electionFile().toFile());
+    ElectionState own =
+        store.readElectionState().orElse(ElectionState.withUnknownLeader(0, Set.of()));
+    boolean mayVote =
+        own.epoch() < epoch || (own.epoch() == epoch && !own.hasVoted() && !own.hasLeader());
+    if (epoch > 0 && mayVote) {
+      Files.createDirectories(controllerLog());
+      store.writeElectionState(
+          ElectionState.withVotedCandidate(epoch, NO_NODE, Set.of()), KRaftVersion.KRAFT_VERSION_1);
+      DurableFiles.sync(controllerLog());
+    }
   }
 
   public void rememberBrokerEpoch(long epoch) throws IOException {
