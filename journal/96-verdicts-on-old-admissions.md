@@ -37,7 +37,7 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | A message told the operator to empty a folder that may hold the log | Fixed. |
 | A topic's settings are checked only as a worker starts | [Fixed](bug-topic-settings-change.md). |
 | A feed's mark names no cluster; `restore --log` takes a URL for a folder | Fixed (operations-8), and refused. |
-| Each deploy reviews every earlier version, so after a few thousand none would end within its minute | Stands. It was worked out from the times of 120, and never seen on real jars. `StateSearchTest` shows it with slow comparisons. |
+| Each deploy reviews every earlier version, so after a few thousand none would end within its minute | [Fixed](bug-deploy-long-reviews.md): a review takes as long as it needs. |
 | A replay can differ with a very small `valueBytes` | Fixed (scheduler-3). |
 | Under G1 with a small heap, a deep fiber cannot park | Not a bug of workers, which use other collectors. |
 | The text of a `LimitExceeded` depends on placement; two arguments are moved though their sender sees them | Changed so that they should not happen, but with no test of their own. |

@@ -24,7 +24,7 @@ The next write then could not be encoded. Now a class must stay if a remaining f
 `StateSearch` decodes every entity of the review's snapshot with the new code, and refuses the deploy if one of those kinds lies outside a dropped field. The old code writes on meanwhile,
 so the leader searches the later deltas as it warms up (`TrailingSearch`), and the last of them before it switches. If it finds one, or more than four are left and they are over 32 MB, the old code stays and the review is repeated, three times at most.
 The tests are `StoredValuesTest.anUncheckedCastHidesNoDroppedValue` and `StateSearchTest`.
-Only a deploy that removes or changes such a kind pays for this. It reads the whole state on one thread, within the deploy's minute, so a cluster that is larger than that, or writes faster than one thread reads, has to keep the class.
+Only a deploy that removes or changes such a kind pays for this. It reads the whole state on one thread, [for as long as that takes](bug-deploy-long-reviews.md), so a cluster that writes faster than one thread reads has to keep the class.
 An entity in which a dropped field and a remaining one share an object counts as using all that it holds, until a purge has stored it anew. The logged jar has a new entry, `dropped-kinds`.
 
 **Bugs of the search.** At first the switch read all that had been written since the review, so a cluster that wrote 32 MB in those seconds refused every such deploy, after three pauses.

@@ -18,6 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 
 /**
@@ -27,6 +31,11 @@ final class AdminClient {
   private static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private interface Exchange {
+    HttpResponse<String> run(HttpClient http, URI worker, HttpRequest.Builder request)
+        throws IOException, InterruptedException;
+  }
 
   private final ClientSettings settings;
   private final Duration timeout;
@@ -55,15 +64,24 @@ final class AdminClient {
 
   /** Posts the body, and returns the sentence that says what was done. */
   String change(String path, byte[] body) throws IOException, InterruptedException {
-    return new ObjectMapper().readTree(send("POST", path, body)).path("message").asText();
+    return messageIn(post(path, body));
+  }
+
+  /** The same, but it outwaits the timeout for as long as the worker shows that it is alive. */
+  String changeHoweverLong(String path, byte[] body) throws IOException, InterruptedException {
+    return messageIn(send("POST", path, body, this::exchangeWhileAlive));
+  }
+
+  private static String messageIn(String json) throws IOException {
+    return new ObjectMapper().readTree(json).path("message").asText();
   }
 
   String post(String path, byte[] body) throws InterruptedException {
-    return send("POST", path, body);
+    return send("POST", path, body, this::exchangeInTime);
   }
 
   String get(String path) throws InterruptedException {
-    return send("GET", path, new byte[0]);
+    return send("GET", path, new byte[0], this::exchangeInTime);
   }
 
   /** For one segment of a path. */
@@ -71,17 +89,17 @@ final class AdminClient {
     return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
-  private String send(String method, String path, byte[] body) throws InterruptedException {
+  private String send(String method, String path, byte[] body, Exchange exchange)
+      throws InterruptedException {
     Instant deadline = Instant.now().plus(timeout);
     try (HttpClient http = settings.newHttpClient()) {
       int unreachableInARow = 0;
       for (int attempt = 0; ; attempt++) {
         URI worker = workers().get(attempt % workers().size());
-        HttpRequest.Builder request = settings.request(worker, path).timeout(timeout);
+        HttpRequest.Builder request = settings.request(worker, path);
         request.method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         try {
-          HttpResponse<String> response =
-              http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+          HttpResponse<String> response = exchange.run(http, worker, request);
           return accept(response.statusCode(), response.body(), worker);
         } catch (SSLException e) {
           throw new UsageException("TLS with " + worker + " failed; check the URL and --ca.", e);
@@ -95,6 +113,34 @@ final class AdminClient {
         }
         Thread.sleep(PAUSE);
       }
+    }
+  }
+
+  private HttpResponse<String> exchangeInTime(
+      HttpClient http, URI worker, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return http.send(request.timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpResponse<String> exchangeWhileAlive(
+      HttpClient http, URI worker, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    Future<HttpResponse<String>> response =
+        http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    try {
+      while (true) {
+        try {
+          return response.get(timeout.toMillis() / 2, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException stillAtWork) {
+          http.send(
+              settings.request(worker, "/healthz").timeout(timeout.dividedBy(2)).build(),
+              HttpResponse.BodyHandlers.discarding());
+        }
+      }
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+    } finally {
+      response.cancel(true);
     }
   }
 

@@ -38,7 +38,8 @@ final class ConnectionOptions {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to keep trying. Default: 10 for a call, and 120 for a change.")
+      description =
+          "How long to keep trying. Default: 10 for a call, and 120 for a change. A deploy waits while its worker is at work.")
   Integer timeoutSeconds;
 
   Duration timeout(Duration usual) {

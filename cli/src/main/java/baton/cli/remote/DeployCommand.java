@@ -50,7 +50,9 @@ public final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     AdminClient admin = new AdminClient(connection);
     byte[] jar = CompiledApplication.compile(application);
-    spec.commandLine().getOut().println(admin.change(path(), jar));
+    boolean hasTimeout = connection.timeoutSeconds != null;
+    String message = hasTimeout ? admin.change(path(), jar) : admin.changeHoweverLong(path(), jar);
+    spec.commandLine().getOut().println(message);
     return 0;
   }
 

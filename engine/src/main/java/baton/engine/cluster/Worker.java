@@ -277,7 +277,7 @@ public final class Worker {
   }
 
   private void advanceDeployment() {
-    deployer.giveUpIfLate();
+    deployer.giveUpIfStuck();
     roles.generation().filter(Generation::isServing).ifPresent(this::advanceDeploymentIn);
   }
 

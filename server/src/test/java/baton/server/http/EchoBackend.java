@@ -114,6 +114,7 @@ class EchoBackend implements Backend, Admin, Program {
   final BlockingQueue<CallGroup> kept = new LinkedBlockingQueue<>();
   volatile List<Catalogue> earlierCatalogues = List.of();
   volatile boolean keepsCallGroups;
+  volatile CompletableFuture<String> deployOutcome = leave();
   volatile boolean isReady = true;
   volatile long logTimeMillis;
   private volatile Program program = this;
@@ -233,7 +234,7 @@ class EchoBackend implements Backend, Admin, Program {
 
   @Override
   public CompletableFuture<String> deploy(DeployRequest request) {
-    return leave();
+    return deployOutcome;
   }
 
   @Override

@@ -9,6 +9,7 @@ import baton.server.http.backend.CallGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -89,6 +90,23 @@ class HttpConnectionTest extends ServerFixture {
     start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, BRIEF, BRIEF));
     backend.keepsCallGroups = true;
     assertThat(connect().ask(post(SAY, "[\"a\"]")).status()).isEqualTo(503);
+  }
+
+  /** Its caller would ask again, and be refused for the very deploy that then takes effect. */
+  @Test
+  void aLongDeployIsAnsweredWhenItEnds() throws IOException {
+    start(Tokens.NONE, Optional.empty(), new HttpLimits(1, 10, 1 << 20, BRIEF, BRIEF));
+    backend.keepsCallGroups = true;
+    backend.deployOutcome = new CompletableFuture<>();
+    RawClient operator = connect();
+    operator.send(post("/v1/admin/deploy", "jar"));
+    for (int i = 0; i < 2; i++) {
+      assertThat(connect().ask(post(SAY, "[\"a\"]")).status()).isEqualTo(503);
+    }
+
+    backend.deployOutcome.complete("done");
+
+    assertThat(operator.read().status()).isEqualTo(200);
   }
 
   @Test

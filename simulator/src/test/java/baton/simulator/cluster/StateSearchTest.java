@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
@@ -130,9 +129,8 @@ class StateSearchTest extends ClusterFixture {
     assertThat(clients.openCount()).isZero();
   }
 
-  /** In the README's known issues. */
   @Test
-  void knownIssueADeployIsRefusedIfItsSearchTakesOverAMinute() {
+  void aSearchMayTakeOverAMinute() {
     long[] leftMicros = {65 * SECOND};
     readKindsBy(
         (_, _, _) -> {
@@ -145,31 +143,64 @@ class StateSearchTest extends ClusterFixture {
 
     deployAndWait();
 
-    assertThatTheLastDeployRunsOutOfTime(1);
+    assertThatEveryDeployIsAccepted(1);
   }
 
-  /** So is this. A real comparison is much quicker, so it takes thousands of versions. */
+  /** A real comparison is much quicker, so it takes thousands of versions. */
   @Test
-  void knownIssueEachDeployTakesLongerThanTheLastUntilNoneFitsItsMinute() {
+  void theComparisonsWithEarlierVersionsMayTakeOverAMinute() {
     comparisonMicros = 25 * SECOND;
     form(1);
-    for (int count = 1; count <= 2; count++) {
-      int wanted = count;
+    for (int count = 1; count <= 3; count++) {
       deploy(0, SimulatedReleases.codeOf(count % 2));
-      assertThat(eventLoop.runUntil(() -> verdicts.size() == wanted, 60 * SECOND)).isTrue();
+      assertThatEveryDeployIsAccepted(count);
     }
-    assertThat(verdicts).containsOnly(Optional.empty());
+  }
+
+  /** On a busy cluster, that is more than the leader could search as it warms up. */
+  @Test
+  void aLongReviewCatchesUpWithWhatWasWrittenMeanwhile() {
+    int[] searchedAfterReview = {0};
+    readKindsBy(
+        (_, _, _) -> {
+          searchedAfterReview[0] += notices.contains(LifecycleEvent.PLANNED_CHANGE) ? 1 : 0;
+          return new BitSet();
+        });
+    form(3);
+    cluster.log.takeDown(Streams.CODE, 12 * SECOND);
+    clients.sendOver(SECOND);
+
+    deployAndWait();
+
+    assertThatEveryDeployIsAccepted(1);
+    assertThat(searchedAfterReview[0]).isZero();
+  }
+
+  @Test
+  void aDeployThatGetsNoFurtherEndsAfterAMinute() {
+    form(1);
+    cluster.log.takeDown(Streams.CODE, 200 * SECOND);
 
     deploy(0, SimulatedReleases.codeOf(1));
 
-    assertThatTheLastDeployRunsOutOfTime(3);
+    assertThat(eventLoop.runUntil(() -> !verdicts.isEmpty(), 70 * SECOND)).isTrue();
+    assertThat(verdicts).singleElement().asString().contains("within a minute");
   }
 
-  private void assertThatTheLastDeployRunsOutOfTime(int deployCount) {
+  @Test
+  void theSameDeployAgainGetsTheResultOfTheOneUnderWay() {
+    comparisonMicros = SECOND;
+    form(1);
+
+    deploy(0, SimulatedReleases.codeOf(1));
+    deploy(0, SimulatedReleases.codeOf(1));
+
+    assertThatEveryDeployIsAccepted(2);
+  }
+
+  private void assertThatEveryDeployIsAccepted(int deployCount) {
     assertThat(eventLoop.runUntil(() -> verdicts.size() == deployCount, 120 * SECOND)).isTrue();
-    assertThatThrownBy(() -> assertThat(verdicts.getLast()).isEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("within a minute");
+    assertThat(verdicts).containsOnly(Optional.empty());
   }
 
   private void deployAndWait() {

@@ -11,13 +11,8 @@ import baton.engine.cluster.wire.FrameSender;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/**
- * Accepts deploys on this worker, one at a time, and gives up on a {@link Deployment} that takes
- * over a minute.
- */
+/** Accepts deploys on this worker, one at a time. */
 public final class Deployer {
-  private static final long TIMEOUT_MILLIS = 60_000;
-
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final Supplier<Jobs> newJobs;
@@ -25,7 +20,6 @@ public final class Deployer {
   private final ProgramLoader programLoader;
   private final FrameSender frameSender;
   private Deployment deployment;
-  private long giveUpAt;
 
   public Deployer(
       WorkerClock clock,
@@ -43,21 +37,18 @@ public final class Deployer {
   }
 
   public void deploy(DeployRequest request, Consumer<DeployResult> callback) {
-    if (isBusy()) {
+    if (!isBusy()) {
+      deployment =
+          new Deployment(
+              clock, telemetry, newJobs, log, programLoader, frameSender, request, callback);
+    } else if (!deployment.join(request, callback)) {
       callback.accept(DeployResult.refused("This worker is in the middle of another deploy."));
-      return;
     }
-    deployment =
-        new Deployment(
-            clock, telemetry, newJobs, log, programLoader, frameSender, request, callback);
-    giveUpAt = clock.now() + TIMEOUT_MILLIS;
   }
 
-  public void giveUpIfLate() {
-    if (isBusy() && clock.now() >= giveUpAt) {
-      deployment.finish(
-          DeployResult.refused(
-              "The deploy has not finished within a minute. It may still take effect."));
+  public void giveUpIfStuck() {
+    if (isBusy()) {
+      deployment.giveUpIfStuck();
     }
   }
 

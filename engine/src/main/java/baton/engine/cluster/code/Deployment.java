@@ -4,22 +4,19 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.ProgramLoader;
-import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Periodic;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.WireFrame;
-import baton.steps.upgrade.Review;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,35 +29,51 @@ import java.util.function.Supplier;
  * constants) that had been stored by then. The switch happens only if both are still the same. If
  * more kinds have been stored, the review is repeated. That ends, since an application has only so
  * many. The review is also repeated if the switch was put off by its {@link StateSearch}.
+ *
+ * <p>A review takes as long as it needs. The deploy is given up only once it has waited a minute,
+ * for the log or for the switch, without getting any further.
  */
 final class Deployment {
   private static final int MAX_SEARCHES = 3;
 
-  /** {@code code} is null if nothing is to be deployed. */
-  private record Verdict(DeployResult result, DeployedCode code, boolean hasSearched) {
-    Verdict(DeployResult result) {
-      this(result, null, false);
-    }
-  }
+  private static final int MAX_CALLERS = 16;
+  private static final long TIMEOUT_MILLIS = 60_000;
+  private static final long RETRY_MILLIS = 50;
 
+  /** More is written during a longer review than the {@link TrailingSearch} may have time for. */
+  private static final long LONG_REVIEW_MILLIS = 10_000;
+
+  private final WorkerClock clock;
   private final Telemetry telemetry;
-  private final Log log;
-  private final ProgramLoader programLoader;
+  private final Reviewer reviewer;
   private final FrameSender frameSender;
   private final Jobs jobs;
   private final Periodic reminder;
   private final DeployRequest request;
-  private final Consumer<DeployResult> callback;
+  private final List<Consumer<DeployResult>> callbacks = new ArrayList<>();
   private long askedAtPosition = Long.MAX_VALUE;
 
   /** Null until the first review has begun. */
   private BlobRef replaced;
 
   /** Null while a review is under way. */
-  private Verdict accepted;
+  private Reviewer.Verdict accepted;
 
   /** The generation whose leader was asked to switch to the accepted code, or null. */
   private Long askedIn;
+
+  private long reviewMillis = Long.MAX_VALUE;
+
+  /** Whether the last review's search was long, but clearly shorter than the one before it. */
+  private boolean isCatchingUp;
+
+  /** What tries the review again after the log has failed, or null. */
+  private Runnable retry;
+
+  private long retryAt;
+
+  /** Never while a job is at work. */
+  private long giveUpAt;
 
   private int missedSwitchCount;
   private boolean done;
@@ -75,11 +88,12 @@ final class Deployment {
       DeployRequest request,
       Consumer<DeployResult> callback) {
     this.telemetry = telemetry;
-    this.log = log;
-    this.programLoader = programLoader;
+    this.clock = clock;
     this.frameSender = frameSender;
     this.request = request;
-    this.callback = callback;
+    callbacks.add(callback);
+    reviewer = new Reviewer(log, programLoader, request);
+    giveUpAt = clock.now() + TIMEOUT_MILLIS;
     jobs = newJobs.get();
     reminder = new Periodic(clock);
   }
@@ -88,13 +102,36 @@ final class Deployment {
     return done;
   }
 
+  /** Whether it is the same request again, whose caller then gets this one's result. */
+  boolean join(DeployRequest other, Consumer<DeployResult> callback) {
+    boolean joins =
+        callbacks.size() < MAX_CALLERS
+            && other.isDryRun() == request.isDryRun()
+            && other.consent().equals(request.consent())
+            && Arrays.equals(other.code(), request.code());
+    if (joins) {
+      callbacks.add(callback);
+    }
+    return joins;
+  }
+
+  void giveUpIfStuck() {
+    if (clock.now() >= giveUpAt) {
+      finish(
+          DeployResult.refused(
+              "The deploy has got no further within a minute. It may still take effect."));
+    }
+  }
+
   void tick(
       Roster roster,
       byte[] presentBytes,
       Snapshot latest,
       long settledPosition,
       long reminderMillis) {
-    jobs.tick();
+    if (retry != null && clock.now() >= retryAt) {
+      retry.run();
+    }
     DeployedCode present = roster.code();
     askedAtPosition = Math.min(askedAtPosition, settledPosition);
     if (replaced == null) {
@@ -104,27 +141,27 @@ final class Deployment {
       }
     } else if (accepted == null) {
       return;
-    } else if (present.hash().equals(accepted.code.hash())) {
+    } else if (present.hash().equals(accepted.code().hash())) {
       telemetry.notice(LifecycleEvent.DEPLOYED, present.hash());
-      finish(accepted.result);
+      finish(accepted.result());
     } else if (!present.blobRef().equals(replaced)) {
       finish(DeployResult.refused("Another deploy came first."));
-    } else if (latest.storedKinds().size() > accepted.code.storedKindCount()) {
+    } else if (isCatchingUp || latest.storedKinds().size() > accepted.code().storedKindCount()) {
       startReview(present, presentBytes, latest);
-    } else if (accepted.hasSearched && askedIn != null && askedIn != roster.generation()) {
+    } else if (accepted.hasSearched() && askedIn != null && askedIn != roster.generation()) {
       searchAgain(present, presentBytes, latest);
     } else if (reminder.isDue(reminderMillis)) {
       askedIn = roster.generation();
       frameSender.send(
           roster.member(BroadcastTree.LEADER),
-          new WireFrame.Deploy(roster.generation(), replaced, accepted.code));
+          new WireFrame.Deploy(roster.generation(), replaced, accepted.code()));
     }
   }
 
-  void finish(DeployResult result) {
+  private void finish(DeployResult result) {
     done = true;
     jobs.close();
-    callback.accept(result);
+    callbacks.forEach(callback -> callback.accept(result));
   }
 
   /** Each try pauses the cluster, so there are few. */
@@ -142,85 +179,33 @@ final class Deployment {
     askedIn = null;
     replaced = present.blobRef();
     accepted = null;
-    jobs.insist(
-        _ -> review(present, presentBytes, latest),
-        verdict -> {
-          if (verdict.code == null) {
-            finish(verdict.result);
-          } else {
-            accepted = verdict;
-          }
+    attempt(() -> reviewer.review(present, presentBytes, latest), clock.now());
+  }
+
+  private void attempt(Supplier<Reviewer.Verdict> review, long startedAt) {
+    long deadline = giveUpAt;
+    long stepCount = reviewer.stepCount();
+    retry = null;
+    giveUpAt = WorkerClock.NEVER;
+    jobs.attempt(
+        review,
+        verdict -> reviewed(verdict, clock.now() - startedAt),
+        () -> {
+          giveUpAt = reviewer.stepCount() > stepCount ? clock.now() + TIMEOUT_MILLIS : deadline;
+          retry = () -> attempt(review, startedAt);
+          retryAt = clock.now() + RETRY_MILLIS;
         });
   }
 
-  /** Runs in a job. */
-  private Verdict review(DeployedCode present, byte[] presentBytes, Snapshot latest) {
-    BitSet storedKinds = latest.storedKinds().toBitSet();
-    String hash = ProgramCache.hashOf(request.code());
-    if (hash.equals(present.givenHash())) {
-      return new Verdict(new DeployResult(List.of(), Optional.empty(), true));
+  private void reviewed(Reviewer.Verdict verdict, long millis) {
+    if (verdict.code() == null) {
+      finish(verdict.result());
+      return;
     }
-    Review review;
-    try {
-      review =
-          programLoader.review(
-              presentBytes, request.code(), storedKinds, latest.number(), request.consent());
-    } catch (RuntimeException e) {
-      return new Verdict(DeployResult.refused(cannotLoad(e)));
-    }
-    Optional<String> refusal =
-        joined(review.obstacles())
-            .or(() -> refusalAfterAncestorsOf(present, review.code(), storedKinds));
-    boolean searches = refusal.isEmpty() && !review.dropped().names().isEmpty();
-    if (searches) {
-      refusal = new StateSearch(log, programLoader.load(review.code())).obstacleIn(latest);
-    }
-    DeployResult result = new DeployResult(review.changes(), refusal, false);
-    if (refusal.isPresent() || request.isDryRun()) {
-      return new Verdict(result);
-    }
-    return new Verdict(
-        result,
-        new DeployedCode(
-            Blobs.write(log, Streams.CODE, review.code()),
-            DeployedCode.joinHashes(hash, ProgramCache.hashOf(review.code())),
-            storedKinds.cardinality()),
-        searches);
-  }
-
-  /**
-   * Checks the new code against every earlier version too, since an object keeps the format of the
-   * code that last wrote it.
-   */
-  private Optional<String> refusalAfterAncestorsOf(
-      DeployedCode present, byte[] reviewed, BitSet storedKinds) {
-    int versionsBack = 1;
-    for (DeployedCode.Ancestor ancestor : present.ancestors().reversed()) {
-      versionsBack++;
-      Optional<String> refusal =
-          refusalAfter(Blobs.read(log, ancestor.blobRef()), reviewed, storedKinds);
-      if (refusal.isPresent()) {
-        return Optional.of(
-            "Objects may still be stored as the code of %d versions before this one left them:\n%s"
-                .formatted(versionsBack, refusal.get()));
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Optional<String> refusalAfter(byte[] earlierBytes, byte[] reviewed, BitSet storedKinds) {
-    try {
-      return joined(programLoader.obstacles(earlierBytes, reviewed, storedKinds));
-    } catch (RuntimeException e) {
-      return Optional.of(cannotLoad(e));
-    }
-  }
-
-  private static Optional<String> joined(List<String> obstacles) {
-    return obstacles.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", obstacles));
-  }
-
-  private static String cannotLoad(RuntimeException problem) {
-    return "The code cannot be loaded: " + problem.getMessage();
+    accepted = verdict;
+    isCatchingUp =
+        verdict.hasSearched() && millis >= LONG_REVIEW_MILLIS && millis < reviewMillis / 10 * 9;
+    reviewMillis = millis;
+    giveUpAt = clock.now() + TIMEOUT_MILLIS;
   }
 }

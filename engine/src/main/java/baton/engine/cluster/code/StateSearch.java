@@ -14,7 +14,9 @@ import baton.engine.state.Change;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
 import baton.steps.upgrade.DroppedKinds;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,13 +53,19 @@ final class StateSearch {
     return !dropped.names().isEmpty();
   }
 
-  Optional<String> obstacleIn(Snapshot snapshot) {
+  /** Over the whole state of that snapshot. */
+  Pass through(Snapshot snapshot) {
     List<SnapshotPart> parts = new ArrayList<>();
     if (snapshot.base().number() > 0) {
       parts.addAll(SnapshotIndex.CODEC.decode(Blobs.read(log, snapshot.base().index())).parts());
     }
     parts.addAll(deltasAfter(snapshot.base().number(), snapshot));
-    return obstacleIn(parts);
+    return new Pass(parts);
+  }
+
+  /** Over what was written between those two snapshots. */
+  Pass between(long number, Snapshot last) {
+    return new Pass(deltasAfter(number, last));
   }
 
   /** The number of the snapshot whose state the review searched. */
@@ -67,7 +75,7 @@ final class StateSearch {
 
   /** Whether what was written between those two snapshots holds none. */
   boolean findsNoneBetween(long number, Snapshot last) {
-    return obstacleIn(deltasAfter(number, last)).isEmpty();
+    return between(number, last).findsNone();
   }
 
   /** The same, but it is also false if that would hold up the switch for too long. */
@@ -76,7 +84,7 @@ final class StateSearch {
     boolean isShort =
         last.number() - searchedThrough <= DELTAS_ALWAYS_READ_AT_SWITCH
             || parts.stream().mapToLong(SnapshotPart::plainBytes).sum() <= MAX_BYTES_AT_SWITCH;
-    return isShort && obstacleIn(parts).isEmpty();
+    return isShort && new Pass(parts).findsNone();
   }
 
   /** Oldest first. A quiet cluster has thousands of small deltas, so many are read at once. */
@@ -98,27 +106,45 @@ final class StateSearch {
   }
 
   /** Only an entity's last form counts, unless there are too many to keep track of. */
-  private Optional<String> obstacleIn(List<SnapshotPart> parts) {
-    Program.KindReader reader = next.newLiveKindReader();
-    Map<String, String> obstacles = new LinkedHashMap<>();
-    for (List<SnapshotPart> step : TransferSteps.of(parts, SnapshotPart::plainBytes, STEP_BYTES)) {
-      for (byte[] chunk : Blobs.read(log, step.stream().map(SnapshotPart::blobRef).toList())) {
-        Chunk.decode(chunk).forEach(change -> note(change, reader, obstacles));
-      }
-      if (obstacles.size() >= MAX_OBSTACLES) {
-        break;
-      }
-    }
-    return obstacles.values().stream().findFirst();
-  }
+  final class Pass {
+    private final Program.KindReader reader = next.newLiveKindReader();
+    private final Map<String, String> obstacles = new LinkedHashMap<>();
+    private final Deque<List<SnapshotPart>> steps;
 
-  private void note(Change change, Program.KindReader reader, Map<String, String> obstacles) {
-    StateKey name = StateKey.decode(change.key());
-    if (name.isEntity()) {
-      String entity = name.typeName() + "/" + name.key();
-      obstacles.remove(entity);
-      if (!change.isDeletion()) {
-        obstacleIn(reader, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
+    private Pass(List<SnapshotPart> parts) {
+      steps = new ArrayDeque<>(TransferSteps.of(parts, SnapshotPart::plainBytes, STEP_BYTES));
+    }
+
+    /** False once it has ended. If the log fails, the next call takes the same step again. */
+    boolean advance() {
+      if (steps.isEmpty() || obstacles.size() >= MAX_OBSTACLES) {
+        return false;
+      }
+      List<BlobRef> chunks = steps.element().stream().map(SnapshotPart::blobRef).toList();
+      Blobs.read(log, chunks).forEach(chunk -> Chunk.decode(chunk).forEach(this::note));
+      steps.remove();
+      return true;
+    }
+
+    Optional<String> obstacle() {
+      return obstacles.values().stream().findFirst();
+    }
+
+    private boolean findsNone() {
+      while (advance()) {
+        // Each step notes what it finds.
+      }
+      return obstacles.isEmpty();
+    }
+
+    private void note(Change change) {
+      StateKey name = StateKey.decode(change.key());
+      if (name.isEntity()) {
+        String entity = name.typeName() + "/" + name.key();
+        obstacles.remove(entity);
+        if (!change.isDeletion()) {
+          obstacleIn(reader, name, change.value()).ifPresent(why -> obstacles.put(entity, why));
+        }
       }
     }
   }

@@ -75,6 +75,8 @@ public final class AdminRoutes {
     await(
         exchange,
         backend.admin().deploy(new DeployRequest(jar, consent, query.containsKey(DRY_RUN))));
+    // A review may take long, and a deploy that is stuck ends by itself.
+    exchange.onTimeout = () -> {};
   }
 
   /** Anything unknown is refused, or a misspelt dry run would be a real deploy. */

@@ -1,0 +1,151 @@
+package baton.engine.cluster.code;
+
+import baton.engine.cluster.control.DeployedCode;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.ProgramLoader;
+import baton.engine.cluster.port.Streams;
+import baton.steps.upgrade.Review;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Does the reviews of one {@link Deployment}. Comparing every earlier version and searching the
+ * state may take long, so it keeps its place: a review that the log interrupts, or that is repeated
+ * for a later snapshot, does only what is left. One job at a time may use it.
+ */
+final class Reviewer {
+  /** {@code code} is null if nothing is to be deployed. */
+  record Verdict(DeployResult result, DeployedCode code, boolean hasSearched) {
+    Verdict(DeployResult result) {
+      this(result, null, false);
+    }
+  }
+
+  private final Log log;
+  private final ProgramLoader programLoader;
+  private final DeployRequest request;
+
+  /** How many earlier versions have been compared, and for which stored kinds. */
+  private int comparedCount;
+
+  private BitSet comparedKinds = new BitSet();
+
+  /** The snapshot whose state has been shown to hold none of those kinds. */
+  private long searchedThrough;
+
+  private Map<Integer, String> searchedKinds = Map.of();
+
+  /** Null unless a search is under way. */
+  private StateSearch.Pass pass;
+
+  private long stepCount;
+
+  Reviewer(Log log, ProgramLoader programLoader, DeployRequest request) {
+    this.log = log;
+    this.programLoader = programLoader;
+    this.request = request;
+  }
+
+  /** Grows with each piece of work that need not be done again. */
+  long stepCount() {
+    return stepCount;
+  }
+
+  /** If the log fails, the next call must have the same arguments. */
+  Verdict review(DeployedCode present, byte[] presentBytes, Snapshot latest) {
+    BitSet storedKinds = latest.storedKinds().toBitSet();
+    String hash = ProgramCache.hashOf(request.code());
+    if (hash.equals(present.givenHash())) {
+      return new Verdict(new DeployResult(List.of(), Optional.empty(), true));
+    }
+    Review review;
+    try {
+      review =
+          programLoader.review(
+              presentBytes, request.code(), storedKinds, latest.number(), request.consent());
+    } catch (RuntimeException e) {
+      return new Verdict(DeployResult.refused(cannotLoad(e)));
+    }
+    Optional<String> refusal =
+        joined(review.obstacles())
+            .or(() -> refusalAfterAncestorsOf(present, review.code(), storedKinds));
+    boolean searches = refusal.isEmpty() && !review.dropped().names().isEmpty();
+    if (searches) {
+      refusal = obstacleInState(review, latest);
+    }
+    DeployResult result = new DeployResult(review.changes(), refusal, false);
+    if (refusal.isPresent() || request.isDryRun()) {
+      return new Verdict(result);
+    }
+    return new Verdict(
+        result,
+        new DeployedCode(
+            Blobs.write(log, Streams.CODE, review.code()),
+            DeployedCode.joinHashes(hash, ProgramCache.hashOf(review.code())),
+            storedKinds.cardinality()),
+        searches);
+  }
+
+  /**
+   * Checks the new code against every earlier version too, since an object keeps the format of the
+   * code that last wrote it.
+   */
+  private Optional<String> refusalAfterAncestorsOf(
+      DeployedCode present, byte[] reviewed, BitSet storedKinds) {
+    if (!storedKinds.equals(comparedKinds)) {
+      comparedKinds = storedKinds;
+      comparedCount = 0;
+    }
+    List<DeployedCode.Ancestor> ancestors = present.ancestors().reversed();
+    for (; comparedCount < ancestors.size(); comparedCount++, stepCount++) {
+      byte[] earlier = Blobs.read(log, ancestors.get(comparedCount).blobRef());
+      Optional<String> refusal = refusalAfter(earlier, reviewed, storedKinds);
+      if (refusal.isPresent()) {
+        return Optional.of(
+            "Objects may still be stored as the code of %d versions before this one left them:\n%s"
+                .formatted(comparedCount + 2, refusal.get()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> refusalAfter(byte[] earlierBytes, byte[] reviewed, BitSet storedKinds) {
+    try {
+      return joined(programLoader.obstacles(earlierBytes, reviewed, storedKinds));
+    } catch (RuntimeException e) {
+      return Optional.of(cannotLoad(e));
+    }
+  }
+
+  private Optional<String> obstacleInState(Review review, Snapshot latest) {
+    if (pass == null) {
+      StateSearch search = new StateSearch(log, programLoader.load(review.code()));
+      pass =
+          review.dropped().names().equals(searchedKinds)
+              ? search.between(searchedThrough, latest)
+              : search.through(latest);
+    }
+    while (pass.advance()) {
+      stepCount++;
+    }
+    Optional<String> obstacle = pass.obstacle();
+    pass = null;
+    if (obstacle.isEmpty()) {
+      searchedKinds = review.dropped().names();
+      searchedThrough = latest.number();
+    }
+    return obstacle;
+  }
+
+  private static Optional<String> joined(List<String> obstacles) {
+    return obstacles.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", obstacles));
+  }
+
+  private static String cannotLoad(RuntimeException problem) {
+    return "The code cannot be loaded: " + problem.getMessage();
+  }
+}
