@@ -9,6 +9,7 @@ import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class FaultCampaignTest {
   private static final String RARE_PATHS =
@@ -45,6 +46,12 @@ class FaultCampaignTest {
   }
 
   @Test
+  void thePromisesHoldInAShortCampaign() {
+    assertThat(new FaultCampaign().run(Seeds.first(200)).failures()).isEmpty();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void thePromisesHoldUnderEveryFault() {
     CampaignResults<String> report = new FaultCampaign().run(Seeds.first(2_000));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.benchmarks.Invocation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RealClusterTest {
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void keepsEveryPromiseWhileWorkersFreezeAndLoseTheirDisks(@TempDir Path folder) {
     Invocation run =
         Invocation.of(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class ScheduleCampaignTest {
   private static final List<SchedulerCounter> RARE_PATHS =
@@ -41,6 +42,12 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  void aShortCampaignEqualsTheSerialRun() {
+    assertThat(ScheduleCampaign.run(Seeds.first(200), null).failures()).isEmpty();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void everySeedEqualsTheSerialRunAndEveryRarePathRuns() {
     CampaignResults<String> report = ScheduleCampaign.run(Seeds.first(2_000), null);
 

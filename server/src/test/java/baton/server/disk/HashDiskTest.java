@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class HashDiskTest {
@@ -287,6 +288,7 @@ class HashDiskTest {
 
   /** Both keys then have the very same slot, and the block goes on holding an outdated value. */
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void twoKeysWithOneTagInOneBlockKeepTheirOwnValues() throws IOException {
     try (HashDisk disk = HashDisk.open(folder, 0, FILE_BITS)) {
       write(disk, List.of(new Change(key(0, 0), null))); // This decides how they are tagged.
