@@ -1,7 +1,6 @@
 package baton.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.conformance.faults.FaultCampaign;
 import baton.conformance.seeds.CampaignResults;
@@ -36,13 +35,9 @@ class FaultCampaignTest {
     assertThat(new FaultCampaign().run(Seeds.only(3940)).failures()).isEmpty();
   }
 
-  /** Expected to fail, as the README's known issues say. */
   @Test
-  void knownIssueAStandbyIsStillBeingBuiltWhenTheClusterHasFallenQuiet() {
-    CampaignResults<String> report = new FaultCampaign().run(Seeds.only(26_730));
-
-    assertThatThrownBy(() -> assertThat(report.failures()).isEmpty())
-        .isInstanceOf(AssertionError.class);
+  void theDisksAreNotAuditedWhileAStandbyIsStillBeingBuilt() {
+    assertThat(new FaultCampaign().run(Seeds.only(26_730)).failures()).isEmpty();
   }
 
   @Test

@@ -26,7 +26,6 @@ public final class FaultSimulation {
   /** After the last fault, and longer than a worker's worst probation. */
   private static final long TIME_TO_RECOVER = 45 * SECOND;
 
-  private static final long TIME_TO_FALL_QUIET = 3 * SECOND;
 
   /** Wakes and answers abort at random, and each abort doubles the wait, up to five minutes. */
   private static final long TIME_TO_FINISH_PENDING = 900 * SECOND;
@@ -200,16 +199,12 @@ public final class FaultSimulation {
         TIME_TO_FINISH_PENDING);
   }
 
-  /** An idle cluster appends nothing. It is not idle while a slow disk is still writing. */
+  /** It is not idle while a slow disk is still writing. */
   private boolean staysQuiet() {
-    if (!cluster.isWhole()
-        || !oracle.isAllInSnapshot()
-        || eventLoop.now() < cluster.disksLagUntil) {
-      return false;
-    }
-    long appendCount = cluster.log.appendCount();
-    eventLoop.runFor(TIME_TO_FALL_QUIET);
-    return cluster.log.appendCount() == appendCount && cluster.isWhole();
+    return cluster.isWhole()
+        && oracle.isAllInSnapshot()
+        && eventLoop.now() >= cluster.disksLagUntil
+        && cluster.staysIdle();
   }
 
   private void await(String what, BooleanSupplier condition) {

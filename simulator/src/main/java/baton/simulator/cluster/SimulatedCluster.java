@@ -1,6 +1,7 @@
 package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.MILLI;
+import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.port.LifecycleEvent;
@@ -11,6 +12,11 @@ import java.util.function.Consumer;
 
 /** The simulated machines, with the network and the log that they share. */
 final class SimulatedCluster {
+  private static final long TIME_TO_FALL_QUIET = 3 * SECOND;
+
+  /** Longer than a paced restore rests between two of its writes. */
+  private static final long TIME_WITHOUT_WRITES = SECOND;
+
   final EventLoop eventLoop;
 
   /** What each process starts with, unless its machine has settings of its own. */
@@ -92,6 +98,22 @@ final class SimulatedCluster {
     return eventLoop.chance(slowdown)
         ? eventLoop.span(10 * MILLI, 2_000 * MILLI)
         : eventLoop.random.nextLong(maxJobMicros);
+  }
+
+  /**
+   * Runs for a while, and tells whether nothing was appended, and the disks have come to rest. A new
+   * standby is built at a pace, and appends nothing, so only its writes show that it is under way.
+   */
+  boolean staysIdle() {
+    long appendCount = log.appendCount();
+    eventLoop.runFor(TIME_TO_FALL_QUIET - TIME_WITHOUT_WRITES);
+    long writeCount = diskWriteCount();
+    eventLoop.runFor(TIME_WITHOUT_WRITES);
+    return log.appendCount() == appendCount && diskWriteCount() == writeCount && isWhole();
+  }
+
+  private long diskWriteCount() {
+    return machines.stream().mapToLong(machine -> machine.disk.stepCount()).sum();
   }
 
   /** Whether every running worker serves, and all in one generation that has nobody else. */
