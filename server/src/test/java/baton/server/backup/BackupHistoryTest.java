@@ -141,17 +141,6 @@ class BackupHistoryTest {
     }
   }
 
-  /** In the README's known issues. The first run skipped two million positions in each second. */
-  @Test
-  void knownIssueASecondRestoreUsesThePositionsOfARunThatWasAheadOfTheClock() {
-    long now = 1L << 50;
-    long minuteMicros = 60_000_000;
-    long reached = Timeline.EMPTY.restoredAt(10, 10, 10, now).nextPosition(10) + 2 * minuteMicros;
-    Timeline second = Timeline.EMPTY.restoredAt(10, 10, 10, now + minuteMicros);
-    assertThatThrownBy(() -> assertThat(second.isAbandonedEnd(reached)).isTrue())
-        .isInstanceOf(AssertionError.class);
-  }
-
   @Test
   void aSnapshotWithinABatchEndsNoBackupAndRepeatsNoBatch() throws IOException {
     backUp(old.batch(10, 2));

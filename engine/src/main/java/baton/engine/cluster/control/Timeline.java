@@ -47,8 +47,8 @@ public record Timeline(List<Epoch> epochs, List<Gap> gaps) implements ControlEnt
 
   /**
    * That of a cluster which is restored up to the wanted end. Its new positions begin at the time
-   * of the restore in microseconds, which no earlier run has reached unless it gave out more than
-   * one in each.
+   * of the restore in microseconds, which no earlier run has reached, since a leader commits no
+   * position before that time.
    *
    * @param knownEnd the backup's, which may be later
    */

@@ -1,0 +1,152 @@
+package baton.engine.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.engine.batch.Batch;
+import baton.engine.cluster.batching.Sequencer;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.ControlLogWriter;
+import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.control.StreamOffsets;
+import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.format.Payload;
+import baton.engine.cluster.port.Job;
+import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.support.Jobs;
+import baton.engine.cluster.support.Telemetry;
+import baton.engine.cluster.support.WorkerClock;
+import baton.engine.cluster.wire.MemberChannel;
+import baton.engine.cluster.wire.Message;
+import baton.engine.schedule.BatchResult;
+import baton.steps.Limits;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A cluster skips two million positions in each batch, and its batches take no time. */
+class RestoredPositionsTest {
+  private static final long START_MICROS = 1_800_000_000_000_000L;
+  private static final long BATCH_POSITIONS = 2_000_000;
+  private static final int BATCH_COUNT = 30;
+
+  private record Timer(long dueMicros, Runnable event) {}
+
+  /** How far the log had got at some moment. */
+  private record Commit(long micros, long endPosition) {}
+
+  private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparing(Timer::dueMicros));
+  private final Queue<Job> jobs = new ArrayDeque<>();
+  private final List<Commit> commits = new ArrayList<>();
+  private long micros = START_MICROS;
+
+  @Test
+  void aSecondRestoreNeverUsesThePositionsOfTheFirst() {
+    runFrom(Timeline.EMPTY.restoredAt(10, 10, 10, START_MICROS - 5_000_000).nextPosition(10));
+
+    assertThat(commits)
+        .allMatch(
+            commit ->
+                Timeline.EMPTY
+                    .restoredAt(10, 10, 10, commit.micros)
+                    .isAbandonedEnd(commit.endPosition));
+  }
+
+  @Test
+  void aRestoreWhoseClockWasAYearAheadCostsOnlyAMicrosecondForEachPosition() {
+    runFrom(START_MICROS + 365L * 86_400_000_000L);
+
+    assertThat(micros).isEqualTo(START_MICROS + BATCH_COUNT * BATCH_POSITIONS);
+  }
+
+  @Test
+  void aClusterThatWasNeverRestoredNeverWaits() {
+    runFrom(0);
+
+    assertThat(micros).isEqualTo(START_MICROS);
+  }
+
+  private void runFrom(long position) {
+    Sequencer sequencer = newSequencer();
+    LongStream.range(0, BATCH_COUNT)
+        .map(number -> position + number * BATCH_POSITIONS)
+        .forEach(first -> settle(sequencer, first));
+    while (!jobs.isEmpty() || !timers.isEmpty()) {
+      if (jobs.isEmpty()) {
+        micros = timers.element().dueMicros;
+        timers.remove().event.run();
+      } else {
+        jobs.remove().run().run();
+      }
+    }
+    assertThat(commits).hasSize(BATCH_COUNT);
+  }
+
+  private void settle(Sequencer sequencer, long first) {
+    Runnable committed = () -> commits.add(new Commit(micros, sequencer.durablePosition()));
+    sequencer.settled(
+        new BatchResult(
+            new Batch(first, 0, 0, 0, Limits.DEFAULT),
+            first + BATCH_POSITIONS,
+            List.of(),
+            List.of(),
+            new byte[0],
+            List.of(),
+            new BatchResult.Totals(0, 1, 0, false, BATCH_POSITIONS - 1),
+            List.of()),
+        committed);
+    sequencer.logged(new Message.Logged(first, 2, new Payload.InlinePayload(new byte[0])), committed);
+  }
+
+  private Sequencer newSequencer() {
+    Platform platform = platform();
+    WorkerClock clock = new WorkerClock(platform);
+    Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
+    MemoryLog log = new MemoryLog();
+    new ControlRecord.Claim(ControlLogState.NO_GENERATION, Samples.roster(1, 1).member(0))
+        .appendTo(log);
+    ControlLogState logState = ControlLogState.read(log);
+    Snapshot first = Snapshot.first(1, 0);
+    return new Sequencer(
+        Settings.DEFAULT.batches(),
+        Limits.DEFAULT,
+        clock,
+        telemetry,
+        platform,
+        new Jobs(clock, telemetry, platform),
+        (MemberChannel)
+            Proxy.newProxyInstance(
+                MemberChannel.class.getClassLoader(),
+                new Class<?>[] {MemberChannel.class},
+                (_, _, _) -> Samples.roster(1, 1)),
+        new ControlLogWriter(
+            clock, telemetry, () -> new Jobs(clock, telemetry, platform), log, logState),
+        new StreamOffsets(first),
+        first,
+        logState,
+        /* clusterClock= */ null);
+  }
+
+  private Platform platform() {
+    return (Platform)
+        Proxy.newProxyInstance(
+            Platform.class.getClassLoader(),
+            new Class<?>[] {Platform.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "start" -> jobs.add((Job) arguments[0]);
+                  case "after" ->
+                      timers.add(
+                          new Timer(micros + (long) arguments[0] / 1_000, (Runnable) arguments[1]));
+                  case "wallMillis" -> micros / 1_000;
+                  default -> 0L;
+                });
+  }
+}
