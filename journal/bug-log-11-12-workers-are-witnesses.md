@@ -21,6 +21,7 @@ It appends nothing to the control stream, so an empty log can still be restored 
 - They object to a log that was put back, too, and every starting worker looks. Log nodes rank copies by the epoch of their last record, so a note could make an old copy outrank a whole one that returns later.
   It therefore goes in the stream of code, and only if the witness knows of no later deploy than the log. It lapses with the log's next snapshot.
   The witness writes down a deploy at once. At first it did so with the next snapshot, so it forgot one that no request followed.
+  It also stops at a log that lacks that deploy. At first it compared only snapshots, so if no request had followed, it served the old code without a word.
 - `cluster up` remembers that its log has served, and then starts workers with `resumeOnly`. Those stop at an empty log before they claim, as do those of `cluster start`, which have no application.
   They first have its end confirmed, or one stale read would stop them.
 - A snapshot older than the log's spare base cannot be compared. That is usual after a long absence, so it passes, unless the worker has noted a loss at an earlier start,
@@ -35,7 +36,8 @@ A witness that comes after the new history has been acknowledged refuses to join
 
 A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If a deploy was lost too, it stops but leaves no note.
 One that was down during that deploy does leave it. If a whole log disk then returns beside the old ones, the note may outrank the deploy's jar, which is then only in that node's `damaged-*`, and no worker loads the code.
-That is reasoned from the ranking, and was not tried on log nodes. To avoid it, [empty the old disks and trust the whole one](../docs/operations.md#when-two-log-disks-are-lost).
+That is reasoned from the ranking, and was not tried on log nodes. The witness cannot tell: its disk and the log are the same, byte for byte, whether or not a deploy followed its stop, and without the note an empty worker would serve.
+Every other stream may have lost records too, and to rank the note last would leave two copies with different records at one offset and epoch. So the note would need a place outside the log. To avoid it, [empty the old disks and trust the whole one](../docs/operations.md#when-two-log-disks-are-lost).
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
 **Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.

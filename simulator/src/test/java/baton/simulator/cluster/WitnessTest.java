@@ -177,6 +177,34 @@ class WitnessTest {
     assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
   }
 
+  @Test
+  void itSeesTheLossOfADeployThatNoSnapshotFollowed() {
+    Runnable loseTheDeploy = cluster.log.copy();
+    long number = latest().number();
+    deployOn(witness);
+    assertThat(latest().number()).isEqualTo(number);
+    Runnable mendTheLog = cluster.log.copy();
+    loseTheDeploy.run();
+
+    assertStops("lacks a deploy");
+    mendTheLog.run();
+    serve(witness, 1);
+  }
+
+  @Test
+  void aRestoreMayUndoADeployAndTheWorkerMayStillReturn() {
+    Runnable loseTheDeploy = cluster.log.copy();
+    deployOn(witness);
+    Runnable pointItBack = cluster.log.copy();
+    loseTheDeploy.run();
+    markTheLogAsRestored();
+    serve(witness, 1);
+    serve(witness, 1);
+
+    pointItBack.run();
+    serve(witness, 1);
+  }
+
   /** In the README's known issues. */
   @Test
   void knownIssueItLeavesANoteInPlaceOfALostDeployThatItNeverSaw() {

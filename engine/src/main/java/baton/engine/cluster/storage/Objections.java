@@ -48,7 +48,7 @@ final class Objections {
         .orElse(new Objections(log, Streams.CATALOG, 0, "a new cluster"));
   }
 
-  static long endOf(DeployedCode code) {
+  private static long endOf(DeployedCode code) {
     return code.blobRef().offsets().getLast() + 1;
   }
 

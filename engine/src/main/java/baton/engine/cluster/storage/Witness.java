@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
@@ -31,7 +32,9 @@ public final class Witness {
   /** Holds the cluster's ID from when its log is seen to have lost records until they are back. */
   private static final byte[] LOSS_KEY = {(byte) 0xFF, (byte) 0xFF, 'l'};
 
-  private static final byte[] CODE_END_KEY = {(byte) 0xFF, (byte) 0xFF, 'c'};
+  private static final byte[] DEPLOY_KEY = {(byte) 0xFF, (byte) 0xFF, 'd'};
+
+  private static final String LOST_DEPLOY = "the log has gone back, and lacks a deploy that this worker ran";
 
   private static final String ADVICE =
       " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
@@ -45,13 +48,11 @@ public final class Witness {
   private final Log log;
   private final Disk disk;
 
-  /** Where the latest code that this process has heard of ends in its stream. */
-  private volatile long codeEnd;
+  /** The latest that this process has heard of, or null. */
+  private final AtomicReference<DeployStamp> deploy = new AtomicReference<>();
 
-  /** What the disk says of that, or zero until this process has written or compared it. */
-  private volatile long keptCodeEnd;
-
-  private final Object codeLock = new Object();
+  /** What the disk says of that, or null until this process has written or compared it. */
+  private volatile DeployStamp keptDeploy;
 
   /** The cluster whose log has passed a check in this process. */
   private volatile OptionalLong acceptedId = OptionalLong.empty();
@@ -64,13 +65,14 @@ public final class Witness {
   /** Reads the control log. Throws {@link FatalException} if that lacks what the disk holds. */
   public ControlLogState readLog(String worker) {
     Optional<HeldState> held = held(); // First, since the disk goes on following the log.
+    Optional<DeployStamp> known = lastDeploy();
     ControlLogState logState = ControlLogState.read(log);
-    if (objection(held, logState).isEmpty()) {
+    if (objection(held, known, logState).isEmpty()) {
       return accepted(logState, worker);
     }
     log.confirmEnd(Streams.CONTROL); // That read may only have been stale.
     logState = ControlLogState.read(log);
-    Optional<Objection> objection = objection(held, logState);
+    Optional<Objection> objection = objection(held, known, logState);
     if (objection.isEmpty()) {
       return accepted(logState, worker);
     }
@@ -79,7 +81,7 @@ public final class Witness {
       Objections.to(logState, log).raise(worker);
     } else if (logState.snapshot().get().clusterId() == lacked.clusterId()) {
       disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
-      if (mayObjectTo(logState, lacked)) {
+      if (mayObjectTo(logState, lacked, known)) {
         Objections.to(logState, log).raise(worker);
       }
     }
@@ -89,31 +91,36 @@ public final class Witness {
   }
 
   /** Does not block. Call it with the code of each generation. */
-  void heardOf(DeployedCode code) {
-    synchronized (codeLock) {
-      codeEnd = Math.max(codeEnd, Objections.endOf(code));
-    }
+  void heardOf(long clusterId, DeployedCode code) {
+    DeployStamp heard = DeployStamp.of(clusterId, code);
+    deploy.updateAndGet(old -> old != null && old.number() > heard.number() ? old : heard);
   }
 
   /** Does not block. A founder's disk holds nothing until its first stamp, which keeps this too. */
-  boolean hasUnkeptCodeEnd() {
-    return keptCodeEnd != 0 && keptCodeEnd < codeEnd;
+  boolean hasUnkeptDeploy() {
+    return keptDeploy != null && !keptDeploy.equals(deploy.get());
   }
 
-  synchronized void keepCodeEnd() {
-    long known = codeEnd;
-    if (!Arrays.equals(disk.read(CODE_END_KEY), bytesOf(known))) {
-      disk.writeLasting(new Change(CODE_END_KEY, bytesOf(known)));
+  synchronized void keepDeploy() {
+    DeployStamp latest = deploy.get();
+    if (latest != null && !lastDeploy().equals(Optional.of(latest))) {
+      disk.writeLasting(new Change(DEPLOY_KEY, DeployStamp.CODEC.encode(latest)));
     }
-    keptCodeEnd = known;
+    keptDeploy = latest;
+  }
+
+  private Optional<DeployStamp> lastDeploy() {
+    return Optional.ofNullable(disk.read(DEPLOY_KEY)).map(DeployStamp.CODEC::decode);
   }
 
   private ControlLogState accepted(ControlLogState logState, String worker) {
     if (acceptedId.isEmpty()) {
       requireNoObjection(logState, worker);
     }
-    logState.snapshot().ifPresent(latest -> acceptedId = OptionalLong.of(latest.clusterId()));
-    logState.code().ifPresent(this::heardOf);
+    if (logState.snapshot().orElse(null) instanceof Snapshot latest) {
+      acceptedId = OptionalLong.of(latest.clusterId());
+      heardOf(latest.clusterId(), logState.code().orElseThrow());
+    }
     return logState;
   }
 
@@ -121,7 +128,7 @@ public final class Witness {
    * Not once another history has been acknowledged, since to stop that would save nothing. Nor if
    * the log has lost code, which the note could then outrank.
    */
-  private boolean mayObjectTo(ControlLogState logState, HeldState lacked) {
+  private boolean mayObjectTo(ControlLogState logState, HeldState lacked, Optional<DeployStamp> known) {
     List<Timeline.Epoch> epochs = logState.timeline().epochs();
     boolean hasMovedOn =
         logState.snapshot().orElseThrow().number() >= lacked.number()
@@ -129,8 +136,7 @@ public final class Witness {
                 && lacked.stamps().stream()
                     .anyMatch(stamp -> stamp.timeMillis() < epochs.getLast().firstTimeMillis()));
     return !hasMovedOn
-        && Arrays.equals(
-            disk.read(CODE_END_KEY), bytesOf(Objections.endOf(logState.code().orElseThrow())));
+        && known.equals(Optional.of(DeployStamp.of(lacked.clusterId(), logState.code().orElseThrow())));
   }
 
   /**
@@ -174,7 +180,7 @@ public final class Witness {
    * follow the data: a crash may leave changes of a snapshot that none of them names.
    */
   synchronized void stamp(Snapshot snapshot) {
-    keepCodeEnd();
+    keepDeploy();
     if (stampOf(snapshot.clusterId()).filter(old -> old.number() >= snapshot.number()).isEmpty()) {
       disk.writeLasting(
           new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot))));
@@ -205,7 +211,7 @@ public final class Witness {
     return Optional.ofNullable(disk.read(STAMP_KEY)).map(SnapshotStamp.CODEC::decode);
   }
 
-  private Optional<Objection> objection(Optional<HeldState> held, ControlLogState logState) {
+  private Optional<Objection> objection(Optional<HeldState> held, Optional<DeployStamp> known, ControlLogState logState) {
     if (logState.snapshot().isEmpty()) {
       return held.map(state -> new Objection(state, "the log is empty"));
     }
@@ -216,9 +222,15 @@ public final class Witness {
       // Back at its own log, a worker answers for what it had set aside of that.
       judged = disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode).or(() -> held);
     }
+    boolean lacksDeploy =
+        known
+            .filter(stamp -> stamp.clusterId() == latest.clusterId())
+            .filter(stamp -> !stamp.isIn(logState.code().orElseThrow()))
+            .isPresent();
     return judged.flatMap(
         state ->
             whyNotOf(state, latest, logState.timeline())
+                .or(() -> Optional.of(LOST_DEPLOY).filter(_ -> lacksDeploy))
                 .map(reason -> new Objection(state, reason)));
   }
 
