@@ -44,6 +44,9 @@ class RestoreTest {
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private final List<Change> written = new ArrayList<>();
   private final Map<Byte, byte[]> latest = new HashMap<>();
+  private final Map<Byte, byte[]> ownRecords = new HashMap<>();
+  private boolean holdsPartitionZero;
+  private Snapshot snapshot;
   private IntPredicate readFails;
   private int readCount;
   private long nanos;
@@ -52,6 +55,12 @@ class RestoreTest {
 
   @BeforeEach
   void followALargeSnapshot() {
+    snapshot = writeSnapshot();
+    startWanting(owned);
+  }
+
+  private void startWanting(BitSet partitions) {
+    jobs.clear();
     Platform platform = platform();
     clock = new WorkerClock(platform);
     Telemetry telemetry = new Telemetry(platform, Long.MAX_VALUE);
@@ -64,8 +73,8 @@ class RestoreTest {
             new FlakyLog(),
             new EmptyDisk(),
             () -> {});
-    localStore.want(owned, new BitSet());
-    localStore.follow(writeSnapshot());
+    localStore.want(partitions, new BitSet());
+    localStore.follow(snapshot);
   }
 
   @Test
@@ -103,6 +112,33 @@ class RestoreTest {
     runFor(40);
     assertThat(localStore.lowestWatermark(owned)).isEqualTo(1);
     assertThat(written).hasSize(writtenBefore + VALUES);
+  }
+
+  /** No later deletion would reach those keys, so they would outlive every purge. */
+  @Test
+  void whatADroppedRestoreHasWrittenIsErased() {
+    restoreHalf();
+    assertThat(localStore.hasNothingBefore(1)).isFalse();
+
+    localStore.want(new BitSet(), new BitSet());
+    runFor(10);
+    assertThat(holdsPartitionZero).isFalse();
+    assertThat(localStore.hasNothingBefore(1)).isTrue();
+  }
+
+  @Test
+  void soIsWhatWasWrittenBeforeACrash() {
+    restoreHalf();
+
+    startWanting(new BitSet());
+    runFor(10);
+    assertThat(holdsPartitionZero).isFalse();
+  }
+
+  private void restoreHalf() {
+    readFails = read -> read >= 5;
+    runFor(20);
+    assertThat(holdsPartitionZero).isTrue();
   }
 
   /** On a slow link, the read that follows a failure takes long and may well succeed. */
@@ -248,12 +284,19 @@ class RestoreTest {
 
     @Override
     public byte[] read(byte[] key) {
-      return null;
+      return ownRecords.get(key[2]);
     }
 
     @Override
     public void write(List<Change> changes) {
-      changes.stream().filter(change -> change.partition() == 0).forEach(written::add);
+      for (Change change : changes) {
+        if (change.partition() == 0) {
+          written.add(change);
+          holdsPartitionZero = true;
+        } else {
+          ownRecords.put(change.key()[2], change.value());
+        }
+      }
     }
 
     @Override
@@ -265,6 +308,8 @@ class RestoreTest {
     public void expireBefore(long horizonMillis) {}
 
     @Override
-    public void erase(int fromPartition, int toPartition) {}
+    public void erase(int fromPartition, int toPartition) {
+      holdsPartitionZero &= fromPartition > 0;
+    }
   }
 }
