@@ -8,10 +8,15 @@ A base is due once the last one and the deltas since are three times the state (
 So just before a base is committed it has at most three states from the spare base on, three from the latest on, the new base, and the deltas of the time that takes. The state here is the largest of that time.
 Beside that come twice `minBytesBetweenBases`, a partly trimmed file of 64 MB for each of twelve streams, the code of every deploy, and whatever `keepFeedSeconds` keeps.
 
-The bound has one hole. A base begins again after a change of generation, and what had been written of it stays until the log is trimmed past it. So a cluster whose generations are always shorter than a base never trims.
-That run wrote no base, so it did not meet this. It is open: to resume a base, the log would have to record each finished part, since the next generation has other owners.
-A store is also scanned in the order of its writes, so no partition is finished before the whole base is. To drop the pace of an overdue base would gain little, as that is 100 MB a second by default.
+The bound had a hole, which that run did not meet. A base began again after each change of generation, so a cluster whose generations were always shorter than a base never trimmed.
 
-**Fix.** None to the code. [The sizing](../docs/operations.md#sizing) now has these terms.
+**Fix.** [The sizing](../docs/operations.md#sizing) now has these terms, and a base outlives its generation. A store is scanned in the order of its writes, so no partition is finished before a scan is.
+A base is therefore written in slices of partitions, with one scan each, and the leader logs an `UnfinishedBase` after each slice. The first slice is everything, so a base that nothing interrupts costs what it did.
+The next leader goes on with half the slice that was interrupted, and doubles it after each success. Any disk at or past the base's snapshot may give any slice, since the deltas from there on go on top.
+Two smaller things also kept short generations from trimming. A finished base waited for the next snapshot, and now has one cut at once. And the offsets up to which the log may be trimmed moved only with a generation's second snapshot.
 
-**Test.** `BasesTest.theLogStaysWithinAMultipleOfTheState`, with keys that do not compress: under twice a state that only grows, and under eight times one that is overwritten. A test beside it shows the hole.
+A generation must still outlast one scan of a store, and the writing of a 256th of the state. What was written of an interrupted slice stays until the log is trimmed past it.
+
+**Test.** `BasesTest.theLogStaysWithinAMultipleOfTheState`, with keys that do not compress: under twice a state that only grows, and under eight times one that is overwritten. `theLogIsTrimmedThoughEachBaseIsInterrupted` has generations a third as long as a base, and then restores an empty disk.
+
+**Cost.** A new record in the control log, of 1 or 2 KB with each snapshot while a base is under way. Backups do not hold it. An interrupted base scans the stores more than once, and a leader reads one more index as it starts.

@@ -93,7 +93,8 @@ final class LeaderRole {
             streamOffsets,
             sequencer,
             quarantine::latest,
-            initialState.snapshot());
+            initialState.snapshot(),
+            initialState.logState().unfinishedBase());
     reconfigurator =
         new Reconfigurator(
             services.self(),
@@ -132,7 +133,7 @@ final class LeaderRole {
           case DELTA ->
               snapshotCoordinator.deltaWritten(
                   report.parts(), report.lastingBytes(), report.storedKinds());
-          case BASE -> snapshotCoordinator.baseWritten(report.parts());
+          case BASE -> snapshotCoordinator.sliceWritten(report.parts());
         }
       }
     }

@@ -13,6 +13,7 @@ import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.control.UnfinishedBase;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Log;
@@ -185,7 +186,7 @@ final class LogOracle {
         snapshot = next;
         eventLoop.count("snapshots_within_batches", isSnapshotWithinABatch() ? 1 : 0);
       }
-      case AgreedSettings _, Restored _ -> {}
+      case AgreedSettings _, Restored _, UnfinishedBase _ -> {}
       case Timeline next ->
           require(
               snapshot == null

@@ -2,7 +2,6 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.cluster.control.ControlLogState;
@@ -13,6 +12,7 @@ import baton.engine.cluster.settings.Settings;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
@@ -108,9 +108,9 @@ class BasesTest {
     }
   }
 
-  /** In the README's known issues. */
+  /** A base takes three seconds, and a generation little more than one. */
   @Test
-  void knownIssueALogIsNeverTrimmedWhileEachBaseIsInterrupted() {
+  void theLogIsTrimmedThoughEachBaseIsInterrupted() {
     Settings settings =
         Settings.DEFAULT
             .with("minBytesBetweenBases", 4_096)
@@ -121,19 +121,34 @@ class BasesTest {
         new SimulatedCluster(
             eventLoop, settings, new SimulatedReleases(List.of(new RelayProgram(0, 0))));
     SimulatedMachine machine = cluster.addMachine();
-    for (int i = 0; i < 1_800; machine.stop()) {
+    int sentCount = 0;
+    for (long peakBytes = 0; cluster.log.keptBytes() > peakBytes - 200_000; machine.stop()) {
+      assertThat(sentCount).as("requests before the log drops a state's worth").isLessThan(3_600);
+      peakBytes = Math.max(peakBytes, cluster.log.keptBytes());
       machine.start();
       assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
-      for (int end = i + 24; i < end; i++) {
-        post(machine, i, i % 200);
+      for (int end = sentCount + 24; sentCount < end; sentCount++) {
+        post(machine, sentCount, sentCount % 200);
       }
     }
     Snapshot last =
         ControlLogState.read(cluster.log.connect(() -> false, () -> {})).snapshot().orElseThrow();
+    assertThat(last.base().number()).isPositive();
 
-    assertThatThrownBy(() -> assertThat(last.base().number()).isPositive())
-        .isInstanceOf(AssertionError.class);
-    assertThat(last.bytesSinceBase()).as("a base is long due").isGreaterThan(6 * 200 * 1_000);
+    SimulatedMachine empty = cluster.addMachine();
+    for (SimulatedMachine each : List.of(machine, empty)) {
+      each.start();
+      assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+      eventLoop.runFor(2 * SECOND);
+      each.stop();
+    }
+    assertThat(stateOf(empty)).hasSizeGreaterThan(1_000).isEqualTo(stateOf(machine));
+  }
+
+  private static List<ByteBuffer> stateOf(SimulatedMachine machine) {
+    List<ByteBuffer> values = new ArrayList<>();
+    machine.disk.scan(0, Partitions.COUNT, change -> values.add(ByteBuffer.wrap(change.value())));
+    return values;
   }
 
   private void post(SimulatedMachine machine, int number, int keyNumber) {

@@ -42,6 +42,7 @@ public final class ControlLogState {
   private Snapshot snapshot;
   private Quarantine quarantine = Quarantine.EMPTY;
   private Timeline timeline = Timeline.EMPTY;
+  private UnfinishedBase unfinishedBase;
 
   private ControlLogState() {}
 
@@ -148,6 +149,11 @@ public final class ControlLogState {
     return timeline;
   }
 
+  public Optional<UnfinishedBase> unfinishedBase() {
+    return Optional.ofNullable(unfinishedBase)
+        .filter(base -> base.start().number() > snapshot.base().number());
+  }
+
   /**
    * The batches after the snapshot, in order. If a replay cut the snapshot, it may already hold the
    * first calls of the first of them.
@@ -224,6 +230,7 @@ public final class ControlLogState {
       case AgreedSettings next -> agreedSettings = next;
       case Quarantine next -> quarantine = next;
       case Timeline next -> timeline = next;
+      case UnfinishedBase next -> unfinishedBase = next;
       case Roster next -> {
         roster = next;
         code = next.code();

@@ -60,9 +60,10 @@ public final class BaseWriter {
   private boolean isLastStep;
   private long stepStartedAt;
   private long number;
+  private BitSet slice;
   private long nextStepAt = NEVER;
 
-  /** Null until the first step of a base. */
+  /** Null until the first step of a slice. */
   private BaseReader reader;
 
   public BaseWriter(
@@ -88,9 +89,11 @@ public final class BaseWriter {
   }
 
   /**
-   * Starts a base. The workers' first steps are staggered, so that they do not all write at once.
+   * Starts a slice of a base. The workers' first steps are staggered, so that they do not all write at once.
    */
-  public void write(long snapshotNumber) {
+  public void write(long snapshotNumber, BitSet partitions) {
+    slice = (BitSet) owned.clone();
+    slice.and(partitions);
     number = snapshotNumber;
     nextStepAt = clock.now() + millisFor(self * stepBytes);
   }
@@ -105,7 +108,7 @@ public final class BaseWriter {
       return;
     }
     if (reader == null) {
-      reader = new BaseReader(disk, owned, localStore.horizonMillis(), stepBytes);
+      reader = new BaseReader(disk, slice, localStore.horizonMillis(), stepBytes);
     }
     BaseReader running = reader;
     long startedAt = clock.now();

@@ -9,6 +9,7 @@ import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.SnapshotPart;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -60,7 +61,7 @@ public sealed interface Message {
 
   record SnapshotCommitted(Snapshot snapshot) implements Broadcast {}
 
-  record WriteBase(long number) implements Broadcast {}
+  record WriteBase(long number, BitSet partitions) implements Broadcast {}
 
   /** Something is waiting for the log, so everyone should see whether they can reach it. */
   record ProbeLog() implements Broadcast {}
