@@ -102,7 +102,8 @@ class RestoredPositionsTest {
             new BatchResult.Totals(0, 1, 0, false, BATCH_POSITIONS - 1),
             List.of()),
         committed);
-    sequencer.logged(new Message.Logged(first, 2, new Payload.InlinePayload(new byte[0])), committed);
+    sequencer.logged(
+        new Message.Logged(first, 2, new Payload.InlinePayload(new byte[0])), committed);
   }
 
   private Sequencer newSequencer() {

@@ -26,7 +26,6 @@ public final class FaultSimulation {
   /** After the last fault, and longer than a worker's worst probation. */
   private static final long TIME_TO_RECOVER = 45 * SECOND;
 
-
   /** Wakes and answers abort at random, and each abort doubles the wait, up to five minutes. */
   private static final long TIME_TO_FINISH_PENDING = 900 * SECOND;
 

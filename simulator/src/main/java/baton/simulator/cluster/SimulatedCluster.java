@@ -101,8 +101,9 @@ final class SimulatedCluster {
   }
 
   /**
-   * Runs for a while, and tells whether nothing was appended, and the disks have come to rest. A new
-   * standby is built at a pace, and appends nothing, so only its writes show that it is under way.
+   * Runs for a while, and tells whether nothing was appended, and the disks have come to rest. A
+   * new standby is built at a pace, and appends nothing, so only its writes show that it is under
+   * way.
    */
   boolean staysIdle() {
     long appendCount = log.appendCount();

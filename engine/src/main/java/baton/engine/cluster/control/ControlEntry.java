@@ -4,4 +4,11 @@ package baton.engine.cluster.control;
  * Something that a leader writes to the control log. Several may share one {@link ControlRecord}.
  */
 public sealed interface ControlEntry
-    permits AgreedSettings, Manifest, Quarantine, Restored, Roster, Snapshot, Timeline, UnfinishedBase {}
+    permits AgreedSettings,
+        Manifest,
+        Quarantine,
+        Restored,
+        Roster,
+        Snapshot,
+        Timeline,
+        UnfinishedBase {}

@@ -89,7 +89,8 @@ public final class BaseWriter {
   }
 
   /**
-   * Starts a slice of a base. The workers' first steps are staggered, so that they do not all write at once.
+   * Starts a slice of a base. The workers' first steps are staggered, so that they do not all write
+   * at once.
    */
   public void write(long snapshotNumber, BitSet partitions) {
     slice = (BitSet) owned.clone();

@@ -34,7 +34,8 @@ public final class Witness {
 
   private static final byte[] DEPLOY_KEY = {(byte) 0xFF, (byte) 0xFF, 'd'};
 
-  private static final String LOST_DEPLOY = "the log has gone back, and lacks a deploy that this worker ran";
+  private static final String LOST_DEPLOY =
+      "the log has gone back, and lacks a deploy that this worker ran";
 
   private static final String ADVICE =
       " The disk may have the only copy of acknowledged requests, so it is kept. Check the log's"
@@ -128,7 +129,8 @@ public final class Witness {
    * Not once another history has been acknowledged, since to stop that would save nothing. Nor if
    * the log has lost code, which the note could then outrank.
    */
-  private boolean mayObjectTo(ControlLogState logState, HeldState lacked, Optional<DeployStamp> known) {
+  private boolean mayObjectTo(
+      ControlLogState logState, HeldState lacked, Optional<DeployStamp> known) {
     List<Timeline.Epoch> epochs = logState.timeline().epochs();
     boolean hasMovedOn =
         logState.snapshot().orElseThrow().number() >= lacked.number()
@@ -136,7 +138,8 @@ public final class Witness {
                 && lacked.stamps().stream()
                     .anyMatch(stamp -> stamp.timeMillis() < epochs.getLast().firstTimeMillis()));
     return !hasMovedOn
-        && known.equals(Optional.of(DeployStamp.of(lacked.clusterId(), logState.code().orElseThrow())));
+        && known.equals(
+            Optional.of(DeployStamp.of(lacked.clusterId(), logState.code().orElseThrow())));
   }
 
   /**
@@ -211,7 +214,8 @@ public final class Witness {
     return Optional.ofNullable(disk.read(STAMP_KEY)).map(SnapshotStamp.CODEC::decode);
   }
 
-  private Optional<Objection> objection(Optional<HeldState> held, Optional<DeployStamp> known, ControlLogState logState) {
+  private Optional<Objection> objection(
+      Optional<HeldState> held, Optional<DeployStamp> known, ControlLogState logState) {
     if (logState.snapshot().isEmpty()) {
       return held.map(state -> new Objection(state, "the log is empty"));
     }
