@@ -25,6 +25,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -33,7 +34,7 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Follows the values of one method through copies and casts, to the instructions that made them. A
- * parameter's source is a load, which is in no code, of its number. The receiver is number 0.
+ * parameter's source is a load, which is in no code, of its number. The receiver is number 0. A caught exception's source is the label of its handler.
  */
 final class OperandSources {
   private final Method method;
@@ -109,6 +110,12 @@ final class OperandSources {
     @Override
     public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
       return new SourceValue(type.getSize(), new VarInsnNode(ALOAD, parameterCount++));
+    }
+
+    @Override
+    public SourceValue newExceptionValue(
+        TryCatchBlockNode block, Frame<SourceValue> handlerFrame, Type exceptionType) {
+      return new SourceValue(1, block.handler);
     }
   }
 }

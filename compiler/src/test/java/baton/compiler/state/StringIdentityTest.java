@@ -24,6 +24,10 @@ class StringIdentityTest {
               String either = text.isEmpty() ? text : copy;
               return List.of(either == copy, List.of(copy).getFirst() == copy, copy.intern() == "tea");
             }
+            @Workflow public static String caught(String text) {
+              RuntimeException thrown = new IllegalStateException(text);
+              try { throw thrown; } catch (RuntimeException e) { return text + (e == thrown); }
+            }
             @Workflow public static boolean madeElsewhere(String text) { return copy(text) == text; }
           }
           """);
@@ -32,6 +36,11 @@ class StringIdentityTest {
   void aStringThatTheMethodHasMadeIsNoOther() {
     assertThat(run("made")).isEqualTo("[false,false,false,true,false]");
     assertThat(run("same")).isEqualTo("[true,true,true]");
+  }
+
+  @Test
+  void aCaughtExceptionIsItselfInAMethodThatMakesAString() {
+    assertThat(run("caught")).isEqualTo("\"teatrue\"");
   }
 
   /** This is in the README's known issues. */
