@@ -21,9 +21,12 @@ arguments and on each other's results, in three JVMs with different identity has
 | the hash of an application's subclass of `Clock`, which only seemed to inherit one | zero |
 | the text of a stream's spliterator, or of an object of the JDK's that has a hash but no `toString`; the name of an array of lambdas | aborts |
 | `getAvailableLocales`, `DateTimeFormatter.toFormat` | compile errors |
+| `super.hashCode()` in an enum | that of its name |
+| `Arrays.deepToString` of an array inside a collection; `Arrays.toString` of an array that holds itself | aborts |
+| a JVM that does not explain null pointers, or has the old merge sort, other locales, currencies or zone rules | does not start |
 
 Samples cannot show that nothing is left.
 
-**Test.** `TwoProcessesTest` runs each case in two JVMs, and `RepeatabilityTest`, a long one, the corpus and twenty random programs.
+**Test.** `TwoProcessesTest` runs each case in two JVMs, and `RepeatabilityTest`, a long one, the corpus and twenty random programs. `ExactInputTest` has the JVM's options.
 
 **Cost.** The message of a field that contradicts its date no longer names the field. A caught message, the orders and the inherited `toString` are the compiler's work, so they take a deploy.

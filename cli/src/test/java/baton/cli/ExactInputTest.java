@@ -137,7 +137,13 @@ class ExactInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-Dfile.encoding=ISO-8859-1", "-Dline.separator=x"})
+  @ValueSource(
+      strings = {
+        "-Dfile.encoding=ISO-8859-1",
+        "-Dline.separator=x",
+        "-Djava.util.Arrays.useLegacyMergeSort=true",
+        "-XX:-ShowCodeDetailsInExceptionMessages"
+      })
   void aJvmWhoseTextDiffersDoesNotStart(String option, @TempDir Path folder) throws Exception {
     Path output = folder.resolve("output");
     Commands.start(output, List.of(option), List.of("dev", "--help")).waitFor();

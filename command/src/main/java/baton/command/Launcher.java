@@ -12,6 +12,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TimeZone;
@@ -29,6 +30,15 @@ public final class Launcher {
 
   /** What the JVM puts in an argument for bytes that it cannot decode. */
   private static final String UNDECODED = Character.toString(0xFFFD);
+
+  /** Each changes what some of the JDK's methods give, so a replay without it would differ. */
+  private static final List<String> PROPERTIES_THAT_CHANGE_RESULTS =
+      List.of(
+          "java.locale.providers",
+          "java.locale.useOldISOCodes",
+          "java.time.zone.DefaultZoneRulesProvider",
+          "java.util.Arrays.useLegacyMergeSort",
+          "java.util.currency.data");
 
   private Launcher() {}
 
@@ -60,11 +70,30 @@ public final class Launcher {
       return Optional.of("Results depend on the default charset; leave file.encoding at UTF-8.");
     } else if (!System.lineSeparator().equals("\n")) {
       return Optional.of("Results depend on the line separator; leave line.separator unset.");
+    } else if (PROPERTIES_THAT_CHANGE_RESULTS.stream()
+            .filter(name -> System.getProperty(name) != null)
+            .findFirst()
+            .orElse(null)
+        instanceof String name) {
+      return Optional.of("Results depend on " + name + "; leave it unset.");
+    } else if (!explainsNullPointers()) {
+      return Optional.of(
+          "Results depend on the messages of null pointers; leave ShowCodeDetailsInExceptionMessages and StackTraceInThrowable on.");
     } else if (Stream.of(arguments).anyMatch(argument -> argument.contains(UNDECODED))) {
       return Optional.of(
           "An argument is not valid text in this locale; set LC_ALL, or use JSON's escapes.");
     }
     return Optional.empty();
+  }
+
+  /** Trying it is far quicker than asking the JVM for its flags. */
+  private static boolean explainsNullPointers() {
+    try {
+      int[][] rows = new int[1][];
+      return rows[0].length == 0;
+    } catch (NullPointerException expected) {
+      return expected.getMessage() != null;
+    }
   }
 
   /** Gives an annotated command the converters and the error messages that all share. */

@@ -82,7 +82,7 @@ public final class RedirectCalls {
       call.owner = isStrictToo && mayVary ? "java/lang/StrictMath" : call.owner;
     } else if (call.name.equals("of") && call.owner.matches("java/util/(Set|Map)")) {
       Instructions.replace(method, call, gather(call, firstSlot));
-    } else if (call.getOpcode() == INVOKESPECIAL) {
+    } else if (call.getOpcode() == INVOKESPECIAL && !isFinalHashOfTheJdk(call)) {
       redirectSuperCall(method, call);
     } else if (call.name.equals("onClose") && call.owner.startsWith("java/util/stream/")) {
       Code wrap = new Code().call(Exceptions.class, "closeHandler");
@@ -93,6 +93,14 @@ public final class RedirectCalls {
           .findFirst()
           .ifPresent(each -> method.instructions.set(call, callOf(each)));
     }
+  }
+
+  /** An enum's is. Nothing overrides it, so a call with {@code super} is like any other. */
+  private boolean isFinalHashOfTheJdk(MethodInsnNode call) {
+    return call.name.equals("hashCode")
+        && hierarchy.resolve(call) instanceof Method declared
+        && declared.is(ACC_FINAL)
+        && declared.owner().name.startsWith("java/");
   }
 
   private void redirectSuperCall(MethodNode method, MethodInsnNode call) {

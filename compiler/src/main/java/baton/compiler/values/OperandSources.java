@@ -34,7 +34,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Follows the values of one method through copies and casts, to the instructions that made them. A
- * parameter's source is a load, which is in no code, of its number. The receiver is number 0. A caught exception's source is the label of its handler.
+ * parameter's source is a load, which is in no code, of its number. The receiver is number 0. A
+ * caught exception's source is the label of its handler.
  */
 final class OperandSources {
   private final Method method;

@@ -56,6 +56,7 @@ class TwoProcessesTest {
         public Instant instant() { return Instant.EPOCH; }
         @Override public int hashCode() { return super.hashCode() - 1; }
       }
+      enum Size { SMALL; int hash() { return super.hashCode(); } }
       class Pair extends AbstractMap.SimpleImmutableEntry<Object, Object> { Pair(Object key) { super(key, 1); } }
       """;
 
@@ -125,6 +126,14 @@ class TwoProcessesTest {
     CASES.put("Clock.offset(new Stopped(), Duration.ofDays(1))", "Stopped@0");
     CASES.put("List.of(new Late().hashCode(), new Early().hashCode())", "[1, -1]");
     CASES.put("new DecimalFormatSymbols(Locale.US)", REFUSED);
+    CASES.put("Size.SMALL.hash() - Size.SMALL.hashCode()", "\"0\"");
+    CASES.put("Arrays.deepToString(new Object[] {List.of(new int[0])})", REFUSED);
+    CASES.put("Arrays.deepToString(new Object[] {new int[][] {{1}}, List.of(2)})", "[[[1]], [2]]");
+    CASES.put(
+        "Optional.of(new Object[1]).map(a -> { a[0] = a; return Arrays.toString(a); })", REFUSED);
+    CASES.put(
+        "Optional.of(new Object[1]).map(a -> { a[0] = a; return Arrays.deepToString(a); })",
+        "[[...]]");
     CASES.put(
         "Stream.of(Stream.of(1).map(n -> n).spliterator()).peek(Spliterator::estimateSize).toList()",
         REFUSED);

@@ -139,13 +139,19 @@ public final class Nesting {
         meter.notePrintingOfObjects();
       }
     }
-    // The JDK prints "(this Collection)" for an element that is its own container.
-    if (isFlat(value) || (value == parent && purpose != Purpose.HASH)) {
+    // The JDK prints "(this Collection)" for an element that is its own container, but an array's
+    // address wherever it does not enter that array. It enters none that is inside a collection.
+    boolean showsAddress =
+        purpose.prints()
+            && value != null
+            && value.getClass().isArray()
+            && !(entersArrays && parent instanceof Object[]);
+    if (isFlat(value) || (value == parent && purpose != Purpose.HASH && !showsAddress)) {
       return;
     }
     spend(TICKS_PER_OBJECT + (value instanceof BitSet ? LibrarySizes.count(value) : 0));
     meter.noteChain(depth);
-    if (entersArrays && value.getClass().isArray()) {
+    if (entersArrays && value.getClass().isArray() && !showsAddress) {
       elements(value, depth);
     } else {
       refuseIdentity(value);
