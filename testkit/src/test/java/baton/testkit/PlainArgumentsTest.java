@@ -234,6 +234,28 @@ class PlainArgumentsTest {
         @Workflow public static Row row(Row it) { return it; }
         @Workflow public static Sum sum(Sum it) { return it; }
         @Workflow public static bank.Grant grant(bank.Grant it) { return it; }
+        static class Id<T> { final T value; Id(T value) { this.value = value; } }
+        static final class Serial extends Id<Long> { Serial(Long number) { super(positive(number)); } }
+        static final class Name {
+          private final String last;
+          private final String first;
+          Name(String given, String family) { first = Objects.requireNonNull(given); last = Objects.requireNonNull(family); }
+        }
+        static class Spot {
+          private long xCoord;
+          private String mLabel;
+          public void setxCoord(long xCoord) { this.xCoord = positive(xCoord); }
+          public void setLabel(String label) { mLabel = label; }
+        }
+        static final class Taxed {
+          private final Amount net;
+          private final List<Amount> taxes;
+          Taxed(Amount net) { this.net = net; taxes = List.of(new Amount(net.cents / 5)); }
+        }
+        @Workflow public static Serial serial(Serial it) { return it; }
+        @Workflow public static Name name(Name it) { return it; }
+        @Workflow public static Spot spot(Spot it) { return it; }
+        @Workflow public static Taxed taxed(Taxed it) { return it; }
         static class Item { int quantity = 1; }
         static class Part { int quantity = 2; }
         static class Batch<T> { List<T> items; }
@@ -319,6 +341,13 @@ class PlainArgumentsTest {
           Shop.label [{"width": 2, "tags": ["b", "a"], "lines": ["c"], "note": "d", "copies": 3}] | {"width":2,"tags":["a","b"],"lines":["c"],"note":"d","copies":3}
           Shop.label [{"width": 4294967297}]                  | does not fit
           Shop.label [{"width": 2, "tags": [], "lines": [], "copies": null}] | does not fit
+          Shop.serial [{"value": 7}]                          | {"value":7}
+          Shop.serial [{"value": -7}]                         | not positive
+          Shop.name [{"first": "a", "last": "b"}]             | {"last":"b","first":"a"}
+          Shop.spot [{"xCoord": 7, "mLabel": "a"}]            | {"xCoord":7,"mLabel":"a"}
+          Shop.spot [{"xCoord": -7}]                          | not positive
+          Shop.taxed [{"net": {"cents": 5}, "taxes": [{"cents": 1}]}] | {"net":{"cents":5},"taxes":[{"cents":1}]}
+          Shop.taxed [{"net": {"cents": 5}, "taxes": [{"cents": 2}]}] | Taxed.taxes cannot be given
           Shop.guarded [{"cents": -7}]                        | not positive
           Shop.fare [{"cents": 7}]                            | Fare.cents cannot be given
           Shop.fee [{"cents": 7}]                             | {"cents":7}

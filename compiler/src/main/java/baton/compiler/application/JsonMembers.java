@@ -254,11 +254,16 @@ public final class JsonMembers {
 
   /**
    * Kotlin's setter of {@code isOpen} is {@code setOpen}. An internal one ends in {@code $module}.
+   * A bean's is {@code setxCoord} for {@code xCoord}, and {@code setId} for {@code _id} or {@code
+   * mId}.
    */
   private static boolean isSetter(MethodNode method, FieldNode field) {
     String name = field.name.substring(0, 1).toUpperCase(Locale.ROOT) + field.name.substring(1);
     String own = method.name.replaceFirst("\\$\\w+$", "");
-    return (own.equals("set" + name) || own.equals("set" + name.replaceFirst("^Is(?=[A-Z])", "")))
+    String bare = field.name.replaceFirst("^(_|m(?=[A-Z]))|_$", "");
+    return (own.equals("set" + name)
+            || own.equals("set" + name.replaceFirst("^Is(?=[A-Z])", ""))
+            || (own.equalsIgnoreCase("set" + bare) && isComputedFrom(method, field, 1)))
         && (method.access & (ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC)) == 0
         && Type.getArgumentCount(method.desc) == 1
         && converts(Type.getArgumentTypes(method.desc)[0], field);
@@ -355,13 +360,14 @@ public final class JsonMembers {
 
   /**
    * A parameter stands for the field that has its name, or to which it is assigned as it is. It is
-   * a guess if its type must be converted. Failing that, the guess is the first free field of its
-   * type. Null if there is none.
+   * a guess if its type must be converted. Failing that, the guess is a free field of its type: one
+   * that is computed from it, or else the first. Null if there is none.
    */
   private Maker match(MethodNode method) {
     Type[] parameters = Type.getArgumentTypes(method.desc);
     List<String> names = new ArrayList<>();
     List<String> guessed = new ArrayList<>();
+    List<Integer> slots = new ArrayList<>();
     int slot = (method.access & ACC_STATIC) != 0 ? 0 : 1;
     for (Type parameter : parameters) {
       String name = nameOf(method, names.size(), slot);
@@ -371,14 +377,16 @@ public final class JsonMembers {
       if (fits && !accepts(parameter, field)) {
         guessed.add(field.name);
       }
+      slots.add(slot);
       slot += parameter.getSize();
     }
     for (int i = names.indexOf(null); i >= 0; i = names.indexOf(null)) {
       Type parameter = parameters[i];
+      int itsSlot = slots.get(i);
       FieldNode guess =
           fields.values().stream()
               .filter(field -> isFree(field, parameter, names))
-              .findFirst()
+              .min(Comparator.comparing(field -> !isComputedFrom(method, field, itsSlot)))
               .orElse(null);
       if (guess == null) {
         return null;
@@ -390,7 +398,27 @@ public final class JsonMembers {
   }
 
   private static boolean isFree(FieldNode field, Type parameter, List<String> taken) {
-    return accepts(parameter, field) && !taken.contains(field.name);
+    return (accepts(parameter, field) || hasTypeVariable(field)) && !taken.contains(field.name);
+  }
+
+  /** A subclass's constructor takes what it has filled in for the variable. */
+  private static boolean hasTypeVariable(FieldNode field) {
+    return field.signature != null && field.signature.startsWith("T");
+  }
+
+  /** Whether the method assigns the field an expression that uses the parameter in that slot. */
+  private static boolean isComputedFrom(MethodNode method, FieldNode field, int slot) {
+    boolean isUsed = false;
+    for (AbstractInsnNode each : method.instructions) {
+      isUsed = isLoad(each, slot) || (isUsed && !isLoad(each, 0));
+      if (isUsed
+          && each instanceof FieldInsnNode write
+          && write.getOpcode() == PUTFIELD
+          && write.name.equals(field.name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String nameOf(MethodNode method, int index, int slot) {
@@ -438,6 +466,7 @@ public final class JsonMembers {
     String from = Type.getType(field.desc).getClassName();
     String to = parameter.getClassName();
     return accepts(parameter, field)
+        || hasTypeVariable(field)
         || boxOf(from).equals(boxOf(to))
         || (from.matches(WHOLE_NUMBER) && to.matches(WHOLE_NUMBER))
         || from.equals("java.util.Optional")

@@ -49,7 +49,7 @@ final class Conversions {
   }
 
   /** Null if it is neither a collection nor an array. */
-  private static List<?> elementsOf(Object value) {
+  static List<?> elementsOf(Object value) {
     if (value instanceof Collection<?> collection) {
       return collection.stream().toList();
     } else if (value == null || !value.getClass().isArray()) {

@@ -1,5 +1,6 @@
 package baton.steps.calls;
 
+import baton.Entity;
 import baton.abi.FromJson;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -7,11 +8,15 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -338,12 +343,57 @@ public final class PlainClass {
     }
   }
 
-  /** A queue has no {@code equals}. */
-  private static boolean isAsGiven(Object present, Object given) {
-    return Objects.deepEquals(present, given)
-        || (present instanceof Collection<?> own
-            && given instanceof Collection<?> elements
-            && Arrays.equals(own.toArray(), elements.toArray()));
+  /** A queue has no {@code equals}, and nor need a plain class. Their parts may form a cycle. */
+  private boolean isAsGiven(Object present, Object given) throws IllegalAccessException {
+    record Pair(Object present, Object given) {}
+    Map<Object, Object> compared = new IdentityHashMap<>();
+    Deque<Pair> pending = new ArrayDeque<>(List.of(new Pair(present, given)));
+    while (pending.poll() instanceof Pair(Object own, Object other)) {
+      if (Objects.deepEquals(own, other) || (own != null && compared.get(other) == own)) {
+        continue;
+      } else if (own == null
+          || other == null
+          || compared.put(other, own) != null
+          || !(other instanceof Collection
+              ? own instanceof Collection
+              : own.getClass() == other.getClass())
+          || !(partsOf(own) instanceof List<?> ownParts
+              && partsOf(other) instanceof List<?> otherParts
+              && ownParts.size() == otherParts.size())) {
+        return false;
+      } else {
+        for (int i = 0; i < ownParts.size(); i++) {
+          pending.add(new Pair(ownParts.get(i), otherParts.get(i)));
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The elements of a collection or an array, the fields of a plain object, or else null. */
+  private List<?> partsOf(Object value) throws IllegalAccessException {
+    if (value instanceof Collection || value instanceof Object[]) {
+      return Conversions.elementsOf(value);
+    } else if (value instanceof Entity
+        || value instanceof Enum
+        || value instanceof Map
+        || !isOwn(value.getClass())) {
+      return null;
+    }
+    List<Object> parts = new ArrayList<>();
+    for (Class<?> each = value.getClass(); isOwn(each); each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (!field.isSynthetic() && !Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          parts.add(field.get(value));
+        }
+      }
+    }
+    return parts;
+  }
+
+  private boolean isOwn(Class<?> other) {
+    return other.getClassLoader() == type.getClassLoader();
   }
 
   /** False unless both are collections, or both maps. */
