@@ -19,5 +19,6 @@ That includes what the JDK calls back, also from an inherited method or from a r
 **Bugs of the fix.** `tryLock` on a constant's write lock aborted while any read lock was held, since a constant has no ID. The class loader now remembers which halves were made together.
 And a lock that a copy makes on first use is another at each use, so its `unlock` aborted. It has the same name each time, by which `unlock` now finds the hold. `LockHoldsTest` shows both.
 
-**Still open.** Two things abort that used to work, and have `knownIssue` tests. A read lock that a copy makes on first use cannot be released: `tryLock` on its write lock would not see the hold, and an abort is better than a wrong answer.
-And `tryLock` under any read lock aborts on a write lock whose other half is unknown, as is that of one which 0.2.0 stored.
+A read lock of that kind still could not be released, and `tryLock` under any read lock still aborted on a write lock that 0.2.0 had stored, or whose read lock was no constant.
+Now every lock that is frozen for good is counted by its name, and `tryLock` aborts only where the read lock that is held may be its own: if 0.2.0 stored both, or both are frozen for good and no constants.
+If it is its own, 0.2.0 gave the wrong answer.

@@ -1,7 +1,6 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
 import java.util.Map;
@@ -52,6 +51,11 @@ class LockHoldsTest {
             @Workflow public static String lazyTwice() { Drawer one = till("a").drawer(); one.lock().lock(); one.count(); one.lock().unlock(); return "released"; }
             @Workflow public static void lazyOfAnother() { till("a").drawer().lock().lock(); till("b").drawer().lock().unlock(); }
             @Workflow public static void lazyTooOften() { Drawer one = till("a").drawer(); one.count(); one.lock().unlock(); }
+            @Workflow public static boolean lazyUpgrade() {
+              Drawer one = till("a").drawer();
+              one.pair().readLock().lock();
+              try { return one.pair().writeLock().tryLock(); } finally { one.pair().readLock().unlock(); }
+            }
             @Workflow public static String lazyPair() { return till("a").drawer().read(); }
           }
           class Drawer {
@@ -81,6 +85,8 @@ class LockHoldsTest {
     "leaks, still held",
     "upgradesConstants, false true true",
     "lazy, counted",
+    "lazyPair, counted",
+    "unpaired, true",
     "lazyTwice, released",
     "lazyOfAnother, does not hold",
     "lazyTooOften, does not hold"
@@ -89,22 +95,10 @@ class LockHoldsTest {
     assertThat(run(workflow)).contains(expected);
   }
 
-  /** In the README's known issues. */
+  /** The abort is in place of a wrong "true": the copy makes each half anew. */
   @Test
-  void knownIssueAReadLockThatACopyMakesOnFirstUseCannotBeReleased() {
-    String result = run("lazyPair");
-    assertThatThrownBy(() -> assertThat(result).contains("counted"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("does not hold");
-  }
-
-  /** So is this. A write lock that 0.2.0 stored has no ID and no known read lock either. */
-  @Test
-  void knownIssueAWriteLockWithNoIdOrPairCannotBeTriedUnderAnyReadLock() {
-    String result = run("unpaired");
-    assertThatThrownBy(() -> assertThat(result).isEqualTo("true"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("trying a write lock");
+  void aWriteLockThatACopyMakesOnFirstUseIsNotTakenUnderItsReadLock() {
+    assertThat(run("lazyUpgrade")).contains("what may be its read lock");
   }
 
   private static String run(String workflow) {
