@@ -7,10 +7,36 @@ public class UsesLibrary {
   static final Text CONSTANT = new Text(() -> "constant");
   static final Text OF_THE_REQUEST = new Text(Request::id);
 
+  static class Rate {
+    int percent;
+  }
+
+  static class Loan {
+    final Rate rate;
+    private transient String quote;
+
+    Loan(Rate rate) {
+      this.rate = rate;
+    }
+
+    void raise() {
+      rate.percent++;
+      quote = null;
+    }
+
+    String quote() {
+      if (quote == null) {
+        quote = "" + rate.percent;
+      }
+      return quote;
+    }
+  }
+
   static class Shelf extends Entity {
     int reads;
     final Order order = new Order();
     final Price price = new Price();
+    final Loan loan = new Loan(new Rate());
     final Text own = new Text(() -> "own");
     final Text counting = new Text(() -> "" + ++reads);
 
@@ -28,12 +54,13 @@ public class UsesLibrary {
       price.addExtra();
       price.fees().add(1);
       price.discount(new Price());
+      new Loan(loan.rate).raise();
       try {
         price.raiseTax();
       } catch (IllegalStateException expected) {
         // The tax has risen all the same.
       }
-      return quote(price, change);
+      return change.equals("rate") ? loan.quote() : quote(price, change);
     }
   }
 
@@ -72,7 +99,7 @@ public class UsesLibrary {
 
   @Workflow
   public static String quoteACopy(Shelf shelf, String change) {
-    return quote(shelf.price, change);
+    return change.equals("rate") ? shelf.loan.quote() : quote(shelf.price, change);
   }
 
   @Workflow

@@ -73,10 +73,57 @@ public class Main extends Boxes {
     }
   }
 
+  static class Checked {
+    long price = 1;
+    long copies = 1;
+    final List<Long> lines = new ArrayList<>();
+    private transient String ofPrice;
+    private transient String ofCopies;
+    private transient String ofLines;
+
+    String ofPrice() {
+      if (ofPrice == null) ofPrice = "" + price;
+      return ofPrice;
+    }
+
+    String ofCopies() {
+      if (ofCopies == null) ofCopies = "" + copies;
+      return ofCopies;
+    }
+
+    String ofLines() {
+      if (ofLines == null) ofLines = "" + lines;
+      return ofLines;
+    }
+
+    void change() {
+      for (long line : List.of(1L, 2L)) lines.add(line / 2);
+      ofLines = null;
+      new Checked().copy(this);
+      raise();
+      ofPrice = null;
+    }
+
+    private void copy(Checked other) {
+      other.count();
+      ofCopies = null;
+    }
+
+    private void count() {
+      copies++;
+    }
+
+    private void raise() {
+      price++;
+      Integer.parseInt("dear");
+    }
+  }
+
   static class Shelf extends Entity {
     final Capped capped = new Capped();
     final Stacked stacked = new Stacked();
     final Refilled refilled = new Refilled();
+    final Checked checked = new Checked();
     final Named named = new Named();
     Made made = Made.of("first");
 
@@ -89,6 +136,11 @@ public class Main extends Boxes {
         capped.set(4);
       } catch (Oops dear) {
         // The price stays.
+      }
+      try {
+        checked.change();
+      } catch (NumberFormatException dear) {
+        // So does this one.
       }
       stacked.pop();
       List.of(7L).toArray(refilled.lines);
@@ -113,7 +165,9 @@ public class Main extends Boxes {
       case "capped" -> shelf.capped.doubled();
       case "stacked" -> shelf.stacked.text();
       case "refilled" -> shelf.refilled.first();
-      default -> shelf.named.text() + shelf.made.text();
+      case "price" -> shelf.checked.ofPrice();
+      case "copies" -> shelf.checked.ofCopies();
+      default -> shelf.checked.ofLines() + shelf.named.text() + shelf.made.text();
     };
   }
 
@@ -121,10 +175,14 @@ public class Main extends Boxes {
   // > shares Main.read ["s", "capped"]
   // > shares Main.read ["s", "stacked"]
   // > shares Main.read ["s", "refilled"]
+  // > shares Main.read ["s", "price"]
+  // > shares Main.read ["s", "copies"]
   // > Main.read ["s", "cleared or never changed"]
   // > Main.change ["s"]
   // > shares Main.read ["s", "capped"]
   // > shares Main.read ["s", "stacked"]
   // > shares Main.read ["s", "refilled"]
+  // > shares Main.read ["s", "price"]
+  // > shares Main.read ["s", "copies"]
   // > Main.read ["s", "cleared or never changed"]
 }

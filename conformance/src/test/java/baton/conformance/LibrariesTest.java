@@ -137,16 +137,20 @@ class LibrariesTest {
             request("CachesOfGuava.views [\"s\"]", Expectation.COMMITS)));
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueACacheForgetsItsFirstValueIfAnotherObjectsCacheIsClearedInstead() {
-    assertThatThrownBy(() -> requireFirstValueKept("discount")).isInstanceOf(AssertionError.class);
+  void aCacheKeepsItsFirstValueIfAnotherObjectsCacheIsClearedInstead() {
+    requireFirstValueKept("discount");
   }
 
-  /** So is this. */
   @Test
-  void knownIssueACacheForgetsItsFirstValueIfACalleeThrowsBeforeTheClearing() {
-    assertThatThrownBy(() -> requireFirstValueKept("tax")).isInstanceOf(AssertionError.class);
+  void aCacheKeepsItsFirstValueIfACalleeThrowsBeforeTheClearing() {
+    requireFirstValueKept("tax");
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueACacheForgetsItsFirstValueIfAPartIsChangedThroughAnotherHolder() {
+    assertThatThrownBy(() -> requireFirstValueKept("rate")).isInstanceOf(AssertionError.class);
   }
 
   private static void requireFirstValueKept(String change) {

@@ -1,5 +1,6 @@
 package baton.compiler.values;
 
+import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
@@ -57,6 +59,42 @@ final class OperandSources {
     return frame == null || depth < 1 || operand < 0
         ? Set.of()
         : frame.getStack(frame.getStackSize() - depth).insns;
+  }
+
+  /** The sources of {@code this}. The method must have code, and not be static. */
+  Set<AbstractInsnNode> self() {
+    return frames[0].getLocal(0).insns;
+  }
+
+  /**
+   * The first operand of a call, or of an access to a field or an array. Empty for anything else.
+   */
+  Set<AbstractInsnNode> receiverOf(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    return instruction instanceof MethodInsnNode
+            || opcode == GETFIELD
+            || opcode == PUTFIELD
+            || opcode == AALOAD
+            || (opcode >= IASTORE && opcode <= SASTORE)
+        ? of(instruction, 0)
+        : Set.of();
+  }
+
+  /** Whether its receiver is that object, or is reached by the same fields and getters. */
+  boolean isOn(AbstractInsnNode instruction, Set<AbstractInsnNode> object) {
+    Set<AbstractInsnNode> receiver = receiverOf(instruction);
+    if (receiver.equals(object) || receiver.size() != 1 || object.size() != 1) {
+      return receiver.equals(object);
+    }
+    AbstractInsnNode one = receiver.iterator().next();
+    AbstractInsnNode other = object.iterator().next();
+    boolean areAlike =
+        switch (one) {
+          case FieldInsnNode read -> other instanceof FieldInsnNode o && read.name.equals(o.name);
+          case MethodInsnNode call -> other instanceof MethodInsnNode o && call.name.equals(o.name);
+          default -> one.getOpcode() == AALOAD && other.getOpcode() == AALOAD;
+        };
+    return areAlike && isOn(one, receiverOf(other));
   }
 
   boolean worksOnNewObject(AbstractInsnNode instruction) {

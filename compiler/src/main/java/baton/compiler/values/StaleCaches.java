@@ -11,6 +11,7 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.application.Substitutes;
 import baton.compiler.check.reach.CallTarget;
+import baton.compiler.values.CacheClearing.Site;
 import baton.compiler.values.FieldChanges.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,12 +51,14 @@ final class StaleCaches {
 
   private final Application application;
   private final Hierarchy hierarchy;
+  private final Throwing throwing;
   private FieldChanges changes;
   private Map<Method, List<Call>> callers;
 
   StaleCaches(Application application) {
     this.application = application;
     hierarchy = application.hierarchy();
+    throwing = new Throwing(application);
   }
 
   boolean mayGoStale(Method filler, FieldNode node) {
@@ -63,17 +66,17 @@ final class StaleCaches {
       changes = new FieldChanges(application);
     }
     Field cache = new Field(filler.owner(), node);
-    CacheClearing clearing = new CacheClearing(hierarchy, filler, cache);
+    CacheClearing clearing = new CacheClearing(hierarchy, throwing, filler, cache);
     boolean isEverCleared = changes.to(cache).stream().anyMatch(c -> !c.method().equals(filler));
     boolean isOwn = !application.isDependency(filler.owner());
     for (Map.Entry<Field, Boolean> input : inputsOf(filler).entrySet()) {
       for (Change change : changes.to(input.getKey())) {
         if ((change.isAssignment() || input.getValue())
             && !(change.isOnNewObject() && (isEverCleared || !isOwn))
-            && !clearing.clearsAround(change.method(), change.at())
+            && !clearing.clearsAround(clearing.siteOf(change))
             && (!isEverCleared
                 || (change.field().owner() == filler.owner() && !change.method().is(ACC_PRIVATE))
-                || !isClearedByCallers(change.method(), clearing, new HashSet<>()))) {
+                || !isClearedByCallers(clearing.siteOf(change), clearing, new HashSet<>()))) {
           return true;
         }
       }
@@ -230,17 +233,17 @@ final class StaleCaches {
   }
 
   /** Where the class does clear its cache, it may be the callers of the changing method that do. */
-  private boolean isClearedByCallers(Method method, CacheClearing clearing, Set<Method> seen) {
-    if (!seen.add(method)) {
+  private boolean isClearedByCallers(Site site, CacheClearing clearing, Set<Site> seen) {
+    Method method = site.method();
+    if (!seen.add(site)) {
       return true;
     }
     return !method.isWorkflow()
         && !hierarchy.isCallback(method)
         && callersOf(method).stream()
+            .map(call -> clearing.siteIn(call.caller, call.at, site))
             .allMatch(
-                call ->
-                    clearing.clearsAround(call.caller, call.at)
-                        || isClearedByCallers(call.caller, clearing, seen));
+                each -> clearing.clearsAround(each) || isClearedByCallers(each, clearing, seen));
   }
 
   private List<Call> callersOf(Method callee) {
