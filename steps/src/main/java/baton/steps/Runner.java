@@ -83,6 +83,14 @@ public interface Runner {
   }
 
   /**
+   * At least the size of the entity's state. It rises by each value that is added, and falls only
+   * to the exact size.
+   */
+  default long sizeBoundOf(Entity entity) {
+    return 0;
+  }
+
+  /**
    * Like {@link #decode}, but from the state of another entity of the same class. A speculative run
    * uses that as a placeholder for an entity on another worker, to find out which keys the
    * transaction goes on to need. Every entity that the state refers to gets {@code referenceKey},

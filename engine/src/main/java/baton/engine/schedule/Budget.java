@@ -17,6 +17,9 @@ final class Budget {
    */
   private static final int BUDGETS_RECEIVED = 2;
 
+  /** A smaller budget aborts no request, so leaving one to a rehearsal would only refuse it. */
+  private static final long MIN_REQUEST_BYTES = 1 << 20;
+
   private final LongSupplier clock;
   private final long maxBytes;
   private final long shareBytes;
@@ -91,6 +94,19 @@ final class Budget {
 
   long maxBytes() {
     return maxBytes;
+  }
+
+  /**
+   * What one request's entities may come to in a batch, the largest apart. It binds those that are
+   * exempt from the rest of the budget too. A larger request is left to a rehearsal.
+   */
+  long maxRequestBytes() {
+    return maxBytes < MIN_REQUEST_BYTES ? Long.MAX_VALUE / BUDGETS_RECEIVED : maxBytes;
+  }
+
+  /** Each owner's part of that. */
+  long requestShareBytes() {
+    return BUDGETS_RECEIVED * maxRequestBytes() / bytesByAddressee.length;
   }
 
   long totalBytes() {

@@ -93,6 +93,11 @@ final class Huddle implements StepExecutor.Scope {
   private boolean hasMissed;
   private boolean isUnderBudget;
 
+  // Of the first few that it has touched. An object's size is known once it has been decoded.
+  private int measuredCount;
+  private long measuredBytes;
+  private long largestBytes;
+
   Huddle(
       RoundOutbox outbox,
       BatchOrder order,
@@ -283,6 +288,9 @@ final class Huddle implements StepExecutor.Scope {
 
   @Override
   public ObjectSlot enter(EntityType type, String key, boolean creates) {
+    if (isOversized()) {
+      return null;
+    }
     ObjectSlot slot =
         hasMissed && RunAhead.isUnknown(key) ? null : reach(type, key, creates && !hasMissed);
     if (slot == null) {
@@ -305,6 +313,19 @@ final class Huddle implements StepExecutor.Scope {
   @Override
   public boolean isUnderBudget() {
     return isUnderBudget;
+  }
+
+  /**
+   * Whether the running transaction has used more objects than a replay could hold at once. Those
+   * that were cached count too, since a replay has no cache.
+   */
+  private boolean isOversized() {
+    while (measuredCount < touched.size()) {
+      int bytes = touched.get(measuredCount++).memoryBytes();
+      measuredBytes += bytes;
+      largestBytes = Math.max(largestBytes, bytes);
+    }
+    return measuredBytes - largestBytes > budget.maxRequestBytes();
   }
 
   /** Returns null unless the running transaction may read that object here. */
@@ -368,6 +389,9 @@ final class Huddle implements StepExecutor.Scope {
     isRead = call.call.isRead();
     hasMissed = false;
     touched.clear();
+    measuredCount = 0;
+    measuredBytes = 0;
+    largestBytes = 0;
   }
 
   private void execute(Call call, Batch batch, Limits limits) {
@@ -379,11 +403,11 @@ final class Huddle implements StepExecutor.Scope {
     int journalMark = undo.mark();
     int writeCount = writes.size();
     Outcome outcome =
-        executor.runWhole(
+        executor.runOnce(
             this, batch.factsAt(batch.firstPosition() + transaction, limits), call.call);
     Runner.Usage usage = executor.usage();
     budget.hold(usage.allocatedBytes() + owned.takeLoadedBytes());
-    boolean isOverBudget = usage.exceededLimit() && isUnderBudget;
+    boolean isOverBudget = (usage.exceededLimit() && isUnderBudget) || isOversized();
     if (hasMissed || isOverBudget) {
       byte[] found = footprint(writes.subList(writeCount, writes.size()));
       // With stand-ins, a rehearsed request's work says nothing about its real run.

@@ -53,6 +53,9 @@ final class Lender {
 
   private final int[] lastSent;
 
+  /** What has been lent to transactions that are exempt from the budget, and were not rehearsed. */
+  private long exemptBytes;
+
   Lender(
       RoundOutbox outbox,
       BatchOrder order,
@@ -243,7 +246,8 @@ final class Lender {
 
   /**
    * Lends one object, unless the memory budget is spent. Then the transactions that need it are
-   * struck in their huddle.
+   * struck in their huddle. Even the first transaction gets only a share, since it may have claimed
+   * thousands of large objects by running ahead.
    */
   private void send(
       ObjectSlot slot,
@@ -253,10 +257,14 @@ final class Lender {
       int writableFrom,
       boolean isWorthKeeping,
       BatchPart.Writer log) {
-    if (!order.isExemptFromBudgets(firstUser) && !(budget.hasMemory() && budget.canSendTo(host))) {
+    boolean isRehearsed = order.isAtLeast(firstUser, Rank.REHEARSED);
+    boolean isExempt =
+        order.isExemptFromBudgets(firstUser) && exemptBytes <= budget.requestShareBytes();
+    if (!isRehearsed && !isExempt && !(budget.hasMemory() && budget.canSendTo(host))) {
       return;
     }
     byte[] stored = executor.encode(owned.loaded(slot));
+    exemptBytes += isExempt && !isRehearsed ? stored.length : 0;
     boolean isKept =
         hostsKeepCopies
             && isWorthKeeping

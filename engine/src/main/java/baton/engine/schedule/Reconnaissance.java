@@ -28,6 +28,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 
@@ -443,7 +444,7 @@ final class Reconnaissance implements StepExecutor.Scope {
 
   /**
    * A replay runs a transaction on one worker, so none may stand whose objects would not fit there.
-   * One visit counts as half a budget at most, since the largest object is free.
+   * The largest object of a visit counts as half a budget at most, since one of any size is free.
    */
   private void countEntered(Hop visited) {
     long bytes = 0;
@@ -453,9 +454,11 @@ final class Reconnaissance implements StepExecutor.Scope {
     if (visited.deduplicator == RequestDeduplicator.NONE) {
       return; // A read is never replayed.
     } else if (SHARES_IN_A_BUDGET * bytes >= budget.maxBytes()) {
-      bytes = entered.stream().distinct().mapToLong(ObjectSlot::memoryBytes).sum();
+      IntSummaryStatistics sizes =
+          entered.stream().distinct().mapToInt(ObjectSlot::memoryBytes).summaryStatistics();
+      bytes = sizes.getSum() - Math.max(0, sizes.getMax() - budget.maxBytes() / 2);
     }
-    long shares = Math.min(SHARES_IN_A_BUDGET * bytes / budget.maxBytes(), SHARES_IN_A_BUDGET / 2);
+    long shares = SHARES_IN_A_BUDGET * bytes / budget.maxBytes();
     cannotStand |= usedShares + shares >= SHARES_IN_A_BUDGET;
     usedShares = (int) Math.min(usedShares + shares, SHARES_IN_A_BUDGET - 1);
   }

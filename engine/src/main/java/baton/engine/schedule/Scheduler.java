@@ -181,7 +181,8 @@ public final class Scheduler {
     RunAhead runAhead = new RunAhead(program.entityTypes().size());
     ParallelEncoder encoder = new ParallelEncoder(program, executor, callbacks);
     OwnedObjects owned =
-        new OwnedObjects(overlay, executor, encoder, runAhead, tuning.cacheBytes());
+        new OwnedObjects(
+            overlay, executor, encoder, runAhead, tuning.cacheBytes(), tuning.budgetBytes());
     LoanCache kept = new LoanCache(tuning.loanCacheBytes(), owned::noteCacheHit, counters);
     space =
         new Workspace(

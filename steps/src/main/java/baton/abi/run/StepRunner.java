@@ -296,6 +296,11 @@ final class StepRunner implements Runner {
   }
 
   @Override
+  public long sizeBoundOf(Entity entity) {
+    return ((CompiledEntity) entity).batonSizeBound;
+  }
+
+  @Override
   public Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
     try {
       return decode(type, key, state, referenceKey);

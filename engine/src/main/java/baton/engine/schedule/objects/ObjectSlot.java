@@ -53,6 +53,12 @@ public final class ObjectSlot extends Cell {
   /** What the decoded entity counts as, once that is known. */
   private int decodedBytes;
 
+  /** The entity's {@link Runner#sizeBoundOf} when that was last looked at. */
+  private int lastBoundBytes;
+
+  /** At least what had been added by then, since it was last encoded or decoded. */
+  private int grownBytes;
+
   /** Its encoded and hashed key, once its owner has read it. */
   private HashedKey storedKey;
 
@@ -197,6 +203,8 @@ public final class ObjectSlot extends Cell {
     stored = bytes;
     sizeBytes = bytes.length;
     decodedBytes = 0;
+    lastBoundBytes = 0;
+    grownBytes = 0;
     entity = null;
     isDecoded = false;
   }
@@ -230,6 +238,21 @@ public final class ObjectSlot extends Cell {
     long heapBytes = entity == null ? 0 : runner.lastHeapBytes();
     decodedBytes =
         Math.clamp(heapBytes / Runner.HEAP_BYTES_FOR_A_STORED_BYTE, 0, Integer.MAX_VALUE / 2);
+    lastBoundBytes = boundBytes(runner);
+    grownBytes = 0;
+  }
+
+  /** Counts what has been added since it was last encoded, which is far cheaper than encoding. */
+  void measureGrowth(Runner runner) {
+    int bound = boundBytes(runner);
+    // A bound that has fallen does not say how much of the state is new.
+    grownBytes =
+        bound < lastBoundBytes ? bound : Math.min(bound, grownBytes + bound - lastBoundBytes);
+    lastBoundBytes = bound;
+  }
+
+  private int boundBytes(Runner runner) {
+    return entity == null ? 0 : Math.clamp(runner.sizeBoundOf(entity), 0, Integer.MAX_VALUE / 4);
   }
 
   void standIn(Entity substitute) {
@@ -280,10 +303,11 @@ public final class ObjectSlot extends Cell {
 
   /**
    * What it counts as in every budget and cache, as of the last time that it was encoded or
-   * decoded: its stored size, or more if it takes far more than that as objects.
+   * decoded: its stored size, or more if it takes far more than that as objects. A cache adds
+   * {@linkplain #measureGrowth its growth}.
    */
   public int memoryBytes() {
-    return OVERHEAD_BYTES + Math.max(sizeBytes, decodedBytes);
+    return OVERHEAD_BYTES + Math.max(sizeBytes, decodedBytes) + grownBytes;
   }
 
   /** The same for a value that has not been decoded. */

@@ -10,6 +10,7 @@ import baton.steps.PendingSummary;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -41,6 +42,7 @@ public final class OwnedObjects {
   private final PendingIndex pending;
   private final RunAhead runAhead;
   private final long maxCachedBytes;
+  private final long budgetBytes;
   private final SlotTable inBatch = new SlotTable();
   private SlotTable cache = new SlotTable();
 
@@ -61,13 +63,15 @@ public final class OwnedObjects {
       StepExecutor executor,
       ParallelEncoder encoder,
       RunAhead runAhead,
-      long maxCachedBytes) {
+      long maxCachedBytes,
+      long budgetBytes) {
     this.overlay = overlay;
     this.executor = executor;
     this.encoder = encoder;
     pending = new PendingIndex(overlay);
     this.runAhead = runAhead;
     this.maxCachedBytes = maxCachedBytes;
+    this.budgetBytes = budgetBytes;
   }
 
   public PendingIndex pending() {
@@ -249,6 +253,7 @@ public final class OwnedObjects {
     // The cache has room for as much again as may be dirty.
     if (cachedBytes / 2 > maxCachedBytes) {
       makeRoom();
+      evictBusy();
     }
     inBatch.clear();
   }
@@ -295,6 +300,29 @@ public final class OwnedObjects {
     evict(victims);
   }
 
+  /**
+   * What the last batch used may stay beyond the cache's size, but only up to a budget and the
+   * largest object. Or requests that each use all of it, and one object more, would fill the heap.
+   */
+  private void evictBusy() {
+    long excessBytes = cachedBytes - Math.max(2 * maxCachedBytes, budgetBytes);
+    if (excessBytes <= 0) {
+      return;
+    }
+    List<ObjectSlot> busy = cache.inOrder().stream().filter(ObjectSlot::hasValue).toList();
+    ObjectSlot largest = Collections.max(busy, Comparator.comparingInt(ObjectSlot::memoryBytes));
+    excessBytes -= largest.memoryBytes();
+    List<ObjectSlot> victims = new ArrayList<>();
+    for (ObjectSlot slot : busy.reversed()) {
+      if (excessBytes > 0 && slot != largest) {
+        victims.add(slot);
+        excessBytes -= slot.memoryBytes();
+      }
+    }
+    writeDirty(victims);
+    evict(victims);
+  }
+
   private void writeDirty(List<ObjectSlot> slots) {
     List<ObjectSlot> dirty = slots.stream().filter(ObjectSlot::isDirty).toList();
     writeAll(dirty);
@@ -327,11 +355,17 @@ public final class OwnedObjects {
     if (!slot.isCached()) {
       cache.add(slot);
     }
-    if (slot.isChanged() && !slot.isDirty()) {
+    if (slot.isChanged()) {
+      executor.measureGrowth(slot);
+    }
+    int addedBytes = slot.recount();
+    cachedBytes += addedBytes;
+    if (slot.isDirty()) {
+      dirtyBytes += addedBytes;
+    } else if (slot.isChanged()) {
       slot.setDirty(true);
       dirtyBytes += slot.memoryBytes();
     }
-    cachedBytes += slot.recount();
     slot.noteCachedUse();
     if (slot.storedOrNull() != null) {
       runAhead.offerSample(slot.type, slot.storedOrNull());

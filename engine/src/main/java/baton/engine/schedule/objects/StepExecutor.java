@@ -102,10 +102,16 @@ public final class StepExecutor {
     }
   }
 
-  /** Runs a transaction to its end, in a scope that never sends it elsewhere. */
-  public Outcome runWhole(Scope within, Facts facts, Submission.Call call) {
+  /** Runs a transaction until it ends, or the scope turns it away. It cannot be resumed. */
+  public Outcome runOnce(Scope within, Facts facts, Submission.Call call) {
     Outcome outcome = start(within, emptyParking, facts, call);
     emptyParking.clear();
+    return outcome;
+  }
+
+  /** Runs a transaction to its end, in a scope that never sends it elsewhere. */
+  public Outcome runWhole(Scope within, Facts facts, Submission.Call call) {
+    Outcome outcome = runOnce(within, facts, call);
     if (!(outcome instanceof Outcome.Committed || outcome instanceof Outcome.Aborted)) {
       throw new IllegalStateException("request " + call.requestId() + " did not end: " + outcome);
     }
@@ -175,6 +181,10 @@ public final class StepExecutor {
 
   Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
     return runner.decodeStandIn(type, key, state, referenceKey);
+  }
+
+  void measureGrowth(ObjectSlot slot) {
+    slot.measureGrowth(runner);
   }
 
   long lastHeapBytes() {
