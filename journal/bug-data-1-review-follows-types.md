@@ -29,3 +29,6 @@ An entity in which a dropped field and a remaining one share an object counts as
 
 **Bugs of the search.** At first the switch read all that had been written since the review, so a cluster that wrote 32 MB in those seconds refused every such deploy, after three pauses.
 It read each index and each part by itself, which is thousands of round trips on a quiet cluster. And it stopped the worker if an entity's hash codes exceeded the default limits. `StateSearchTest` has each.
+
+**More variants,** each a case of `StoredValuesTest`. A stored lambda or anonymous class could lose a supertype that its field needs, through an edit to its interface or superclass, and so could a constant in an array.
+A type argument of an enclosing class, and a variable's second bound, were not compared. A `char` that one deploy made an `int`, and the next an `Object`, was read as a `Character` again in the objects that nobody had written since.

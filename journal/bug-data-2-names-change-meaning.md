@@ -30,3 +30,6 @@ which in a stored lambda blocked every deploy. Both compilers now give one outli
 
 **Still open** over 0.2.0's jar of classes that were built without `-g`: two local variables may change places unseen. We tried comparing every slot. The compiler's own temporaries then made 43 of 3,038 unchanged methods
 of the corpus look edited, and a cluster that had stored such a lambda could never deploy again. With the table, one of them differed, in a way that is now allowed for.
+
+**Two names for one object.** With `DEFAULT = OPEN`, the object is stored under one of the two names. If a deploy made it `DEFAULT = SHUT`, and the two had the same contents, a stored `OPEN` became `SHUT`.
+That is now refused, unless the name that moved is not the stored one. Base64's coders and `ZoneRules`, whose text does not show their contents, were always taken to be alike. `StoredValuesTest` has cases of both.

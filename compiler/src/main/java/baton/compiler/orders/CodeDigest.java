@@ -7,23 +7,30 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.code.Names;
+import baton.steps.upgrade.SortOrderDigests.Callback;
 import baton.steps.upgrade.SortOrderDigests.Meaning;
 import java.util.*;
+import java.util.function.Predicate;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
 /**
  * Computes a digest of some code, with all of the application's code that it calls and the
  * constants that it reads. Line numbers, and the names of the application's methods and lambdas,
- * are left out, so that an edit elsewhere does not change it.
+ * are left out, so that an edit elsewhere does not change it. Where only the stored objects decide
+ * what a call runs, the digest has a {@link Callback} instead.
  */
 final class CodeDigest {
+  /** The JDK's types through which a comparison may get its key from the application's code. */
+  private static final String CALLED_BACK = "java/util/function/.*|java/lang/(Number|CharSequence)";
+
   private final Application application;
   private final Hierarchy hierarchy;
   private final StringBuilder text = new StringBuilder();
   private final Map<Object, Integer> numbers = new HashMap<>();
   private final Deque<List<AbstractInsnNode>> waiting = new ArrayDeque<>();
   private final Set<String> enums = new TreeSet<>();
+  private final Set<Callback> callbacks = new HashSet<>();
 
   CodeDigest(Application application) {
     this.application = application;
@@ -33,10 +40,15 @@ final class CodeDigest {
   /** Adds the methods by which objects of the class compare, or give a key to compare. */
   CodeDigest addComparing(ClassNode type) {
     boolean isLambda = (type.access & ACC_SYNTHETIC) != 0;
+    return addMethods(type, name -> isLambda || name.matches("compare(To)?"));
+  }
+
+  /** Adds the methods of those names that the class declares or inherits. */
+  CodeDigest addMethods(ClassNode type, Predicate<String> isWanted) {
     for (String supertype : hierarchy.supertypes(type.name)) {
       if (application.find(supertype) instanceof ClassNode owner) {
         owner.methods.stream()
-            .filter(method -> isLambda || method.name.matches("compare(To)?"))
+            .filter(method -> isWanted.test(method.name))
             .forEach(method -> add(new Method(owner, method)));
       }
     }
@@ -60,6 +72,7 @@ final class CodeDigest {
       waiting.remove().forEach(this::add);
     }
     long digest = UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).getMostSignificantBits();
+    callbacks.forEach(callback -> enums.add(callback.toString()));
     return new Meaning(digest, List.copyOf(enums));
   }
 
@@ -159,6 +172,9 @@ final class CodeDigest {
     ClassNode type = application.find(instruction.desc);
     if (type != null && instruction.getOpcode() == NEW) {
       addComparing(type);
+      if (SortOrders.isFunction(hierarchy, type.name) && (type.access & ACC_SYNTHETIC) == 0) {
+        callbacks.add(new Callback(Names.binary(type.name), Callback.APPLY));
+      }
     } else if (type == null || instruction.getOpcode() == INSTANCEOF) {
       text.append(instruction.desc);
     }
@@ -186,5 +202,60 @@ final class CodeDigest {
       text.append(application.contains(call.owner) ? "" : call.owner).append(call.name + call.desc);
       addKey(call.owner);
     }
+    if (mayCompareAnyClass(call)) {
+      callbacks.add(new Callback("", Callback.COMPARE_TO));
+    } else if (!application.contains(call.owner)) {
+      addCallbacks(call);
+    }
+  }
+
+  /** A key whose type is a variable may be of any class. */
+  private static boolean mayCompareAnyClass(MethodInsnNode call) {
+    boolean isErased = call.desc.matches(".*\\)Ljava/lang/(Object|Comparable);");
+    AbstractInsnNode next = call.getNext();
+    boolean staysErased =
+        next.getOpcode() == ARETURN
+            || (next instanceof TypeInsnNode cast && cast.desc.equals("java/lang/Comparable"));
+    return (isErased && staysErased) || comparesErased(call);
+  }
+
+  static boolean comparesErased(MethodInsnNode call) {
+    return call.owner.equals("java/lang/Comparable")
+        || (call.owner.equals("java/util/Arrays") && call.desc.contains("Comparable"))
+        || (call.owner.equals("java/util/Map$Entry") && call.name.equals("comparingByValue"));
+  }
+
+  private void addCallbacks(MethodInsnNode call) {
+    String signature = call.owner + "." + call.name + call.desc;
+    boolean isOfAnyObject =
+        signature.matches("[^.]*\\.(toString|hashCode)\\(\\).*")
+            || signature.matches(
+                "java/(lang/String\\.valueOf|util/Objects\\.(toString|hashCode))\\(Ljava/lang/Object;\\).*");
+    if (isOfAnyObject) {
+      String method = call.name.equals("valueOf") ? "toString" : call.name;
+      String operand = classOfTop(call.getPrevious());
+      if (application.contains(operand)) {
+        hierarchy
+            .subtypes(operand)
+            .forEach(type -> callbacks.add(new Callback(Names.binary(type.name), method)));
+      } else if (operand.equals(Hierarchy.OBJECT)
+          && (call.getOpcode() == INVOKESTATIC
+              || call.owner.equals(Hierarchy.OBJECT)
+              || hierarchy.isInterface(call.owner))) {
+        callbacks.add(new Callback("", method));
+      }
+    } else if (call.owner.matches(CALLED_BACK) && call.getOpcode() != INVOKESTATIC) {
+      callbacks.add(new Callback("", Callback.nameOf(call.name)));
+    }
+  }
+
+  /** The class of what the instruction leaves on the stack, or Object if it does not say. */
+  private static String classOfTop(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call -> Type.getReturnType(call.desc).getInternalName();
+      case FieldInsnNode field -> Type.getType(field.desc).getInternalName();
+      case TypeInsnNode cast -> cast.desc;
+      default -> Hierarchy.OBJECT;
+    };
   }
 }

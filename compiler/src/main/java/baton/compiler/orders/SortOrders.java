@@ -11,9 +11,11 @@ import baton.compiler.code.Instructions;
 import baton.compiler.code.MethodFlow;
 import baton.compiler.code.Names;
 import baton.steps.upgrade.SortOrderDigests;
+import baton.steps.upgrade.SortOrderDigests.Callback;
 import baton.steps.upgrade.SortOrderDigests.Meaning;
 import baton.steps.upgrade.SortOrderDigests.Source;
 import java.util.*;
+import java.util.function.Predicate;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
@@ -34,6 +36,9 @@ public final class SortOrders {
   /** The names of the meanings that are not natural orders. */
   private final Set<String> comparators = new TreeSet<>();
 
+  /** Whether some comparator is made of a key function that is not a lambda in that very place. */
+  private boolean hasUnseenKeyFunctions;
+
   private SortOrders(Application application) {
     this.application = application;
     hierarchy = application.hierarchy();
@@ -45,6 +50,7 @@ public final class SortOrders {
     SortOrders finder = new SortOrders(application);
     application.classes().forEach(finder::addMeanings);
     application.methods().forEach(finder::addKeyFunctions);
+    finder.addCallbacks();
     List<Source> sources =
         application.methods().stream().flatMap(m -> finder.sourcesIn(m).stream()).toList();
     return new SortOrderDigests(sources, finder.meanings);
@@ -66,6 +72,39 @@ public final class SortOrders {
     }
   }
 
+  /**
+   * Adds each class's part in every callback that a meaning names. Any function may be a key
+   * function, even of a collection that this version no longer makes.
+   */
+  private void addCallbacks() {
+    Set<String> added = new HashSet<>(Set.of(Callback.COMPARE_TO));
+    for (List<String> wanted = List.of(Callback.APPLY); !wanted.isEmpty(); ) {
+      added.addAll(wanted);
+      wanted.forEach(method -> application.classes().forEach(type -> addCallback(type, method)));
+      wanted =
+          meanings.values().stream()
+              .flatMap(meaning -> Callback.among(meaning.enums()))
+              .map(Callback::method)
+              .filter(method -> !added.contains(method))
+              .distinct()
+              .toList();
+    }
+  }
+
+  private void addCallback(ClassNode type, String method) {
+    Predicate<String> isWanted = name -> Callback.nameOf(name).equals(method);
+    boolean hasOne =
+        hierarchy.supertypes(type.name).stream()
+            .filter(application::contains)
+            .flatMap(name -> application.find(name).methods.stream())
+            .anyMatch(each -> isWanted.test(each.name));
+    if (hasOne && !application.isDependency(type)) {
+      meanings.put(
+          new Callback(Names.binary(type.name), method).toString(),
+          new CodeDigest(application).addMethods(type, isWanted).finish());
+    }
+  }
+
   private void addComparator(ClassNode type) {
     meanings.put(Names.binary(type.name), new CodeDigest(application).addComparing(type).finish());
     comparators.add(Names.binary(type.name));
@@ -81,16 +120,35 @@ public final class SortOrders {
         made.add(type);
       } else if (call.owner.equals(COMPARATOR) && call.name.matches("(thenC|c)omparing.*")) {
         made.forEach(this::addComparator);
+        hasUnseenKeyFunctions |= call.desc.contains("Function;") && !followsLambda(call);
       } else if (!mayCompare(Type.getReturnType(call.desc))) {
         made.clear();
       }
     }
   }
 
+  /** Whether its first argument, the key function, has just been made. */
+  private boolean followsLambda(MethodInsnNode call) {
+    AbstractInsnNode last = call.getPrevious();
+    boolean hasComparator = Type.getArgumentCount(call.desc) == 2;
+    if (hasComparator && last instanceof MethodInsnNode order && order.desc.startsWith("()")) {
+      last = last.getPrevious();
+    }
+    return last instanceof MethodInsnNode make
+        && make.name.equals("make")
+        && application.find(make.owner) instanceof ClassNode type
+        && (type.access & ACC_SYNTHETIC) != 0;
+  }
+
   private boolean mayCompare(Type type) {
     return type.getSort() == Type.OBJECT
         && (hierarchy.isSubtype(type.getInternalName(), COMPARATOR)
-            || type.getInternalName().matches("java/util/function/(To\\w+)?Function"));
+            || isFunction(hierarchy, type.getInternalName()));
+  }
+
+  static boolean isFunction(Hierarchy hierarchy, String className) {
+    return hierarchy.supertypes(className).stream()
+        .anyMatch(name -> name.matches("java/util/function/(To\\w+)?Function"));
   }
 
   private List<Source> sourcesIn(Method method) {
@@ -155,13 +213,17 @@ public final class SortOrders {
     for (AbstractInsnNode at = first; at != end; at = at.getNext()) {
       if (mayFetchComparator(at, flow)) {
         parts.addAll(comparators);
+        if (hasUnseenKeyFunctions) {
+          parts.add(new Callback("", Callback.APPLY).toString());
+        }
         mayBeNatural = true;
       } else if (at instanceof FieldInsnNode constant && constant.getOpcode() == GETSTATIC) {
         addIfKnown(Names.binary(constant.owner) + "." + constant.name, parts);
         addIfKnown(Names.binary(constant.owner), parts);
       } else if (at instanceof MethodInsnNode call) {
         addIfKnown(Names.binary(call.owner), parts);
-        mayBeNatural |= call.name.matches("naturalOrder|reverseOrder|identity");
+        addCallbackOf(call, parts);
+        mayBeNatural |= call.name.matches("naturalOrder|reverseOrder|identity|comparingByKey");
         for (Method helper : helpersOf(call)) {
           AbstractInsnNode start = helper.node().instructions.getFirst();
           mayBeNatural |= read.add(helper) && addParts(helper, start, null, parts, read);
@@ -169,6 +231,17 @@ public final class SortOrders {
       }
     }
     return mayBeNatural;
+  }
+
+  private void addCallbackOf(MethodInsnNode call, Set<String> parts) {
+    String owner = Names.binary(call.owner);
+    if (CodeDigest.comparesErased(call)) {
+      parts.add(new Callback("", Callback.COMPARE_TO).toString());
+    } else if (application.contains(call.owner)
+        && isFunction(hierarchy, call.owner)
+        && !comparators.contains(owner)) {
+      parts.add(new Callback(owner, Callback.APPLY).toString());
+    }
   }
 
   /** Whether the instruction may give a comparator that was made somewhere else. */

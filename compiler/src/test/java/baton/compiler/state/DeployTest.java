@@ -139,6 +139,8 @@ class DeployTest {
 
     assertThat(accept(source.replace("BASIC, GOLD", "GOLD, BASIC")).changes())
         .containsExactly("Reorders the constants of Tier, in each stored EnumSet and EnumMap too.");
+    assertThat(accept(source.replace("BASIC, GOLD", "FREE, GOLD, BASIC")).changes())
+        .containsExactly("Changes the ordinals of the constants of Tier.");
   }
 
   @Test

@@ -109,6 +109,13 @@ class StoredValuesTest {
           record L(long c) {} | L | new L(fee) | held | record L => @Renamed("shop.Main$L") record Old(long c) {} record L | B015
           record L(long c) {} | L | new L(fee) | held | (long c) => (@Renamed("c") long net, long c) && L(fee) => L(fee, 0) | B015
           interface R { long of(); } record Half() implements R { public long of() { return 2; } } static LongSupplier wrap(R r) { return () -> r.of(); } | LongSupplier | wrap(new Half()) | held.getAsLong() | new Half() => () -> 1 | never makes one
+          interface S {} abstract static class B implements S {} static Object b() { return new B() {}; } | List<S> | List.of((S) b()) | held.size() | B implements S => B | no longer fits
+          interface S {} interface R extends S { long of(); } static Object r() { return (R) () -> 3; } | S | (S) r() | held != null | R extends S => R | no longer fits
+          interface S {} static class M implements S {} static final M ONE = new M(); | Object | new S[] {ONE} | held != null | M implements S => M && {ONE} => {} | stored in an array
+          static class S {} static final S OPEN = new S(), SHUT = new S(), DEFAULT = OPEN; | S | OPEN | held == OPEN | DEFAULT = OPEN => DEFAULT = SHUT | were one object
+          static final Object CODE = Base64.getEncoder(); | Object | CODE | held != null | getEncoder => getUrlEncoder | CODE has changed
+          static class O<T> { class I { T v; } } | O<Integer>.I | new O<Integer>().new I() | held.v | O<Integer> => O<Long> | and is now
+          static class B<T extends Object> { T v; } | B<?> | new B<>() | held.v | extends Object => extends Object & Runnable | was T and is now T
           """)
   void aChangeToAStoredValueIsRefusedAndAnotherIsNot(
       String declarations, String type, String value, String shown, String edits, String reason) {
@@ -141,11 +148,68 @@ class StoredValuesTest {
           enum P { A(List.of("x")); final Set<String> s; P(List<String> l) { s = new HashSet<>(l); } } | Set<String> | P.A.s | held | final Set<String> s => @Renamed("s") final Set<String> t && { s = => { t = && A.s => A.t
           static class Ls extends ArrayList<String> { public Object[] toArray() { return super.toArray(); } } static final Ls NONE = new Ls(); | Object | NONE | held | NONE; => NONE; fee++;
           static final Map<Integer, long[]> BIG = new HashMap<>(); static { for (int i = 0; i < 5000; i++) BIG.put(i, null); } | Map<Integer, long[]> | BIG | held.size() | = BIG; => = BIG; fee++;
+          static class S {} static final S BASIC = new S(), GOLD = new S(), USUAL = BASIC; | S | USUAL | held == BASIC | USUAL = BASIC => USUAL = GOLD
           """)
   void aHarmlessChangeIsAccepted(
       String declarations, String type, String value, String shown, String edits) {
     String source = holding(declarations, type, value, shown);
     assertAccepted(opened(source), edited(source, edits));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          static class G implements Function<K, Long> { public Long apply(K k) { return k.rank(); } } | Comparator.comparing(new G()) | return n; => return -n;
+          static <T> Comparator<T> by(ToLongFunction<T> f) { return Comparator.comparingLong(f); } | by(K::rank) | return n; => return -n;
+          `` | Comparator.comparing(Object::toString) | return n; => return -n;
+          static <T> T same(T value) { return value; } | Comparator.comparing(Main::same) | (n, k.n) => (k.n, n)
+          """)
+  void anEditToWhatAComparatorCallsBackIsRefused(
+      String declarations, String comparator, String edit) {
+    String key =
+        """
+        record K(long n) implements Comparable<K> {
+          long rank() { return n; }
+          long other() { return 1; }
+          public String toString() { return "" + rank(); }
+          public int compareTo(K k) { return Long.compare(n, k.n); }
+        }
+        """;
+    String value =
+        "new TreeSet<>(%s); held.add(new K(1)); held.add(new K(2))".formatted(comparator);
+    String source =
+        holding(key + declarations, "Set<K>", value, "held + \"\" + new K(0).other() % 1");
+    Deploys deploys = opened(source);
+
+    assertRefused(deploys.deploy(edited(source, edit)), "how it compares");
+    assertAccepted(deploys, edited(source, "return 1; => return 2;"));
+  }
+
+  @Test
+  void aSortedSetKeepsItsOrderForKeysThatOnlyALaterVersionStored() {
+    String key =
+        "record K(long n) implements Comparable<K> { public int compareTo(K k) { return Long.compare(n, k.n); } }";
+    Deploys deploys = opened(holding(key, "Set<K>", "new TreeSet<>()", "1"));
+    String second = holding(key, "Set<K>", "null", "held.add(new K(1))");
+    assertThat(deploys.deploy(second)).isEmpty();
+    deploys.write("show", "[]");
+
+    assertRefused(deploys.deploy(edited(second, "(n, k.n) => (k.n, n)")), "how it compares");
+  }
+
+  @Test
+  void aNumberThatWasWidenedIsNotBoxedAsWhatItWas() {
+    String first = withFields("", "char grade = 65;", "grade + 0");
+    String second = edited(first, "char grade => int grade");
+    Deploys deploys = opened(first);
+    assertAccepted(deploys, second);
+
+    assertRefused(
+        deploys.deploy(edited(second, "int grade => Object grade && grade + 0 => grade")),
+        "narrower type");
   }
 
   @ParameterizedTest(name = "{2}")

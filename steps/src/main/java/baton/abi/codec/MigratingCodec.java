@@ -73,6 +73,13 @@ final class MigratingCodec extends ClassCodec {
     in.noteMigration();
   }
 
+  /** Whether it reads another primitive type into that primitive field. */
+  boolean widens(Field field) {
+    char type = field.getType().descriptorString().charAt(0);
+    return stored.members().stream()
+        .anyMatch(member -> field.equals(fields.get(member.name())) && member.type() != type);
+  }
+
   private static void set(Object object, Field field, Object value) {
     try {
       field.set(object, value);

@@ -2,6 +2,7 @@ package baton.abi.codec;
 
 import baton.Entity;
 import baton.abi.codec.TypeDescription.Sort;
+import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,9 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Which of one version's classes and constants a cluster has ever stored. */
 public final class StoredTypes {
+  private final CodecTable codecs;
   private final Map<Class<?>, BitSet> layouts = new HashMap<>();
   private final Set<Class<?>> classes = new TreeSet<>(Comparator.comparing(Class::getName));
   private final Set<Class<?>> classesOfValues = new TreeSet<>(Comparator.comparing(Class::getName));
@@ -28,6 +31,7 @@ public final class StoredTypes {
    * The numbers are those of the {@link TypeDictionary}. Any that later versions added are ignored.
    */
   public StoredTypes(CodecTable codecs, BitSet numbers) {
+    this.codecs = codecs;
     List<TypeDictionary.Entry> entries = codecs.dictionary().entries();
     for (int number = 0; number < entries.size(); number++) {
       if (numbers.get(number) || codecs.dictionary().isInInitialValue(number)) {
@@ -79,6 +83,21 @@ public final class StoredTypes {
   /** Whether an object of exactly this class has been stored with its fields. */
   public boolean hasInstances(Class<?> type) {
     return layouts.containsKey(type);
+  }
+
+  /**
+   * Whether an object of the class may hold a narrower number in that field. An initial value has
+   * the type of the layout that added its field, which need never have been stored.
+   */
+  public boolean mayBeNarrower(Field field, Class<?> type) {
+    return hasInstances(type)
+        && IntStream.range(layouts.get(type).nextSetBit(0), codecs.dictionary().entries().size())
+            .mapToObj(codecs::codecNumbered)
+            .anyMatch(
+                codec ->
+                    codec instanceof MigratingCodec older
+                        && older.type == type
+                        && older.widens(field));
   }
 
   /** The numbers under which objects of this class have been stored. */

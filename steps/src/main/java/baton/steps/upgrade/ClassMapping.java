@@ -5,6 +5,8 @@ import baton.abi.LoweredLambda;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.TypeVariable;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,6 +82,8 @@ final class ClassMapping {
     Class<?> to = now.raw();
     if (now.variable() != null && now.variableIndex() != was.variableIndex()) {
       return false; // Whoever fills the variable in may expect anything.
+    } else if (now.variable() != null && !keepsBounds(was.variable(), now.variable())) {
+      return false;
     } else if (from.isPrimitive()) {
       return from == to
           || to.isAssignableFrom(MethodType.methodType(from).wrap().returnType())
@@ -95,14 +99,25 @@ final class ClassMapping {
         && allFit(new DeclaredType(successor, was.arguments(), null).as(to), now);
   }
 
+  /** Whether whatever fits the bounds of one variable fits all those of the other. */
+  private boolean keepsBounds(TypeVariable<?> was, TypeVariable<?> now) {
+    return Arrays.stream(now.getBounds())
+        .skip(1) // The first is the variable's raw type.
+        .map(GenericTypes::erase)
+        .allMatch(
+            bound ->
+                Arrays.stream(was.getBounds())
+                    .map(each -> successor(GenericTypes.erase(each)))
+                    .anyMatch(each -> each != null && bound.isAssignableFrom(each)));
+  }
+
   private boolean allFit(DeclaredType was, DeclaredType now) {
     return IntStream.range(0, Math.min(was.arguments().size(), now.arguments().size()))
         .allMatch(i -> fits(was.arguments().get(i), now.arguments().get(i)));
   }
 
   /** Whether a class's objects, which a field of one type may hold, fit a field of the other. */
-  boolean staysSubtype(Class<?> type, Class<?> was, Class<?> now) {
-    Class<?> successor = successor(type);
+  boolean staysSubtype(Class<?> type, Class<?> successor, Class<?> was, Class<?> now) {
     return now.isAssignableFrom(successor)
         && (successor(was) != now
             || allFit(DeclaredType.inside(type).as(was), DeclaredType.inside(successor).as(now)));

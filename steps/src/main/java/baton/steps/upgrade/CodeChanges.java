@@ -3,14 +3,18 @@ package baton.steps.upgrade;
 import baton.Entity;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
+import baton.abi.codec.StoredTypes;
 import baton.abi.jar.JarLoader;
 import baton.steps.upgrade.StoredCode.Body;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Decides whether the code that an old object ran is still what it would run. */
@@ -31,6 +35,35 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
     return was != null && now != null
         ? was.isSameAs(now)
         : shapeOf(type).equals(shapeOf(candidate)) && CodeOutline.areSame(type, candidate);
+  }
+
+  /**
+   * What the stored values of each class will be read as. A lambda that is stored as a constant may
+   * have another number by then. Left out are the classes that are gone, or whose number has gone
+   * to other code.
+   */
+  Map<Class<?>, Class<?>> successorsOfValues(StoredTypes stored) {
+    Map<Class<?>, Class<?>> ofConstants = new HashMap<>();
+    stored
+        .constants()
+        .forEach(
+            (name, was) -> {
+              if (mapping.next().constantNamed(name) instanceof Object now) {
+                ofConstants.put(was.getClass(), now.getClass());
+              }
+            });
+    Map<Class<?>, Class<?>> successors = new LinkedHashMap<>();
+    for (Class<?> type : stored.classesOfValues()) {
+      boolean isNumbered = ClassMapping.isNumbered(type);
+      Class<?> successor =
+          isNumbered && !stored.hasInstances(type)
+              ? ofConstants.get(type)
+              : mapping.successor(type);
+      if (successor != null && (!isNumbered || isSameClass(type, successor))) {
+        successors.put(type, successor);
+      }
+    }
+    return successors;
   }
 
   /** Without the digests, which 0.2.0 did not record, a rename in its code looks like an edit. */

@@ -1,5 +1,7 @@
 package baton.steps.upgrade;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import baton.abi.JdkNames;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
@@ -9,12 +11,15 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.time.DayOfWeek;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAdjuster;
+import java.time.zone.ZoneRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -39,11 +44,16 @@ import java.util.stream.Stream;
 final class ConstantChanges {
   private static final int MAX_WINDOW = 1 << 24;
 
+  /** It shows an encoder's alphabet, its padding and its lines. */
+  private static final byte[] BASE64_SAMPLE = "???".repeat(1_000).concat("?").getBytes(US_ASCII);
+
   private record Pair(Object was, Object now) {}
 
   private final ClassMapping mapping;
   private final CodeChanges code;
   private final StoredTypes stored;
+  private final Map<Object, List<String>> oldNames;
+  private final Map<Object, List<String>> newNames;
   private final Deque<Pair> open = new ArrayDeque<>();
 
   /** The pairs that are alike or are being compared, so that a cycle ends. */
@@ -53,6 +63,8 @@ final class ConstantChanges {
     this.mapping = mapping;
     this.code = code;
     this.stored = stored;
+    oldNames = mapping.old().allNamesOfConstants();
+    newNames = mapping.next().allNamesOfConstants();
   }
 
   List<String> obstacles(DroppedValues dropped) {
@@ -69,6 +81,10 @@ final class ConstantChanges {
                 }
               } else if (now == null || !areAlike(was, now)) {
                 obstacles.add(describeChange(name, was, now));
+              } else if (rivalOf(was, now) instanceof String rival) {
+                obstacles.add(
+                    "The constants %s and %s were one object, and nothing shows which of them the stored objects mean. Leave them as they were, and add another constant."
+                        .formatted(name, rival));
               } else if (successors.putIfAbsent(now, name) instanceof String other
                   && stored.constants().get(other) != was) {
                 obstacles.add(
@@ -77,6 +93,30 @@ final class ConstantChanges {
               }
             });
     return obstacles;
+  }
+
+  /**
+   * Another name of the old constant that now leads to another object which is just as alike, or
+   * null. It is no rival if only that name has moved, to an object that was there before.
+   */
+  private String rivalOf(Object was, Object now) {
+    return oldNames.getOrDefault(was, List.of()).stream()
+        .sorted()
+        .filter(
+            name ->
+                mapping.next().constantNamed(name) instanceof Object other
+                    && other != now
+                    && (wasAnother(now, was) || !wasAnother(other, was))
+                    && areAlike(was, other))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether one of the names of the new constant belonged to another than the old one. */
+  private boolean wasAnother(Object now, Object was) {
+    return newNames.getOrDefault(now, List.of()).stream()
+        .map(mapping.old()::constantNamed)
+        .anyMatch(each -> each != null && each != was);
   }
 
   /** No code can read a field that is gone, but whoever deploys should know. */
@@ -316,6 +356,12 @@ final class ConstantChanges {
       case Optional<?> optional -> optional.stream().toList();
       case Throwable thrown ->
           Arrays.asList(thrown.getMessage(), thrown.getCause(), List.of(thrown.getSuppressed()));
+      case Base64.Encoder encoder -> List.of(encoder.encodeToString(BASE64_SAMPLE));
+      case Base64.Decoder decoder ->
+          List.of(decoder == Base64.getDecoder(), decoder == Base64.getUrlDecoder());
+      case ZoneRules rules ->
+          List.of(
+              rules.getOffset(Instant.EPOCH), rules.getTransitions(), rules.getTransitionRules());
       case Pattern pattern -> List.of(pattern.pattern(), pattern.flags());
       case DateTimeFormatter format ->
           Arrays.asList(

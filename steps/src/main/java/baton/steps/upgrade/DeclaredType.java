@@ -4,6 +4,7 @@ import static baton.steps.upgrade.GenericTypes.erase;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
@@ -44,7 +45,7 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
 
   /** The type of {@code this}, whose arguments are the class's own variables. */
   static DeclaredType inside(Class<?> type) {
-    return new DeclaredType(type, allOf(type.getTypeParameters(), Map.of()), null);
+    return new DeclaredType(type, allOf(variablesOf(type), Map.of()), null);
   }
 
   private static DeclaredType of(Type type, Map<Type, DeclaredType> bindings) {
@@ -54,18 +55,36 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
           bindings.getOrDefault(variable, new DeclaredType(raw, List.of(), variable));
       case WildcardType wildcard -> of(wildcard.getUpperBounds()[0], bindings);
       case ParameterizedType applied ->
-          new DeclaredType(raw, allOf(applied.getActualTypeArguments(), bindings), null);
+          new DeclaredType(raw, allOf(argumentsOf(applied), bindings), null);
       case GenericArrayType array -> arrayOf(of(array.getGenericComponentType(), bindings));
       default ->
           raw.isArray()
               ? arrayOf(of(raw.componentType()))
               : new DeclaredType(
                   raw,
-                  Arrays.stream(raw.getTypeParameters())
+                  Arrays.stream(variablesOf(raw))
                       .map(each -> new DeclaredType(erase(each), List.of(), null))
                       .toList(),
                   null);
     };
+  }
+
+  /** The class's own, and then those that an inner class has from the class around it. */
+  private static TypeVariable<?>[] variablesOf(Class<?> type) {
+    Stream<TypeVariable<?>> own = Arrays.stream(type.getTypeParameters());
+    boolean isInner = !Modifier.isStatic(type.getModifiers()) && type.isMemberClass();
+    return Stream.concat(
+            own, isInner ? Arrays.stream(variablesOf(type.getDeclaringClass())) : Stream.empty())
+        .toArray(TypeVariable<?>[]::new);
+  }
+
+  private static Type[] argumentsOf(ParameterizedType type) {
+    return Stream.concat(
+            Arrays.stream(type.getActualTypeArguments()),
+            type.getOwnerType() instanceof ParameterizedType outer
+                ? Arrays.stream(argumentsOf(outer))
+                : Stream.empty())
+        .toArray(Type[]::new);
   }
 
   private static List<DeclaredType> allOf(Type[] types, Map<Type, DeclaredType> bindings) {
@@ -84,7 +103,7 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
     Map<Type, DeclaredType> bindings = bindings();
     return new DeclaredType(
         supertype,
-        Arrays.stream(supertype.getTypeParameters())
+        Arrays.stream(variablesOf(supertype))
             .map(
                 each -> bindings.getOrDefault(each, new DeclaredType(erase(each), List.of(), null)))
             .toList(),
@@ -94,7 +113,7 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
   /** What this type makes of the variables of its class, and of those of every supertype. */
   private Map<Type, DeclaredType> bindings() {
     Map<Type, DeclaredType> bindings = new HashMap<>();
-    TypeVariable<?>[] variables = raw.getTypeParameters();
+    TypeVariable<?>[] variables = variablesOf(raw);
     for (int i = 0; i < Math.min(variables.length, arguments.size()); i++) {
       bindings.put(variables[i], arguments.get(i));
     }

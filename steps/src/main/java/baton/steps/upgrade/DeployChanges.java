@@ -171,6 +171,11 @@ public final class DeployChanges {
     if (!type.getName().equals(successor.getName())) {
       sentences.add("Renames the class %s to %s.".formatted(type.getName(), successor.getName()));
     }
+    if (Record.class.isAssignableFrom(type) != Record.class.isAssignableFrom(successor)) {
+      sentences.add(
+          "Makes %s a %s, which may change which of its stored objects are equal."
+              .formatted(nameOf(type), Record.class.isAssignableFrom(type) ? "class" : "record"));
+    }
     Map<String, Field> newFields = StoredClasses.fieldsByAnyName(successor);
     Map<Field, String> sources = new HashMap<>();
     StoredClasses.fieldsOf(type)

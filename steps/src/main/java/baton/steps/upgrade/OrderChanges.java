@@ -1,27 +1,35 @@
 package baton.steps.upgrade;
 
+import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.abi.util.PriorityQueue;
 import baton.abi.util.TreeMap;
 import baton.abi.util.TreeSet;
+import baton.steps.upgrade.SortOrderDigests.Callback;
 import baton.steps.upgrade.SortOrderDigests.Meaning;
 import baton.steps.upgrade.SortOrderDigests.Source;
 import java.lang.reflect.Field;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedCollection;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds what a new version would compare differently in the sorted collections of the
- * mapping.old().
+ * Finds what a new version would compare differently in the sorted collections of the old one.
+ *
+ * @param successors of the classes of all stored values
  */
 record OrderChanges(
     ClassMapping mapping,
     SortOrderDigests oldOrders,
     SortOrderDigests nextOrders,
-    StoredTypes stored) {
+    StoredTypes stored,
+    Map<Class<?>, Class<?>> successors) {
 
   /** A view or a copy of each may have the type of any after it. */
   static final List<Class<?>> SORTED = List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
@@ -54,10 +62,52 @@ record OrderChanges(
         && declared.isAssignableFrom(SequencedCollection.class);
   }
 
+  /**
+   * The next version may fill a collection that only the old one made, with keys of classes that
+   * the old one never stored. So it takes over each natural order that it does not make itself,
+   * unless the only field that held it is gone.
+   */
+  List<Source> sourcesToHandOn() {
+    return oldOrders.sources().stream()
+        .filter(Source::mayBeNatural)
+        .filter(source -> source.field().isEmpty() || successorOfField(source.field()) != null)
+        .filter(source -> nextOrders.sources().stream().noneMatch(own -> covers(own, source)))
+        .map(source -> successorOf(source.className()))
+        .distinct()
+        .map(className -> new Source(className, "", true, List.of()))
+        .toList();
+  }
+
+  private boolean covers(Source own, Source old) {
+    return own.mayBeNatural()
+        && own.className().equals(successorOf(old.className()))
+        && (own.field().isEmpty()
+            || (!old.field().isEmpty() && own.field().equals(successorOfField(old.field()))));
+  }
+
+  /** Null if it is gone. One that has moved to a subclass counts as staying. */
+  private String successorOfField(String name) {
+    int dot = name.lastIndexOf('.');
+    Class<?> holder = mapping.successor(mapping.old().classNamed(name.substring(0, dot)));
+    return mapping.next().classes().stream()
+        .filter(type -> holder != null && holder.isAssignableFrom(type))
+        .map(type -> StoredClasses.fieldsByAnyName(type).get(name.substring(dot + 1)))
+        .filter(Objects::nonNull)
+        .map(field -> field.getDeclaringClass().getName() + "." + field.getName())
+        .findFirst()
+        .orElse(null);
+  }
+
   private Stream<String> changesOf(Source source, Class<?> key) {
-    return Stream.concat(
-        source.parts().stream().flatMap(part -> changesOf(part, successorOf(part))),
-        source.mayBeNatural() ? naturalChanges(key) : Stream.empty());
+    Comparison comparison = new Comparison(key);
+    source.parts().stream()
+        .filter(part -> !Callback.isOne(part))
+        .forEach(part -> comparison.add(part, successorOf(part)));
+    Callback.among(source.parts()).forEach(comparison::add);
+    if (source.mayBeNatural()) {
+      comparison.addNaturalOrders(key);
+    }
+    return comparison.changed.stream();
   }
 
   /** A part is a class, or a static field of one, and that class may have been renamed. */
@@ -69,29 +119,62 @@ record OrderChanges(
         : part;
   }
 
-  private Stream<String> naturalChanges(Class<?> key) {
-    return stored.classesOfValues().stream()
-        .filter(type -> key.isAssignableFrom(type) && mapping.successor(type) != null)
-        .flatMap(
-            type ->
-                type.isEnum()
-                    ? Stream.of(type.getName()).filter(this::isReordered)
-                    : changesOf(type.getName(), mapping.successor(type).getName()));
-  }
+  /** Follows all that the comparisons of one collection may run. */
+  private final class Comparison {
+    private final Class<?> key;
+    private final Set<String> seen = new HashSet<>();
+    final List<String> changed = new ArrayList<>();
 
-  private Stream<String> changesOf(String name, String newName) {
-    Meaning was = oldOrders.meanings().get(name);
-    Meaning now = nextOrders.meanings().get(newName);
-    if (was == null) {
-      return Stream.empty();
+    Comparison(Class<?> key) {
+      this.key = key;
     }
-    if (now == null || now.digest() != was.digest()) {
-      return Stream.of(name);
+
+    void add(String name, String newName) {
+      Meaning was = oldOrders.meanings().get(name);
+      Meaning now = nextOrders.meanings().get(newName);
+      if (was == null || !seen.add(name)) {
+        return;
+      } else if (now == null || now.digest() != was.digest()) {
+        changed.add(name.split("#")[0]);
+        return;
+      }
+      was.enums().stream()
+          .filter(each -> !each.equals(Meaning.ANY_ENUM_BY_NAME) && !Callback.isOne(each))
+          .filter(OrderChanges.this::isReordered)
+          .forEach(changed::add);
+      if (now.enums().contains(Meaning.ANY_ENUM_BY_NAME)) {
+        renamedEnums().forEach(changed::add);
+      }
+      Callback.among(was.enums()).forEach(this::add);
     }
-    return Stream.concat(
-        was.enums().stream()
-            .filter(each -> !each.equals(Meaning.ANY_ENUM_BY_NAME) && isReordered(each)),
-        now.enums().contains(Meaning.ANY_ENUM_BY_NAME) ? renamedEnums() : Stream.empty());
+
+    void add(Callback callback) {
+      String suffix = "#" + callback.method();
+      if (!callback.className().isEmpty()) {
+        add(callback.toString(), successorOf(callback.className()) + suffix);
+      } else if (callback.method().equals(Callback.COMPARE_TO)) {
+        addNaturalOrders(Object.class);
+      } else {
+        // Every object has these two, and most never meet a comparator.
+        Class<?> bound = callback.method().matches("toString|hashCode") ? key : Object.class;
+        storedOf(bound)
+            .forEach(type -> add(type.getName() + suffix, successors.get(type).getName() + suffix));
+      }
+    }
+
+    void addNaturalOrders(Class<?> bound) {
+      for (Class<?> type : storedOf(bound)) {
+        if (type.isEnum() && isReordered(type.getName())) {
+          changed.add(type.getName());
+        } else if (!type.isEnum()) {
+          add(type.getName(), successors.get(type).getName());
+        }
+      }
+    }
+
+    private List<Class<?>> storedOf(Class<?> bound) {
+      return successors.keySet().stream().filter(bound::isAssignableFrom).toList();
+    }
   }
 
   private Stream<String> renamedEnums() {
@@ -106,14 +189,24 @@ record OrderChanges(
   }
 
   boolean isReordered(String enumName) {
-    List<Integer> ordinals =
-        Arrays.stream(mapping.old().classNamed(enumName).getEnumConstants())
-            .map(
-                constant ->
-                    mapping.next().constantNamed(enumName + "." + ((Enum<?>) constant).name()))
-            .map(constant -> constant instanceof Enum<?> survivor ? survivor.ordinal() : null)
-            .filter(Objects::nonNull)
-            .toList();
+    List<Integer> ordinals = List.copyOf(newOrdinals(enumName).values());
     return !ordinals.equals(ordinals.stream().sorted().toList());
+  }
+
+  boolean isRenumbered(String enumName) {
+    return newOrdinals(enumName).entrySet().stream()
+        .anyMatch(ordinal -> !ordinal.getKey().equals(ordinal.getValue()));
+  }
+
+  /** Of the constants that stay, by their old ordinals and in that order. */
+  private Map<Integer, Integer> newOrdinals(String enumName) {
+    Map<Integer, Integer> ordinals = new LinkedHashMap<>();
+    for (Object constant : mapping.old().classNamed(enumName).getEnumConstants()) {
+      Enum<?> was = (Enum<?>) constant;
+      if (mapping.next().constantNamed(enumName + "." + was.name()) instanceof Enum<?> now) {
+        ordinals.put(was.ordinal(), now.ordinal());
+      }
+    }
+    return ordinals;
   }
 }

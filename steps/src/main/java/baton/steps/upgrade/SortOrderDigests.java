@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What decides the order of a program's sorted collections, as the compiler found it. They are
@@ -20,14 +21,55 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
    * A place that makes a sorted collection which may be stored.
    *
    * @param field the class and name of the field that alone holds it, or else empty
-   * @param parts the names of the meanings that its comparator is made of
+   * @param parts the names of the meanings and callbacks that its comparator is made of
    */
   public record Source(String className, String field, boolean mayBeNatural, List<String> parts) {}
 
-  /** A digest of all the code that a comparison may run, and the enums that it may compare. */
+  /**
+   * A digest of the code that a comparison runs.
+   *
+   * @param enums the names of those that it may compare, and of its callbacks
+   */
   public record Meaning(long digest, List<String> enums) {
     /** Stands among the enums if the code may read the name of any enum's constant. */
     public static final String ANY_ENUM_BY_NAME = "*";
+  }
+
+  /**
+   * A method that a comparison reaches only through one of the JDK's types, such as a key function
+   * that was passed in. Each class's own has a meaning, under the name {@code Class#method}.
+   *
+   * @param className empty if it may be that of any stored object
+   */
+  public record Callback(String className, String method) {
+    public static final String APPLY = "apply";
+    public static final String COMPARE_TO = "compareTo";
+
+    /** All the forms of {@code apply} count as one. */
+    public static String nameOf(String method) {
+      return method.startsWith("applyAs") ? APPLY : method;
+    }
+
+    static boolean isOne(String name) {
+      return name.contains("#");
+    }
+
+    public static Stream<Callback> among(List<String> names) {
+      return names.stream()
+          .filter(Callback::isOne)
+          .map(name -> name.split("#"))
+          .map(halves -> new Callback(halves[0], halves[1]));
+    }
+
+    @Override
+    public String toString() {
+      return className + "#" + method;
+    }
+  }
+
+  /** The same, with more sources. */
+  public SortOrderDigests with(List<Source> more) {
+    return new SortOrderDigests(Stream.concat(sources.stream(), more.stream()).toList(), meanings);
   }
 
   public byte[] toBytes() {

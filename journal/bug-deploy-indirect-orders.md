@@ -1,0 +1,16 @@
+# A deploy could change the order of a stored sorted collection through a callback
+
+**How it showed.** A set was made by `new TreeSet<>(by(Order::rank))`, where `by` passes its function to `Comparator.comparingLong`. A deploy edited `rank`, printed nothing, and the set no longer found its own elements.
+So it was with a key function that is a class or a variable, with `comparing(Object::toString)`, and with a key whose type is a variable, as in `Map.Entry.comparingByValue()`.
+A set that one version made and only a later one filled was never checked at all.
+
+**Cause.** The digest of a comparison followed only calls that name one of the application's classes, and knew a key function only if it was a lambda just before `comparing`.
+Each version listed only the collections that its own code makes.
+
+**Fix.** Where a comparison goes through one of the JDK's types, its digest notes a `Callback`, and each class has a digest of its own part in that. The review compares those of the classes that have been stored.
+A logged jar takes over the natural orders that the version before it made.
+
+**Test.** `StoredValuesTest.anEditToWhatAComparatorCallsBackIsRefused` and `aSortedSetKeepsItsOrderForKeysThatOnlyALaterVersionStored`.
+
+**Cost.** With such a comparator, an edit to another stored function or natural order is refused too, since the review cannot tell which one the comparator holds.
+A jar of 0.2.0 has no callbacks, so the first deploy over it does not see these edits. A comparator that reads a class's name or a constant's identity hash is not checked against a rename, which is only printed.
