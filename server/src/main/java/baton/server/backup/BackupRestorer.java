@@ -21,6 +21,7 @@ import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.cluster.storage.SnapshotStamp;
+import baton.engine.cluster.storage.TransferSteps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -36,13 +37,16 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Fills an empty log from a backup. The control stream is written last, so an interrupted restore
- * leaves a log that is still empty. The cluster gets a new ID, so workers set aside what their
- * disks hold of the old one.
+ * Fills an empty log from a backup. The snapshot record is written last, so an interrupted restore
+ * leaves a log that no worker serves, and that can be filled again. The cluster gets a new ID, so
+ * workers set aside what their disks hold of the old one.
  */
 public final class BackupRestorer {
   private static final int APPEND_BYTES = 4 << 20;
   private static final int TRIES = 20;
+
+  /** A record of the control log may exceed this by one manifest. */
+  private static final int RECORD_BYTES = Log.MAX_RECORD_BYTES / 2;
 
   private final BackupFolder folder;
   private final BackupListing listing;
@@ -119,26 +123,22 @@ public final class BackupRestorer {
   /** Call it once. Returns the last position that it restored. */
   public long fill(Log empty) throws IOException {
     log = empty;
-    if (!insist(() -> log.readFrom(Streams.CONTROL, 0)).isEmpty()) {
-      throw new BackupRefused(
-          "The log is not empty; restore into new log nodes, or a new --topic, before any worker starts.");
-    }
-    List<ControlEntry> entries = new ArrayList<>(List.of(new Restored(writeCode())));
+    readUnusedLog();
+    Restored restored = new Restored(writeCode());
     writeBase();
     written = relocated(point.snapshot(), List.of(), 0); // It stands if no delta follows.
     for (BackupListing.Segment segment : point.deltas()) {
       readNumber = -1;
       folder.read(segment.file(), this::takeDelta);
     }
-    entries.add(written);
     List<Manifest> input = writeInput();
-    entries.addAll(input);
+    List<ControlEntry> last = new ArrayList<>(List.of(written));
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
     Timeline timeline = folder.timelineOf(listing);
     if (!isTheWayBackFromAnUpgrade(timeline)) {
-      entries.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
+      last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
     }
-    commit(entries);
+    commit(restored, input, last);
     return wantedEnd - 1;
   }
 
@@ -263,22 +263,65 @@ public final class BackupRestorer {
         : whole.withParts(List.copyOf(blobRefs));
   }
 
-  /** These are the records of a generation that had no members. A second copy of one is ignored. */
-  private void commit(List<ControlEntry> entries) throws BackupRefused {
-    List<byte[]> records =
-        List.of(
-            new ControlRecord.Claim(
-                    ControlLogState.NO_GENERATION, new ClusterMember("restore", "restore:1", "", 0))
-                .toBytes(),
-            new ControlRecord.LeaderAppend(0, 0, entries).toBytes());
-    insist(() -> log.append(Streams.CONTROL, records));
-    if (insist(() -> ControlLogState.read(log))
-        .snapshot()
-        .filter(latest -> latest.clusterId() == clusterId)
-        .isEmpty()) {
+  /** A claim alone, or what an interrupted restore has left, holds nothing that could be lost. */
+  private ControlLogState readUnusedLog() throws BackupRefused {
+    ControlLogState logState = confirmed(() -> ControlLogState.read(log));
+    if (logState.snapshot().isPresent()) {
       throw new BackupRefused(
-          "A worker used the log before the restore had finished; stop it, and restore into an empty log.");
+          "The log is not empty; restore into new log nodes, or a new --topic, before any worker starts.");
     }
+    return logState;
+  }
+
+  /** These are the records of a generation that has no members. */
+  private void commit(Restored first, List<Manifest> input, List<ControlEntry> last)
+      throws BackupRefused {
+    ClusterMember self = new ClusterMember("restore", "restore:1", "", epochMicros);
+    ControlLogState logState = readUnusedLog();
+    logState = appendAndRead(new ControlRecord.Claim(logState.generation(), self), logState);
+    if (!logState.isFreshlyClaimedBy(self) || logState.snapshot().isPresent()) {
+      throw usedMeanwhile();
+    }
+    long generation = logState.generation();
+    List<List<? extends ControlEntry>> records = new ArrayList<>(List.of(List.of(first)));
+    records.addAll(TransferSteps.of(input, BackupRestorer::bytesOf, RECORD_BYTES));
+    records.add(last);
+    for (List<? extends ControlEntry> entries : records) {
+      if (logState.generation() != generation) {
+        throw usedMeanwhile();
+      }
+      logState =
+          appendAndRead(
+              new ControlRecord.LeaderAppend(
+                  generation, logState.lastCommitted(), List.copyOf(entries)),
+              logState);
+    }
+    if (logState.snapshot().filter(latest -> latest.clusterId() == clusterId).isEmpty()) {
+      throw usedMeanwhile();
+    }
+  }
+
+  /** A second copy of the record is ignored. */
+  private ControlLogState appendAndRead(ControlRecord record, ControlLogState before) {
+    insist(() -> record.appendTo(log));
+    return confirmed(() -> before.readOn(log));
+  }
+
+  private ControlLogState confirmed(Supplier<ControlLogState> read) {
+    return insist(
+        () -> {
+          log.confirmEnd(Streams.CONTROL);
+          return read.get();
+        });
+  }
+
+  private static BackupRefused usedMeanwhile() {
+    return new BackupRefused(
+        "A worker used the log before the restore had finished; stop it, and restore into an empty log.");
+  }
+
+  private static int bytesOf(Manifest manifest) {
+    return BackupRecord.CODEC.encode(new BackupRecord.Input(manifest)).length;
   }
 
   private void add(Chunk chunk) {

@@ -11,6 +11,7 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
@@ -153,6 +154,23 @@ class WitnessTest {
     assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
         .hasMessageContaining("has served before");
     assertThat(logState().nextOffset()).isZero();
+  }
+
+  @Test
+  void aWorkerFoundsNothingOnTheRecordsOfAnUnfinishedRestore() {
+    Restored begun = new Restored(logState().code().orElseThrow());
+    Log log = cluster.log.connect(() -> false, () -> {});
+    byte[] code = Blobs.read(log, begun.code().blobRef());
+    emptyTheLog.run();
+    Blobs.write(log, Streams.CODE, code);
+    new ControlRecord.Claim(
+            ControlLogState.NO_GENERATION, new ClusterMember("restore", "restore:1", "", 0))
+        .appendTo(log);
+    new ControlRecord.LeaderAppend(0, 0, List.of(begun)).appendTo(log);
+
+    cluster.addMachine().start();
+    eventLoop.runFor(20 * SECOND);
+    assertThat(logState().generation()).isZero();
   }
 
   @Test

@@ -141,6 +141,11 @@ public final class ControlLogState {
     return Optional.ofNullable(code);
   }
 
+  /** A restore logs its code first, and its snapshot last. */
+  public boolean hasUnfinishedRestore() {
+    return code != null && snapshot == null;
+  }
+
   public Quarantine quarantine() {
     return quarantine;
   }
@@ -239,6 +244,9 @@ public final class ControlLogState {
       case Restored restored -> {
         code = restored.code();
         leader = null;
+        if (snapshot == null) {
+          manifests.clear(); // Those of a restore that was interrupted.
+        }
       }
       case Snapshot next -> {
         snapshot = next;

@@ -115,7 +115,10 @@ public final class Witness {
   }
 
   private ControlLogState accepted(ControlLogState logState, String worker) {
-    if (acceptedId.isEmpty()) {
+    if (logState.hasUnfinishedRestore()) {
+      throw new LogUnavailable(
+          "a restore into the log has not ended. If it was stopped, run it again");
+    } else if (acceptedId.isEmpty()) {
       requireNoObjection(logState, worker);
     }
     if (logState.snapshot().orElse(null) instanceof Snapshot latest) {
