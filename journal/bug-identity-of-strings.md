@@ -5,11 +5,12 @@
 **Cause.** A string has no field for a mark, and a hop or a snapshot copies it. So `Identity.same` takes equal strings and boxes for one.
 
 **Fix.** `FreshComparisons` makes the test false where the method itself has made one operand, and the other is a parameter, a literal or made elsewhere in it.
+The other may be anything, if the new one has not been passed or stored yet. And a call counts as making a string if its method returns only new ones, and keeps none.
 
 **A bug of the fix.** In any method that concatenated strings, `e == other` was false of a caught exception `e`, even if it was the other. The analysis gave that exception no source, and "every source is new" holds of none.
 Its handler is now its source.
 
-**Still open.** A string that another method has made, or that was stored, is still the same as any equal one. Boxing is unspecified, so this concerns only strings and `new Integer` and its like.
+**Still open.** A new string that has been passed to another method, or stored, is still the same as any equal one. Boxing is unspecified, so this concerns only strings and `new Integer` and its like.
 The JVM's own `==` would depend on placement and on when an entity was last decoded, so a replay would differ. Aborting on equal strings, as on a `BigDecimal`, would refuse `a == b || a.equals(b)`, which most libraries have.
 An exact answer needs a stored identity for every string.
 

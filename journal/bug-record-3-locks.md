@@ -10,7 +10,7 @@ The locks that 0.2.0 stored have no ID, and are counted together.
 
 Three smaller things were fixed with it. `assert` never fired on a worker, and now does in the application's own classes. `AtomicReference.updateAndGet` aborted on a `BigDecimal`.
 So did a hand-written loop of `get` and `compareAndSet`, since an equal `BigDecimal` may be a copy. `SureCompareAndSets` now turns the call into a `set` where nothing in between sets any atomic reference.
-That includes what the JDK calls back, also from an inherited method or from a record's `hashCode`.
+That includes what the JDK calls back, also from an inherited method or from a record's `hashCode`. Constructors are left alone: one that assigned the field another reference between the two calls got a wrong `true`.
 
 **Test.** `LockHoldsTest`, `AtomicReferencesTest`, and `corpus/values/locks-atomics-and-assertions.java`.
 

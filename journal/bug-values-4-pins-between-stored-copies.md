@@ -16,6 +16,9 @@ If a map has passed too, its holder is unknown, so the copy of an entry stays fr
 That decoding could fail in reconnaissance, and with it the worker: two attempts with one request ID give the same names to different objects. It now aborts that
 run, which had a conflict and would not have stood.
 
+**A job of the same size still aborted** if it read each entity's list of plain objects and then had the entity change that list, since the outdated copies could form only 256 ranges.
+They may now form 2,048, which is up to about 4 KB in each message of such a request. `ManyOutdatedCopiesTest` shows it.
+
 **Test.** `values/only-what-is-stored-is-pinned` in the construct suite, with 1,000 separate copies, `values/returned-to-its-owner`, `values/stored-entries` and `values/held-by-one-entity`.
 `MovedObjectsTest` runs such requests side by side, with crashes and replays.
 

@@ -12,7 +12,9 @@ import baton.compiler.application.Application;
 import baton.compiler.application.Method;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -24,20 +26,25 @@ import org.objectweb.asm.tree.VarInsnNode;
 /**
  * Equal strings and boxes count as the same object, since either may be a copy. But Java says that
  * {@code new} and a concatenation make another. This makes {@code ==} false where one method shows
- * that.
+ * that, with the help of those that it calls.
  */
 public final class FreshComparisons {
-  private FreshComparisons() {}
+  private final Application application;
+  private final Map<Method, Boolean> returnsNewString = new HashMap<>();
 
-  public static void run(Application application) {
-    application.methods().forEach(FreshComparisons::rewrite);
+  private FreshComparisons(Application application) {
+    this.application = application;
   }
 
-  private static void rewrite(Method method) {
+  public static void run(Application application) {
+    application.methods().forEach(new FreshComparisons(application)::rewrite);
+  }
+
+  private void rewrite(Method method) {
     List<JumpInsnNode> tests = Instructions.identityTests(method.node());
     if (tests.isEmpty()
         || Instructions.of(method.node(), AbstractInsnNode.class).stream()
-            .noneMatch(FreshComparisons::makesAValue)) {
+            .noneMatch(this::makesAValue)) {
       return;
     }
     OperandSources sources = new OperandSources(method);
@@ -48,7 +55,7 @@ public final class FreshComparisons {
     }
   }
 
-  private static boolean isFalse(JumpInsnNode test, OperandSources sources) {
+  private boolean isFalse(JumpInsnNode test, OperandSources sources) {
     Set<AbstractInsnNode> left = sources.of(test, 0);
     Set<AbstractInsnNode> right = sources.of(test, 1);
     // Nothing can have got hold of a value that was made just before the test.
@@ -57,14 +64,25 @@ public final class FreshComparisons {
             ? call.name.equals("<init>")
             : test.getPrevious() instanceof InvokeDynamicInsnNode;
     return !right.isEmpty()
-        && ((isJustMade && right.stream().allMatch(FreshComparisons::makesAValue))
-            || left.stream().allMatch(one -> right.stream().allMatch(other -> differ(one, other))));
+        && ((isJustMade && right.stream().allMatch(this::makesAValue))
+            || left.stream()
+                .allMatch(
+                    one ->
+                        right.stream()
+                            .allMatch(
+                                other ->
+                                    isNewerThan(one, other, test, sources)
+                                        || isNewerThan(other, one, test, sources))));
   }
 
-  private static boolean differ(AbstractInsnNode one, AbstractInsnNode other) {
+  /**
+   * Whether the one makes a value that the other cannot have got hold of by the time of the test.
+   */
+  private boolean isNewerThan(
+      AbstractInsnNode one, AbstractInsnNode other, JumpInsnNode test, OperandSources sources) {
     return one != other
-        && ((makesAValue(one) && (makesAValue(other) || isOlder(other)))
-            || (makesAValue(other) && isOlder(one)));
+        && makesAValue(one)
+        && (makesAValue(other) || isOlder(other) || !sources.mayHandOnBefore(test, Set.of(one)));
   }
 
   /** A parameter or a literal. */
@@ -72,7 +90,33 @@ public final class FreshComparisons {
     return source instanceof VarInsnNode || source.getOpcode() == LDC;
   }
 
-  private static boolean makesAValue(AbstractInsnNode source) {
+  private boolean returnsNewString(Method method) {
+    if (!returnsNewString.containsKey(method)) {
+      returnsNewString.put(method, false); // For recursion.
+      if (application.contains(method.owner().name) && method.node().instructions.size() > 0) {
+        OperandSources sources = new OperandSources(method);
+        boolean isNew =
+            Instructions.of(method.node(), AbstractInsnNode.class).stream()
+                .filter(Instructions::isReturn)
+                .allMatch(
+                    exit ->
+                        sources.of(exit, 0).stream().allMatch(this::makesAValue)
+                            && !sources.mayHandOnBefore(exit, sources.of(exit, 0)));
+        returnsNewString.put(method, isNew);
+      }
+    }
+    return returnsNewString.get(method);
+  }
+
+  private boolean makesAValue(AbstractInsnNode source) {
+    if (source instanceof MethodInsnNode call) {
+      // Behind an interface or one of the JDK's classes may be code that is not the application's.
+      return call.desc.endsWith(")Ljava/lang/String;")
+          && !call.itf
+          && application.hierarchy().resolve(call) instanceof Method declared
+          && returnsNewString(declared)
+          && application.hierarchy().targets(call).stream().allMatch(this::returnsNewString);
+    }
     return source instanceof InvokeDynamicInsnNode call
         ? call.bsm.getOwner().equals("java/lang/invoke/StringConcatFactory")
         : source.getOpcode() == NEW

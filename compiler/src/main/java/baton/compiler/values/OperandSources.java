@@ -13,6 +13,7 @@ import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
 import baton.compiler.application.Method;
@@ -103,20 +104,35 @@ final class OperandSources {
 
   /** Whether it works on a new object that has not yet been passed or stored anywhere. */
   boolean worksOnUnseenObject(AbstractInsnNode instruction) {
-    Set<AbstractInsnNode> made = of(instruction, 0);
-    return worksOnNewObject(instruction)
-        && Stream.of(method.node().instructions.toArray())
-            .filter(other -> handsOn(other, made))
-            .noneMatch(other -> CacheClearing.reaches(other, instruction::equals, _ -> false));
+    return worksOnNewObject(instruction) && !mayHandOnBefore(instruction, of(instruction, 0));
+  }
+
+  /** Whether what those have made may be passed or stored before the instruction runs. */
+  boolean mayHandOnBefore(AbstractInsnNode instruction, Set<AbstractInsnNode> made) {
+    return Stream.of(method.node().instructions.toArray())
+        .filter(other -> handsOn(other, made))
+        .anyMatch(
+            other ->
+                CacheClearing.reaches(
+                    other,
+                    at -> at == instruction || !Throwing.handlersOf(method, at).isEmpty(),
+                    _ -> false));
   }
 
   private boolean handsOn(AbstractInsnNode instruction, Set<AbstractInsnNode> made) {
     int first =
         switch (instruction) {
+          case MethodInsnNode call
+              when call.owner.equals("java/lang/String") && call.desc.matches(".*\\)[VZIC]") ->
+              -1;
           case MethodInsnNode call -> call.name.equals("<init>") ? 1 : 0;
           case InvokeDynamicInsnNode _ -> 0;
           default ->
-              instruction.getOpcode() == PUTFIELD || instruction.getOpcode() == AASTORE ? 1 : -1;
+              switch (instruction.getOpcode()) {
+                case PUTFIELD, AASTORE -> 1;
+                case PUTSTATIC -> 0;
+                default -> -1;
+              };
         };
     return first >= 0
         && IntStream.range(first, operandCount(instruction))
@@ -135,7 +151,11 @@ final class OperandSources {
       default -> {
         boolean testsOne =
             (opcode >= IFEQ && opcode <= IFLE) || opcode == IFNULL || opcode == IFNONNULL;
-        if (testsOne || opcode == ARETURN || opcode == ASTORE || opcode == GETFIELD) {
+        if (testsOne
+            || opcode == ARETURN
+            || opcode == ASTORE
+            || opcode == GETFIELD
+            || opcode == PUTSTATIC) {
           yield 1;
         }
         yield opcode >= IASTORE && opcode <= SASTORE ? 3 : 2;

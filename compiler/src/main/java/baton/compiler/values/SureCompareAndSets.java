@@ -50,6 +50,8 @@ public final class SureCompareAndSets {
     SureCompareAndSets pass = new SureCompareAndSets(application);
     application.methods().stream()
         .filter(method -> !method.owner().name.equals(ATOMIC))
+        // These may assign the field that holds the reference, between the two calls.
+        .filter(method -> !method.isConstructor() && !method.isStaticInitialiser())
         .forEach(pass::rewrite);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.steps.program.Program;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,16 @@ class AtomicReferencesTest {
               return main.total.get().longValue();
             }
 
+            static class Reassigned {
+              AtomicReference<String> name = new AtomicReference<>("a");
+              final boolean isSet;
+              Reassigned() {
+                String old = name.get();
+                name = new AtomicReference<>("b");
+                isSet = name.compareAndSet(old, "c");
+              }
+            }
+            @Workflow public static boolean reassigned() { return new Reassigned().isSet; }
             @Workflow public static boolean replaced() {
               Main main = new Main();
               BigDecimal old = main.total.get();
@@ -74,6 +85,11 @@ class AtomicReferencesTest {
   @ValueSource(strings = {"local", "field", "twoGets"})
   void aCompareAndSetLoopWorksOnABigDecimal(String workflow) {
     assertThat(new OneWorker(PROGRAM, Map.of()).run(workflow, "[]")).isEqualTo("42");
+  }
+
+  @Test
+  void aConstructorMayPutAnotherReferenceInTheField() {
+    assertThat(new OneWorker(PROGRAM, Map.of()).run("reassigned", "[]")).isEqualTo("false");
   }
 
   @ParameterizedTest

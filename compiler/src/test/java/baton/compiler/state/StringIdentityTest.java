@@ -28,7 +28,14 @@ class StringIdentityTest {
               RuntimeException thrown = new IllegalStateException(text);
               try { throw thrown; } catch (RuntimeException e) { return text + (e == thrown); }
             }
-            @Workflow public static boolean madeElsewhere(String text) { return copy(text) == text; }
+            static String kept(List<String> all, String text) { String copy = copy(text); all.add(copy); return copy; }
+            static boolean same(String one, String other) { return one == other; }
+            @Workflow public static List<Boolean> madeElsewhere(String text) {
+              List<String> all = new ArrayList<>(List.of(text));
+              String copy = copy(text);
+              return List.of(copy(text) == text, copy.isEmpty() || all.getFirst() == copy, kept(all, text) == all.getLast());
+            }
+            @Workflow public static boolean comparedElsewhere(String text) { return same(copy(text), text); }
           }
           """);
 
@@ -43,10 +50,15 @@ class StringIdentityTest {
     assertThat(run("caught")).isEqualTo("\"teatrue\"");
   }
 
+  @Test
+  void norIsOneThatACalleeHasMadeUnlessItWasKept() {
+    assertThat(run("madeElsewhere")).isEqualTo("[false,false,true]");
+  }
+
   /** This is in the README's known issues. */
   @Test
-  void knownIssueEqualStringsAreTheSameIfAnotherMethodHasMadeOne() {
-    assertThatThrownBy(() -> assertThat(run("madeElsewhere")).isNotEqualTo("true"))
+  void knownIssueEqualStringsAreTheSameOnceTheNewOneHasBeenPassedOn() {
+    assertThatThrownBy(() -> assertThat(run("comparedElsewhere")).isNotEqualTo("true"))
         .isInstanceOf(AssertionError.class);
   }
 
