@@ -23,7 +23,7 @@ what they leave is compared with what was sent, and a builder with a special nam
 A constructor that copies or parses no longer hides the fields, and a missing field again has the value that the constructor without parameters gives it.
 A builder's methods are trusted as a constructor's parameters are, so they may change a value.
 
-Four more ordinary shapes were refused, and now work: a constructor that hands its parameter to a generic superclass, as `OrderId extends Id<UUID>` does; one that checks two parameters of one type
+Five more ordinary shapes were refused, and now work: a factory in Kotlin's companion object; a constructor that hands its parameter to a generic superclass, as `OrderId extends Id<UUID>` does; one that checks two parameters of one type
 under other names than the fields have; a setter named `setxCoord`, or `setId` for `_id` or `mId`; and a computed field that is sent back as it came, if its class has no `equals`.
 
 **Test.** `PlainArgumentsTest` and `ValueClassesTest`, which run plain and compiled.

@@ -234,6 +234,14 @@ class PlainArgumentsTest {
         @Workflow public static Row row(Row it) { return it; }
         @Workflow public static Sum sum(Sum it) { return it; }
         @Workflow public static bank.Grant grant(bank.Grant it) { return it; }
+        // This is how Kotlin compiles a private constructor and `companion object { fun of(cents: Long) }`.
+        static final class Wage {
+          public static final Companion Companion = new Companion();
+          private final long cents;
+          private Wage(long cents) { this.cents = cents; }
+          public static final class Companion { public Wage of(long cents) { return new Wage(positive(cents)); } }
+        }
+        @Workflow public static Wage wage(Wage it) { return it; }
         static class Id<T> { final T value; Id(T value) { this.value = value; } }
         static final class Serial extends Id<Long> { Serial(Long number) { super(positive(number)); } }
         static final class Name {
@@ -348,6 +356,8 @@ class PlainArgumentsTest {
           Shop.spot [{"xCoord": -7}]                          | not positive
           Shop.taxed [{"net": {"cents": 5}, "taxes": [{"cents": 1}]}] | {"net":{"cents":5},"taxes":[{"cents":1}]}
           Shop.taxed [{"net": {"cents": 5}, "taxes": [{"cents": 2}]}] | Taxed.taxes cannot be given
+          Shop.wage [{"cents": 7}]                            | {"cents":7}
+          Shop.wage [{"cents": -7}]                           | not positive
           Shop.guarded [{"cents": -7}]                        | not positive
           Shop.fare [{"cents": 7}]                            | Fare.cents cannot be given
           Shop.fee [{"cents": 7}]                             | {"cents":7}

@@ -46,6 +46,43 @@ final class JsonBridges {
     entities = new EntityUses(lineage, classes);
   }
 
+  /** Gives the class each factory of Kotlin's companion object, as {@code @JvmStatic} would. */
+  void addCompanionsFactories() {
+    for (FieldNode field : type.fields) {
+      if ((field.access & (ACC_PUBLIC | ACC_STATIC)) == (ACC_PUBLIC | ACC_STATIC)
+          && field.desc.equals("L" + type.name + "$" + field.name + ";")
+          && classes.apply(type.name + "$" + field.name) instanceof ClassNode companion) {
+        callable(List.of(companion))
+            .filter(
+                each -> each.is(ACC_PUBLIC) && !each.isStatic() && resultOf(each).equals(type.name))
+            .map(Method::node)
+            .filter(each -> each.name.matches("\\w+"))
+            .filter(
+                each ->
+                    type.methods.stream()
+                        .noneMatch(own -> own.name.equals(each.name) && own.desc.equals(each.desc)))
+            .forEach(each -> type.methods.add(forwarder(field, companion, each)));
+      }
+    }
+  }
+
+  private MethodNode forwarder(FieldNode field, ClassNode companion, MethodNode factory) {
+    MethodNode forwarder =
+        new MethodNode(ACC_PUBLIC | ACC_STATIC, factory.name, factory.desc, null, null);
+    forwarder.visitFieldInsn(GETSTATIC, type.name, field.name, field.desc);
+    Type[] parameters = Type.getArgumentTypes(factory.desc);
+    int slot = 0;
+    for (int i = 0; i < parameters.length; i++) {
+      forwarder.visitParameter(JsonMembers.nameOf(factory, i, slot + 1), 0);
+      forwarder.visitVarInsn(parameters[i].getOpcode(ILOAD), slot);
+      slot += parameters[i].getSize();
+    }
+    forwarder.visitMethodInsn(INVOKEVIRTUAL, companion.name, factory.name, factory.desc, false);
+    forwarder.visitInsn(ARETURN);
+    forwarder.visitMaxs(slot + 1, slot);
+    return forwarder;
+  }
+
   /** The ways to get a builder, best first. Of several that have special names, none is chosen. */
   List<Builder> builders() {
     List<Builder> fromMethods =

@@ -86,6 +86,9 @@ public final class JsonMembers {
   }
 
   private void markMakersAndBridges(JsonBridges bridges) {
+    if (makers(true).isEmpty()) {
+      bridges.addCompanionsFactories();
+    }
     List<Maker> certain = makers(false);
     boolean takesFields = certain.stream().anyMatch(maker -> !maker.fields.isEmpty());
     List<Maker> makers = takesFields ? certain : makers(true);
@@ -421,7 +424,7 @@ public final class JsonMembers {
     return false;
   }
 
-  private static String nameOf(MethodNode method, int index, int slot) {
+  static String nameOf(MethodNode method, int index, int slot) {
     if (method.parameters != null
         && index < method.parameters.size()
         && method.parameters.get(index).name != null) {
