@@ -15,3 +15,6 @@ The client then throws `UnreadableResult` if that class has a subclass in the sa
 
 **Cost.** Code that 0.2.0 compiled gives no details, since its replies must replay as they were. So until the next deploy, and for the replies that it stored, such a result is unreadable even where it was of the declared class,
 and a subclass in another jar is not seen. Also unreadable: a map with a key that is an entity of a subclass, an entity in a `Map.Entry`, and a result whose details would take it past 16 MB.
+
+**More variants.** A result that is declared as a `SortedSet` or `SortedMap` was sorted again in the natural order, whatever order it had, and `-0.0` lost its sign (`ClientJsonTest`).
+A `Call` that had ended in doubt and was sent again could be told that it never ran, as after a change of tokens. Its `RequestId` now remembers (`BatonClientTest`).

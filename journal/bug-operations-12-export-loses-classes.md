@@ -10,3 +10,5 @@ without calling its overrides. A map whose keys are of different classes is an a
 **Test.** `ExportedFieldsTest`.
 
 **Cost.** Readers of the feed and of exports meet the new members.
+
+**More variants,** all in `ExportedFieldsTest`. A `Date` lost its milliseconds, and an exception its message or its cause. An enum constant lost its class under a generic interface, a wildcard or `Object`, and as a map's key.

@@ -209,7 +209,7 @@ final class CallDispatcher {
   /** A proxy may answer with a page of its own, which settles nothing. */
   private static JsonNode parse(byte[] body) {
     try {
-      return ClientJson.MAPPER.readTree(body);
+      return ClientJson.parse(body);
     } catch (IOException e) {
       return MissingNode.getInstance();
     }

@@ -2,7 +2,9 @@ package baton.client;
 
 import baton.Entity;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,10 +12,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -49,6 +53,20 @@ final class ClientJson {
           .build();
 
   private ClientJson() {}
+
+  /** Every fraction becomes a decimal, but for the negative zero, which no decimal is. */
+  static JsonNode parse(byte[] json) throws IOException {
+    try (JsonParser parser =
+        new JsonParserDelegate(MAPPER.createParser(json)) {
+          @Override
+          public boolean isNaN() throws IOException {
+            return getText().equals("-0.0"); // So Jackson reads it as a double.
+          }
+        }) {
+      JsonNode tree = MAPPER.readTree(parser);
+      return tree == null ? MissingNode.getInstance() : tree;
+    }
+  }
 
   static JsonNode toJson(Object value, JavaType type) {
     if (value == null) {

@@ -25,7 +25,6 @@ final class InFlightCall {
 
   private final long deadlineNanos;
   private long backoffMillis = FIRST_BACKOFF_MILLIS;
-  private boolean mayHaveRun;
 
   InFlightCall(
       RequestId requestId, byte[] entry, Map<String, String> traceHeaders, Duration deadline) {
@@ -43,7 +42,7 @@ final class InFlightCall {
       String reason = reply.at("/error/type").asText();
       String message = reply.at("/error/message").asText();
       // A deploy or a new token may turn away the retry of a call that ran.
-      boolean isCertain = !mayHaveRun || reason.equals("conflict");
+      boolean isCertain = !requestId.mayHaveRun || reason.equals("conflict");
       answer.completeExceptionally(
           isCertain ? new Rejected(reason, message) : new InDoubt(id, message));
     } else if (status.equals("expired") && id.equals(reply.path("id").asText())) {
@@ -51,6 +50,7 @@ final class InFlightCall {
       answer.completeExceptionally(
           new Expired(id, Instant.ofEpochMilli(reply.path("horizon").asLong())));
     } else if (status.matches("committed|aborted|read") && id.equals(reply.path("id").asText())) {
+      requestId.mayHaveRun = true;
       answer.complete(new Reply(reply));
     }
     return answer.isDone();
@@ -58,7 +58,9 @@ final class InFlightCall {
 
   /** Notes a failed attempt. Returns how long to wait before the next, or -1 if it is too late. */
   long setBack(String problem, boolean mayHaveArrived) {
-    mayHaveRun |= mayHaveArrived;
+    if (mayHaveArrived) {
+      requestId.mayHaveRun = true;
+    }
     long waitMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1);
     backoffMillis = Math.min(2 * backoffMillis, LAST_BACKOFF_MILLIS);
     if (waitMillis >= millisLeft()) {

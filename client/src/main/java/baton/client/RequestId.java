@@ -19,6 +19,9 @@ final class RequestId {
 
   private String text;
 
+  /** It outlasts a delivery, since a call that was left in doubt is sent again. */
+  volatile boolean mayHaveRun;
+
   /** Null for one that is still to be made. */
   RequestId(String text) {
     this.text = text;

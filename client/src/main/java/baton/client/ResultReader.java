@@ -24,8 +24,10 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Date;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +37,10 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Makes the Java value of one result. A part's place is its JSON pointer, as in the reply. */
 final class ResultReader {
@@ -169,19 +175,17 @@ final class ResultReader {
     } else if (type.hasRawClass(Set.class)) {
       return new LinkedHashSet<>(values);
     }
-    Collection<Object> collection = MAPPER.readValue("[]", type);
+    Collection<Object> collection =
+        type.isTypeOrSubTypeOf(SortedSet.class) && isJdk(type.getRawClass()) && isDescending(values)
+            ? new TreeSet<>(Collections.reverseOrder())
+            : MAPPER.readValue("[]", type);
     collection.addAll(values);
     return collection;
   }
 
   private Object readMap(JsonNode json, JavaType type, String place)
       throws ReflectiveOperationException, JsonProcessingException {
-    @SuppressWarnings("unchecked") // It is empty, and gets only what the type allows.
-    Map<Object, Object> map =
-        (Map<Object, Object>)
-            MAPPER.readValue(
-                "{}",
-                type.hasRawClass(EnumMap.class) ? type : MAPPER.constructType(type.getRawClass()));
+    Map<Object, Object> map = new LinkedHashMap<>();
     if (json.isArray()) { // Its keys cannot be names.
       for (int i = 0; i < json.size(); i++) {
         map.put(
@@ -196,7 +200,35 @@ final class ResultReader {
           read(new TextNode(entry.getKey()), key(type), NOWHERE),
           readPart(json, entry.getKey(), content(type), place));
     }
-    return map;
+    if (type.isTypeOrSubTypeOf(SortedMap.class)
+        && isJdk(type.getRawClass())
+        && isDescending(List.copyOf(map.keySet()))) {
+      return filled(new TreeMap<>(Collections.reverseOrder()), map);
+    }
+    return filled(
+        MAPPER.readValue(
+            "{}",
+            type.hasRawClass(EnumMap.class) ? type : MAPPER.constructType(type.getRawClass())),
+        map);
+  }
+
+  private static Map<Object, Object> filled(
+      Map<Object, Object> empty, Map<Object, Object> entries) {
+    entries.forEach(empty::put);
+    return empty;
+  }
+
+  /** A reply has no comparator, so only the natural order and its reverse can be rebuilt. */
+  @SuppressWarnings("unchecked") // Keys that have no natural order throw, as they would later.
+  private static boolean isDescending(List<Object> keys) {
+    Set<Integer> directions = new HashSet<>();
+    for (int i = 1; i < keys.size(); i++) {
+      directions.add(Integer.signum(((Comparable<Object>) keys.get(i)).compareTo(keys.get(i - 1))));
+    }
+    if (directions.size() > 1 || directions.contains(0)) {
+      throw new IllegalArgumentException("it is sorted by a comparator, which a reply cannot hold");
+    }
+    return directions.contains(-1);
   }
 
   /** JSON has only the simple class name, so it is looked for around the declared type. */

@@ -162,6 +162,16 @@ class BatonClientTest {
   }
 
   @Test
+  void aCallThatWasLeftInDoubtIsNotToldLaterThatItNeverRan() {
+    Call<Integer> call = Call.of(Shop::count, 1);
+    worker.script.addAll(
+        List.of(new Scripted(503, RETRY), new Scripted(200, UNKNOWN), new Scripted(200, UNKNOWN)));
+    assertThatThrownBy(() -> client.call(call)).isInstanceOf(InDoubt.class);
+
+    assertThatThrownBy(() -> client.call(call)).isInstanceOf(InDoubt.class);
+  }
+
+  @Test
   void aDeadWorkerIsPassedOverAndADeadClusterIsInDoubt() throws IOException {
     FakeWorker dead = new FakeWorker();
     dead.close();

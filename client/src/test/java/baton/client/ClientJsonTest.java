@@ -1,11 +1,13 @@
 package baton.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Entity;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +125,26 @@ class ClientJsonTest {
     assertThat(resultOf("\"ann\", \"details\": {}", Account.class)).hasToString("Account/ann");
   }
 
+  record Ranking(SortedSet<Long> scores, TreeMap<String, Long> names) {}
+
+  @Test
+  void aSortedResultKeepsItsOrderOrIsNotRead() throws Exception {
+    Ranking ranking =
+        resultOf("{\"scores\": [3, 2, 1], \"names\": {\"b\": 1, \"a\": 2}}", Ranking.class);
+
+    assertThat(ranking.scores()).containsExactly(3L, 2L, 1L);
+    assertThat(ranking.names().keySet()).containsExactly("b", "a");
+    assertThatThrownBy(() -> resultOf("{\"scores\": [2, 3, 1]}", Ranking.class))
+        .isInstanceOf(UnreadableResult.class);
+  }
+
+  @Test
+  void aNegativeZeroKeepsItsSign() throws Exception {
+    assertThat(resultOf("-0.0", Double.class).toString()).isEqualTo("-0.0");
+    assertThat(resultOf("-0.0", Float.class).toString()).isEqualTo("-0.0");
+    assertThat(resultOf("1.50", BigDecimal.class)).hasToString("1.50");
+  }
+
   record Owners(Map<Account, Long> sums) {}
 
   record Best(Map.Entry<String, Savings> entry) {}
@@ -140,7 +163,7 @@ class ClientJsonTest {
 
   private static <T> T resultOf(String json, Class<T> type) throws Exception {
     Reply reply =
-        new Reply(ClientJson.MAPPER.readTree("{\"id\": \"r\", \"result\": " + json + "}"));
+        new Reply(ClientJson.parse(("{\"id\": \"r\", \"result\": " + json + "}").getBytes(UTF_8)));
     return Call.named("A", null, "b", ClientJson.MAPPER.createArrayNode())
         .returning(type)
         .resultOf(reply);

@@ -64,6 +64,46 @@ class ExportedFieldsTest {
   }
 
   @Test
+  void soDoDatesExceptionsAndEnumsOfAnyOpenType(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("Job.java"),
+        """
+        import java.util.*;
+
+        public class Job extends baton.Entity {
+          interface Step<T> {}
+          enum In implements Step<String> { GO }
+          static class Failed extends RuntimeException {
+            int code = 3;
+            Failed() { super("why", new IllegalStateException("root")); }
+          }
+
+          Date a = new Date(1234);
+          Failed b = new Failed();
+          Step<String> c = In.GO;
+          List<?> d = List.of(In.GO, "GO");
+          Map<Step<String>, In> e = Map.of(In.GO, In.GO);
+
+          Job(String key) { super(key); }
+
+          @baton.Workflow public static void open() { new Job("a"); }
+        }
+        """);
+    CompiledTestkit testkit = (CompiledTestkit) Testkit.compiled(folder);
+    testkit.run(Call.of("Job", "open")).result();
+
+    assertThat(testkit.exported("Job/a"))
+        .isEqualToIgnoringWhitespace(
+            """
+            {"a": "1970-01-01T00:00:01.234Z",
+             "b": {"code": 3, "$message": "why",
+                   "$cause": {"@type": "IllegalStateException", "$message": "root"}},
+             "c": {"@type": "In", "name": "GO"},
+             "d": [{"@type": "In", "name": "GO"}, "GO"],
+             "e": [[{"@type": "In", "name": "GO"}, "GO"]]}""");
+  }
+
+  @Test
   void anInspectionCutsAHugeNumberShort(@TempDir Path sources) throws Exception {
     Files.writeString(
         sources.resolve("Sum.java"),

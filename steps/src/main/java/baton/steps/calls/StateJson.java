@@ -1,6 +1,7 @@
 package baton.steps.calls;
 
 import baton.Entity;
+import baton.abi.codec.EncodableThrowable;
 import baton.abi.codec.StoredClasses;
 import baton.steps.PendingEffect;
 import baton.steps.PendingSummary;
@@ -16,12 +17,14 @@ import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -64,6 +67,9 @@ public final class StateJson {
         }
       };
   private static final String CUT = "…";
+
+  /** Stands for a declared type that could not be worked out. No value is of it. */
+  private static final Type UNKNOWN = Void.class;
 
   private final JsonGenerator json;
   private final Set<Object> path = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -109,7 +115,7 @@ public final class StateJson {
     switch (value) {
       case null -> json.writeNull();
       case Boolean flag -> json.writeBoolean(flag);
-      case Enum<?> constant when declared instanceof Class<?> type && type.isInterface() -> {
+      case Enum<?> constant when leavesEnumOpen(declared) -> {
         json.writeStartObject();
         json.writeStringField(Shape.TYPE_MEMBER, nameOf(constant.getDeclaringClass()));
         json.writeStringField("name", constant.name());
@@ -117,6 +123,8 @@ public final class StateJson {
       }
       case Enum<?> constant -> json.writeString(constant.name());
       case Entity entity -> json.writeString(entity.toString());
+      case Date date when !StoredClasses.isOwn(date.getClass()) ->
+          json.writeString(Instant.ofEpochMilli(date.getTime()).toString());
       case Optional<?> optional -> write(optional.orElse(null), argumentOf(declared, 0));
       case Number number when hasTooManyDigits(number) -> json.writeString(CUT);
       case Number number
@@ -133,6 +141,16 @@ public final class StateJson {
     }
   }
 
+  /** Whether it may stand for several enums. A type variable is mostly given one. */
+  private static boolean leavesEnumOpen(Type declared) {
+    return switch (declared) {
+      case Class<?> type -> type.isInterface() || type == Object.class || type == Enum.class;
+      case ParameterizedType generic -> leavesEnumOpen(generic.getRawType());
+      case WildcardType wildcard -> leavesEnumOpen(wildcard.getUpperBounds()[0]);
+      default -> false;
+    };
+  }
+
   /** The digits of a number of megabytes take minutes, on a thread that also serves calls. */
   private boolean hasTooManyDigits(Object value) {
     Object whole = value instanceof BigDecimal decimal ? decimal.unscaledValue() : value;
@@ -142,7 +160,7 @@ public final class StateJson {
   }
 
   private void writeComposite(Object value, Type declared) throws IOException {
-    if (StoredClasses.isOwn(value.getClass())) {
+    if (StoredClasses.isOwn(value.getClass()) || value instanceof Throwable) {
       writeFields(value, declared);
     } else if (value.getClass().isArray()) {
 
@@ -179,23 +197,34 @@ public final class StateJson {
       json.writeFieldName("$contents");
       writeContents(owner, base);
     }
+    if (owner instanceof Throwable thrown) {
+      writeMessageAndCause(thrown);
+    }
     if (owner instanceof Entity entity) {
       writePending(entity);
     }
     json.writeEndObject();
   }
 
+  private void writeMessageAndCause(Throwable thrown) throws IOException {
+    EncodableThrowable own = thrown instanceof EncodableThrowable compiled ? compiled : null;
+    json.writeStringField("$message", own != null ? own.batonMessage() : thrown.getMessage());
+    if ((own != null ? own.batonCause() : thrown.getCause()) instanceof Throwable cause) {
+      json.writeFieldName("$cause");
+      write(cause, UNKNOWN);
+    }
+  }
+
   /** What a subclass of a collection holds, whatever it has overridden. */
   private void writeContents(Object owner, Class<?> base) throws IOException {
     if (Map.class.isAssignableFrom(base)) {
-      writeMap((Set<?>) inherited(owner, base, "entrySet", Set.class), Object.class);
+      writeMap((Set<?>) inherited(owner, base, "entrySet", Set.class), UNKNOWN);
     } else if (Collection.class.isAssignableFrom(base)) {
-      writeElements((Iterator<?>) inherited(owner, base, "iterator", Iterator.class), Object.class);
+      writeElements((Iterator<?>) inherited(owner, base, "iterator", Iterator.class), UNKNOWN);
     } else if (Map.Entry.class.isAssignableFrom(base)) {
       Object key = inherited(owner, base, "getKey", Object.class);
       writeElements(
-          Arrays.asList(key, inherited(owner, base, "getValue", Object.class)).iterator(),
-          Object.class);
+          Arrays.asList(key, inherited(owner, base, "getValue", Object.class)).iterator(), UNKNOWN);
     } else {
       json.writeString((String) inherited(owner, base, "toString", String.class));
     }
@@ -213,14 +242,14 @@ public final class StateJson {
     }
   }
 
-  /** The declared type of a container's parts, or Object if it does not say. */
+  /** The declared type of a container's parts, or {@link #UNKNOWN} if it does not say. */
   private static Type argumentOf(Type container, int index) {
     return switch (container) {
       case ParameterizedType generic when index < generic.getActualTypeArguments().length ->
           generic.getActualTypeArguments()[index];
       case GenericArrayType array -> array.getGenericComponentType();
       case Class<?> array when array.isArray() -> array.getComponentType();
-      default -> Object.class;
+      default -> UNKNOWN;
     };
   }
 
@@ -260,7 +289,7 @@ public final class StateJson {
 
   /** An object if the keys are plain, and otherwise an array of pairs. */
   private void writeMap(Set<?> entries, Type declared) throws IOException {
-    if (!hasPlainKeys(entries)) {
+    if (!hasPlainKeys(entries, argumentOf(declared, 0))) {
       writeElements(entries.iterator(), declared); // An entry has the type arguments of its map.
       return;
     }
@@ -279,12 +308,14 @@ public final class StateJson {
   }
 
   /** Keys of different classes, such as 1 and "1", could have the same name. */
-  private boolean hasPlainKeys(Set<?> entries) {
+  private boolean hasPlainKeys(Set<?> entries, Type declared) {
     Set<Class<?>> classes = new HashSet<>();
     int count = 0;
     for (Object entry : entries) {
       Object key = ((Map.Entry<?, ?>) entry).getKey();
       if (++count > length.mostElements || !isPlainKey(key) || hasTooManyDigits(key)) {
+        return false;
+      } else if (key instanceof Enum && leavesEnumOpen(declared)) {
         return false;
       }
       classes.add(
