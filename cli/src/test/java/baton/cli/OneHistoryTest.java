@@ -172,6 +172,9 @@ class OneHistoryTest {
     }
     assertThat(data).isDirectoryContaining("glob:**/store-set-aside-*");
     swapLog(staging, own);
+    assertThatThrownBy(() -> new DevProcess(application, data, OFTEN).close())
+        .hasMessageContaining("from before the restore");
+    Files.move(data.resolve("store"), staging.resolve("given-up"));
     try (DevProcess dev = new DevProcess(application, data, OFTEN)) {
       assertThat(dev.get("/v1/admin/entities/Tally").path("keys").toString())
           .contains("kept")

@@ -57,7 +57,7 @@ record SetAsideStores(Path store) {
     delete(pathOf(clusterId));
   }
 
-  /** The notes stay. They hold no data, and let the worker return to those clusters. */
+  /** The notes stay. They hold no data, and still tell whether those clusters' logs go back. */
   void emptyAll() throws IOException {
     for (Path copy : all()) {
       empty(copy);

@@ -220,7 +220,20 @@ class WitnessTest {
     serve(witness, 1);
 
     pointItBack.run();
+    deleteTheStore();
     serve(witness, 1);
+  }
+
+  @Test
+  void itRefusesTheLogOfAnEarlierRestoreThoughItHasServedThatToo() {
+    markTheLogAsRestored();
+    serve(witness, 1);
+    Runnable mountTheOldFolders = cluster.log.copy();
+    markTheLogAsRestored();
+    serve(witness, 1);
+
+    mountTheOldFolders.run();
+    assertStops("an earlier restore");
   }
 
   /** In the README's known issues. */
@@ -253,15 +266,16 @@ class WitnessTest {
     Runnable pointItBack = cluster.log.copy();
     putTheLogBack.run();
     markTheLogAsRestored();
-    long staging = latest().clusterId();
 
     serve(witness, 1);
     assertThat(describe(witness.disk.setAside.get(own).contents())).isEqualTo(before);
 
     pointItBack.run();
+    assertStops("from before the restore"); // Nor does anything tell it that the restore was not.
+    deleteTheStore();
     serve(witness, 0);
     assertThat(state()).isEqualTo(before);
-    assertThat(witness.disk.setAside).containsOnlyKeys(staging);
+    assertThat(witness.disk.setAside).isEmpty();
   }
 
   @Test
@@ -313,6 +327,7 @@ class WitnessTest {
     markTheLogAsRestored();
     serve(witness, 1);
     pointItBack.run();
+    deleteTheStore();
     Log log = cluster.log.connect(() -> false, () -> {});
     Witness check =
         new LocalSnapshotStore(1 << 20, null, null, () -> null, log, witness.disk, () -> {})
@@ -332,6 +347,10 @@ class WitnessTest {
 
     putTheLogBack.run();
     assertStops("gone back to snapshot");
+    deleteTheStore();
+    witness.start();
+    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
+        .hasMessageContaining("gone back to snapshot");
     assertThat(witness.disk.setAside).containsOnlyKeys(own);
   }
 
@@ -439,6 +458,11 @@ class WitnessTest {
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
     commit(machine, snapshotCount);
     machine.stop();
+  }
+
+  /** What it has set aside stays. */
+  private void deleteTheStore() {
+    witness.disk.goBack(witness.disk.stepCount());
   }
 
   private void deployOn(SimulatedMachine machine) {

@@ -12,6 +12,7 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.engine.state.Change;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -223,32 +224,40 @@ public final class Witness {
       return held.map(state -> new Objection(state, "the log is empty"));
     }
     Snapshot latest = logState.snapshot().get();
-    Optional<HeldState> judged = held.filter(state -> state.clusterId() == latest.clusterId());
+    List<HeldState> judged = new ArrayList<>();
+    held.filter(state -> state.clusterId() == latest.clusterId()).ifPresent(judged::add);
     // Only at first, since another job then takes the disk over for this cluster.
     if (judged.isEmpty() && !acceptedId.equals(OptionalLong.of(latest.clusterId()))) {
-      // Back at its own log, a worker answers for what it had set aside of that.
-      judged = disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode).or(() -> held);
+      // Back at a log that it has served, a worker also answers for what it had set aside of that.
+      disk.noteOfSetAside(latest.clusterId()).map(HeldState.CODEC::decode).ifPresent(judged::add);
+      held.ifPresent(judged::add);
     }
     boolean lacksDeploy =
         known
             .filter(stamp -> stamp.clusterId() == latest.clusterId())
             .filter(stamp -> !stamp.isIn(logState.code().orElseThrow()))
             .isPresent();
-    return judged.flatMap(
-        state ->
-            whyNotOf(state, latest, logState.timeline())
-                .or(() -> Optional.of(LOST_DEPLOY).filter(_ -> lacksDeploy))
-                .map(reason -> new Objection(state, reason)));
+    return judged.stream()
+        .flatMap(
+            state ->
+                whyNotOf(state, latest, logState.timeline())
+                    .or(() -> Optional.of(LOST_DEPLOY).filter(_ -> lacksDeploy))
+                    .map(reason -> new Objection(state, reason))
+                    .stream())
+        .findFirst();
   }
 
   private Optional<String> whyNotOf(HeldState held, Snapshot latest, Timeline timeline) {
     if (latest.clusterId() != held.clusterId()) {
-      if (!isRestoredFrom(held, latest)) {
-        return Optional.of("the log is that of another cluster");
+      if (isRestoredLater(held, latest)) {
+        return Optional.of(
+            latest.isOfRestoredCluster()
+                ? "the log is of an earlier restore than the disk"
+                : "the log is from before the restore that the disk belongs to");
       }
-      return isRestoredLater(held, latest)
-          ? Optional.of("the log is of an earlier restore than the disk")
-          : Optional.empty();
+      return isRestoredFrom(held, latest)
+          ? Optional.empty()
+          : Optional.of("the log is that of another cluster");
     }
     if (latest.number() < held.number()) {
       return Optional.of("the log has gone back to snapshot " + latest.number());
@@ -281,15 +290,19 @@ public final class Witness {
 
   /** By a restore, the operator may have chosen to give up whatever came after the backup. */
   private static boolean isRestoredFrom(HeldState held, Snapshot latest) {
-    return latest.isOfRestoredCluster()
-        && held.stamps().stream()
-            .allMatch(stamp -> stamp.fingerprintKey() == latest.fingerprintKey());
+    return latest.isOfRestoredCluster() && sharesKey(held, latest);
   }
 
-  /** Of two restores it is the later one that the operator has chosen. */
+  private static boolean sharesKey(HeldState held, Snapshot latest) {
+    return held.stamps().stream()
+        .allMatch(stamp -> stamp.fingerprintKey() == latest.fingerprintKey());
+  }
+
+  /** It is the latest restore that the operator has chosen, and that may have served since. */
   private static boolean isRestoredLater(HeldState held, Snapshot latest) {
-    return Snapshot.restoreMicros(held.clusterId(), latest.fingerprintKey())
-        > Snapshot.restoreMicros(latest.clusterId(), latest.fingerprintKey());
+    return sharesKey(held, latest)
+        && Snapshot.restoreMicros(held.clusterId(), latest.fingerprintKey())
+            > Snapshot.restoreMicros(latest.clusterId(), latest.fingerprintKey());
   }
 
   /** Each delta's index names the snapshot before it. */
