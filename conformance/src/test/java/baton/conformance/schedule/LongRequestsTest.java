@@ -9,15 +9,20 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.Tuning;
 import baton.engine.schedule.metrics.SchedulerCounter;
+import baton.engine.schedule.objects.CrashMarker;
+import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
+import baton.simulator.batch.InterceptedProgram;
 import baton.steps.calls.InternalCall;
+import baton.steps.program.Program;
 import baton.testkit.Call;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -169,6 +174,37 @@ class LongRequestsTest {
 
     assertThat(runAll()).singleElement().matches(LongRequestsTest::isCommitted);
     assertThat(cluster.acrossWorkers(SchedulerCounter.REHEARSED_RESULTS_USED).getSum()).isOne();
+  }
+
+  /** Or each change of generation would put one more run of it ahead of the one that counts. */
+  @Test
+  void aRehearsalThatStillWaitsForItsThreadEndsWithItsGeneration() {
+    List<String> runnerCalls = new ArrayList<>();
+    Program watched =
+        new InterceptedProgram(
+            PAYROLLS.program(),
+            (runner, method, arguments) -> {
+              runnerCalls.add(method.getName());
+              return method.invoke(runner, arguments);
+            });
+    List<Supplier<Runnable>> jobs = new ArrayList<>();
+    RehearsalRunner lane =
+        new RehearsalRunner(
+            RehearsalRunner.Lane.PLAIN,
+            watched,
+            CrashMarker.NONE,
+            null,
+            (_, job) -> jobs.add(job),
+            1 << 20,
+            1 << 20);
+    Submission.Call stamp = PAYROLLS.submission("stamp", Call.of("Payroll", "stamp"));
+    lane.rehearse(List.of(stamp), SerialRun.FIRST_BATCH, true, _ -> {});
+
+    lane.discard();
+
+    assertThat(jobs).isNotEmpty();
+    jobs.forEach(Supplier::get);
+    assertThat(runnerCalls).doesNotContain("start");
   }
 
   /** Each walk finds its 30 keys one by one, among entities that change in every batch. */

@@ -95,6 +95,9 @@ public final class RehearsalRunner {
   private long fetchCount;
   private boolean allowsHeavy = true;
 
+  /** The lane's thread reads it, since that outlives generations and may have jobs of many. */
+  private volatile boolean isDiscarded;
+
   public RehearsalRunner(
       Lane lane,
       Program program,
@@ -167,6 +170,7 @@ public final class RehearsalRunner {
 
   /** Frees what unfinished rehearsals have parked. It cannot be used afterwards. */
   public void discard() {
+    isDiscarded = true;
     List<Rehearsal> unwanted = new ArrayList<>(abandoned);
     active.values().forEach(entry -> unwanted.add(entry.rehearsal));
     if (!unwanted.isEmpty()) {
@@ -226,14 +230,17 @@ public final class RehearsalRunner {
           // Stop once much has been allocated, so that oversized rehearsals are dealt with before
           // others grow too.
           for (long grown = 0, turns = 0;
-              wanted.size() < entries.size() && grown <= roomBytes / 2 && turns < maxTurns; ) {
+              wanted.size() < entries.size()
+                  && !isDiscarded
+                  && grown <= roomBytes / 2
+                  && turns < maxTurns; ) {
             Rehearsal rehearsal = entries.get(wanted.size()).rehearsal;
             long turnsBefore = rehearsal.spentTurns();
             wanted.add(rehearsal.advance(runAhead, roomBytes, jobAllowsHeavy, jobIsOutOfTime));
             turns += rehearsal.spentTurns() - turnsBefore;
             grown += Math.max(0, rehearsal.sizeBytes() - smallBytes);
           }
-          return () -> jobEnded(entries, wanted);
+          return isDiscarded ? () -> {} : () -> jobEnded(entries, wanted);
         });
   }
 
