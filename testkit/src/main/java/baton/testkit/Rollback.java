@@ -41,6 +41,9 @@ public final class Rollback implements AutoCloseable {
   private static final Pattern VIEW = Pattern.compile(".*\\$\\w*(SubList|KeySet|Values|EntrySet)");
   private static final ThreadLocal<Rollback> CURRENT = new ThreadLocal<>();
 
+  /** Two or three are enough, unless some container cannot be put back as it was. */
+  private static final int MAX_PASSES = 4;
+
   private final Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Entity> entities = new ArrayList<>();
   private final Deque<Object> toSave = new ArrayDeque<>();
@@ -53,6 +56,9 @@ public final class Rollback implements AutoCloseable {
    * refilled, and refilling a map's view only empties the map.
    */
   private final List<Runnable> viewRestorers = new ArrayList<>();
+
+  private boolean isRestoring;
+  private boolean hasRefilled;
 
   private Rollback() {}
 
@@ -79,17 +85,35 @@ public final class Rollback implements AutoCloseable {
     Rollback current = CURRENT.get();
     current.close();
     current.lazyFieldRestorers.forEach(Runnable::run);
-    List<String> after = current.entities.stream().map(StateText::of).toList();
+    List<Entity> used = List.copyOf(current.entities);
+    List<String> after = used.stream().map(StateText::of).toList();
     current.restore();
-    return !after.equals(current.entities.stream().map(StateText::of).toList());
+    return !after.equals(used.stream().map(StateText::of).toList());
   }
 
-  /** Containers come last, and inner ones first, because refilling them hashes and compares. */
+  /**
+   * Containers come last, and inner ones first, because refilling them hashes and compares. That
+   * runs the application's code, whose own changes are then undone in a further pass.
+   */
   void restore() {
-    close();
-    objectRestorers.forEach(Runnable::run);
-    viewRestorers.forEach(Runnable::run);
-    containerRestorers.reversed().forEach(Runnable::run);
+    CURRENT.set(this);
+    isRestoring = true;
+    try {
+      hasRefilled = true;
+      for (int pass = 0; pass < MAX_PASSES && hasRefilled; pass++) {
+        hasRefilled = false;
+        List.copyOf(objectRestorers).forEach(Runnable::run);
+        List.copyOf(viewRestorers).forEach(Runnable::run);
+        List.copyOf(containerRestorers).reversed().forEach(Runnable::run);
+      }
+    } finally {
+      close();
+    }
+  }
+
+  /** Called with each answer of {@code removeEldestEntry}, so that a refilled map drops nothing. */
+  public static boolean evicts(boolean wanted) {
+    return wanted && !(CURRENT.get() instanceof Rollback current && current.isRestoring);
   }
 
   @Override
@@ -177,6 +201,7 @@ public final class Rollback implements AutoCloseable {
               try {
                 if (!sameObjects(before, new ArrayList<>(collection))) {
                   refill(collection, before);
+                  hasRefilled = true;
                 }
               } catch (UnsupportedOperationException
                   | ConcurrentModificationException unusableView) {
@@ -214,6 +239,7 @@ public final class Rollback implements AutoCloseable {
           for (int i = 0; i < keys.size(); i++) {
             map.put(keys.get(i), values.get(i));
           }
+          hasRefilled = true;
         });
   }
 

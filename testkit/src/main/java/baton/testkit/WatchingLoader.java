@@ -115,6 +115,9 @@ final class WatchingLoader extends ResourceLoader {
                   String[] exceptions) {
                 MethodVisitor next =
                     super.visitMethod(access, name, descriptor, signature, exceptions);
+                if ((name + descriptor).equals("removeEldestEntry(Ljava/util/Map$Entry;)Z")) {
+                  next = new EvictionGuard(next);
+                }
                 return new Watcher(next, name.equals("<init>") ? reader.getClassName() : null);
               }
             });
@@ -163,6 +166,21 @@ final class WatchingLoader extends ResourceLoader {
     return classFile == null
         ? internalName.equals(Type.getInternalName(Entity.class))
         : isEntity(new ClassReader(classFile).getSuperName());
+  }
+
+  private static final class EvictionGuard extends MethodVisitor {
+    EvictionGuard(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      if (opcode == Opcodes.IRETURN) {
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC, Type.getInternalName(Rollback.class), "evicts", "(Z)Z", false);
+      }
+      super.visitInsn(opcode);
+    }
   }
 
   private final class Watcher extends MethodVisitor {

@@ -91,6 +91,43 @@ class PlainTestkitTest {
     assertThat(queues.state()).isEqualTo(before);
   }
 
+  @Test
+  void undoingAnAbortLeavesNothingOfTheCodeThatRefillingRuns() {
+    String source =
+        """
+        import java.util.*;
+        public class Book extends baton.Entity {
+          public static class Bid extends baton.Entity {
+            int looks;
+            Bid(String key) { super(key); }
+            int price() { looks++; return key().length(); }
+          }
+          static class Recent extends LinkedHashMap<String, Integer> {
+            int puts;
+            @Override public Integer put(String key, Integer value) { puts++; return super.put(key, value); }
+            @Override protected boolean removeEldestEntry(Map.Entry<String, Integer> eldest) { return eldest.getValue() < 0; }
+          }
+          final Queue<Bid> bids = new PriorityQueue<>(Comparator.comparingInt(Bid::price));
+          final Recent recent = new Recent();
+          Book(String key) {
+            super(key);
+            bids.addAll(List.of(new Bid("a"), new Bid("bb"), new Bid("ccc")));
+            recent.put("a", 1);
+            recent.replace("a", -1);
+          }
+          @baton.Workflow public static void open() { new Book("b"); }
+          @baton.Workflow public void fail() { bids.clear(); recent.clear(); throw new IllegalStateException("no"); }
+        }
+        """;
+    Testkit books = new PlainApplication(ApplicationReader.fromSources(source)).newTestkit();
+    books.run(Call.of("Book", "open"));
+    var before = books.state();
+
+    assertThat(books.run(Call.on("Book", "b", "fail")).committed()).isFalse();
+
+    assertThat(books.state()).isEqualTo(before);
+  }
+
   /** Expected to fail: this is in the README's known issues. */
   @Test
   void knownIssueAStoredSubListStaysInvalidAfterAnAbortThatChangedItsList() {
