@@ -203,7 +203,7 @@ class LongRequestsTest {
     lane.discard();
 
     assertThat(jobs).isNotEmpty();
-    jobs.forEach(Supplier::get);
+    jobs.forEach(job -> job.get().run());
     assertThat(runnerCalls).doesNotContain("start");
   }
 
