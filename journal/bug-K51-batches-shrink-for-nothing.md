@@ -13,4 +13,8 @@ and the second still had 42 s without an answer as it began. So the fix is not s
 
 **Cost.** Where only a few costly requests fit a batch, up to a quarter of each sub-batch is now started in vain.
 
-**What is left.** Nothing makes up for the lack of processors. A post is answered as a whole, and all posts take turns, so a cold and starved cluster answers none until it is nearly through its backlog.
+**The rest of the silence.** With four busy loops beside it on two cores, a cold cluster's batches now stayed at 180 requests or more. But no post was answered for 35 s at its start, and for 24 s after a kill, while hundreds of requests a second ran.
+A post is answered as a whole, and all posts took turns, so none ended until the cluster was nearly through its backlog. Now a worker that is over `maxQueueMillis` behind gives up to half of each batch to the post that has the fewest calls left.
+The others keep taking turns in the rest. `AdmissionQueueTest.aWorkerThatIsFarBehindAnswersItsPostsOneAfterAnother` shows that.
+
+**What is left.** Nothing makes up for the lack of processors.

@@ -226,6 +226,32 @@ class AdmissionQueueTest {
     assertThat(admission.queuedCount()).isZero();
   }
 
+  /** Sixteen seconds' worth, which it could not refuse, since it did not know its rate. */
+  @Test
+  void aWorkerThatIsFarBehindAnswersItsPostsOneAfterAnother() {
+    List<Long> answeredNanos = new ArrayList<>(List.of(nanos));
+    for (int client = 0; client < 16; client++) {
+      admission.admit(
+          nextClient++,
+          Collections.nCopies(250, new Submission.Lookup("id")),
+          replies -> {
+            assertThat(replies).doesNotContainNull();
+            answeredNanos.add(nanos);
+          });
+    }
+    SubmissionReply reply = new SubmissionReply(SubmissionReply.Status.UNKNOWN, 0, 0, new byte[0]);
+
+    while (admission.queuedCount() > 0) {
+      admission.answer(
+          admission.take(50).stream().map(it -> new BatchResult.Answer(it, reply)).toList());
+      nanos += 200_000_000;
+      admission.tick();
+      assertThat(nanos - answeredNanos.getLast()).isLessThan(5_000_000_000L);
+    }
+
+    assertThat(answeredNanos).hasSize(17);
+  }
+
   /** At 250 a second. */
   private void drainSlowly(int batchCount) {
     for (int batch = 0; batch < batchCount; batch++) {
