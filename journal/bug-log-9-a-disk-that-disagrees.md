@@ -19,6 +19,18 @@ The two win only if the odd log was not founded later, and was last written befo
 
 **Cost.** After a blackout, one disk of a log that is newer than the cluster's keeps the other two waiting until it is taken away.
 
+## A node that answers and never comes
+
+The other two wait for a node that answers them, wherever it may have something that they lack. Three variants made that wait endless, each seen on real nodes after a blackout.
+
+- **A wrong bit in `node.id` or `directory.id`,** on the node with the longest controller's log. Kafka refused the folder, or ran without its vote. A node now keeps a checksummed copy of
+  `meta.properties` (`baton-identity`), and restores the file from it. A folder of 0.2.0 gains the copy at its first start.
+- **A stray disk beside an unacknowledged record.** The node with that record had been dropped from the eligible replicas, and the other was behind it. That left the stray node, which had never
+  said that it was behind, so the stream had no leader. A node that stays out now says so of every stream.
+- **A copy of another node's folder** now stays out in the same way, and counts as a disk without a vote.
+
+`MetadataFileChecksTest`, `AdmissionTest.aNodeOnTheWrongDisk...`, and a round of `LostDiskTest`.
+
 ## A wrong epoch or vote
 
 By reasoning only. Too high an epoch forces an election, as any candidate may. Too low a one, or a wrong vote, is what an old disk has too: the node might vote twice in one epoch. It [abstains](bug-log-10-answers-of-different-rounds.md) in every epoch that a peer knows, unless its file already names a vote or a leader there. A wrong vote matters only if

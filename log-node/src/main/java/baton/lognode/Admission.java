@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.slf4j.Logger;
@@ -260,6 +261,16 @@ final class Admission {
 
   /** False if the nodes must be heard again. */
   private boolean settle(List<NodeStatus> answers, boolean isTimeToRemind) throws Exception {
+    if (!folder.mayBelongTo(settings.self())) {
+      if (isTimeToRemind) {
+        LOG.error(
+            "{} names another log node, so this one stays out. Start it on its own disk, or on an"
+                + " empty folder, and give every node the same --log.",
+            folder.identityFile());
+      }
+      giveUpEveryStream(answers);
+      return false;
+    }
     IdentityCheck identities = new IdentityCheck(answers);
     IdentityCheck.Verdict verdict = identities.verdictOn(settings.self());
     if (verdict == IdentityCheck.Verdict.OTHER_LOG || identities.isUndecided()) {
@@ -272,6 +283,9 @@ final class Admission {
                 : "The log nodes hold data of different clusters, so none starts. Start the wrong"
                     + " ones on their own disks, or on empty folders. In the order of --log, they hold {}",
             identities.descriptions());
+      }
+      if (verdict == IdentityCheck.Verdict.OTHER_LOG) {
+        giveUpEveryStream(answers);
       }
       return false;
     }
@@ -296,6 +310,14 @@ final class Admission {
       return false;
     }
     return true;
+  }
+
+  /** Kafka may know this node as the one complete replica of a stream, and would wait for it. */
+  private void giveUpEveryStream(List<NodeStatus> answers) {
+    behind =
+        answers.stream()
+            .flatMap(node -> node.holdings().replicas().keySet().stream())
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Whatever a node has said since this one stopped will do, so none is waited for. */

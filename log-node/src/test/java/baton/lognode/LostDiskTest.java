@@ -35,7 +35,8 @@ class LostDiskTest {
     EMPTY,
     OLD,
     DAMAGED,
-    WRONG_CLUSTER_ID_AND_NO_TOPIC_ID
+    WRONG_CLUSTER_ID_AND_NO_TOPIC_ID,
+    WRONG_NODE_ID
   }
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -61,7 +62,7 @@ class LostDiskTest {
   @Test
   void oneDiskIsHarmedWhileAnotherNodeLags() throws Exception {
     Random random = new Random(Long.getLong("baton.seed", 1));
-    for (int round = 0; round < Integer.getInteger("baton.rounds", 4); round++) {
+    for (int round = 0; round < Integer.getInteger("baton.rounds", 5); round++) {
       Harm harm = Harm.values()[round % Harm.values().length];
       List<Integer> parts = shuffled(random, 0, 1, 2);
       int laggard = parts.get(0);
@@ -277,12 +278,16 @@ class LostDiskTest {
       case DAMAGED -> nodes.damageDisk(node);
       case WRONG_CLUSTER_ID_AND_NO_TOPIC_ID -> {
         Files.delete(folder.resolve("log-" + node + "/baton-0/partition.metadata"));
-        Path identity = folder.resolve("log-" + node + "/meta.properties");
-        Files.writeString(
-            identity,
-            Files.readString(identity).replaceFirst("cluster.id=....", "cluster.id=oops"));
+        Files.delete(folder.resolve("log-" + node + "/baton-identity")); // As in 0.2.0.
+        editIdentity(node, "cluster.id=....", "cluster.id=oops");
       }
+      case WRONG_NODE_ID -> editIdentity(node, "node.id=.", "node.id=7");
     }
+  }
+
+  private void editIdentity(int node, String pattern, String replacement) throws IOException {
+    Path identity = folder.resolve("log-" + node + "/meta.properties");
+    Files.writeString(identity, Files.readString(identity).replaceFirst(pattern, replacement));
   }
 
   private List<Segment> segments(int node) throws IOException {

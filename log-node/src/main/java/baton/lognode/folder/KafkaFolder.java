@@ -90,14 +90,24 @@ public final class KafkaFolder {
 
   /** Empty if the folder is not formatted. */
   public String clusterId() throws IOException {
+    return identity().getProperty("cluster.id", "");
+  }
+
+  /** False if it was formatted for another node, as whom alone Kafka would start on it. */
+  public boolean mayBelongTo(int node) throws IOException {
+    String id = Integer.toString(node);
+    return identity().getProperty("node.id", id).equals(id);
+  }
+
+  private Properties identity() throws IOException {
     Path file = identityFile();
     Properties properties = new Properties();
     if (Files.exists(file)) {
-      try (Reader reader = Files.newBufferedReader(file)) {
+      try (Reader reader = Files.newBufferedReader(file, ISO_8859_1)) {
         properties.load(reader);
       }
     }
-    return properties.getProperty("cluster.id", "");
+    return properties;
   }
 
   public boolean isVoting() throws IOException {

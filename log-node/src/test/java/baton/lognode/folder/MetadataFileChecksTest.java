@@ -89,6 +89,41 @@ class MetadataFileChecksTest {
     assertThat(root.resolve("baton-1/00000000000000000000.log")).hasContent("records");
   }
 
+  @Test
+  void anIdentityThatStillParsesIsRestoredFromItsCopy() throws IOException {
+    IdentityCopy copy = new IdentityCopy(folder);
+    assertThat(copy.restore()).isFalse();
+    copy.keep();
+    assertThat(copy.restore()).isFalse();
+
+    spoil("meta.properties", "node.id=0", "node.id=1");
+    copy.keep();
+    assertThat(copy.restore()).isTrue();
+    spoil("meta.properties", "AAAAg", "AAABg");
+    assertThat(copy.restore()).isTrue();
+    Files.delete(folder.identityFile());
+    assertThat(copy.restore()).isTrue();
+    assertThat(folder.identityFile()).hasContent(FILES.get("meta.properties"));
+  }
+
+  @Test
+  void aDamagedCopyOfTheIdentityIsNotBelievedAndIsMadeAgain() throws IOException {
+    IdentityCopy copy = new IdentityCopy(folder);
+    copy.keep();
+    spoil("baton-identity", "node.id=0", "node.id=1");
+    assertThat(copy.restore()).isFalse();
+    copy.keep();
+    spoil("meta.properties", "node.id=0", "node.id=1");
+    assertThat(copy.restore()).isTrue();
+  }
+
+  /** A node that could not read it would answer nobody, and the others would wait for it. */
+  @Test
+  void anIdentityThatIsNotUtf8IsStillRead() throws IOException {
+    Files.writeString(folder.identityFile(), "#J\u00e1n\ncluster.id=some\n", ISO_8859_1);
+    assertThat(folder.clusterId()).isEqualTo("some");
+  }
+
   /** Its peers outvote it only if both know of that epoch, which one that lags does not. */
   @Test
   void aLeaderThatTheControllersLogContradictsIsDamage() throws IOException {
