@@ -17,6 +17,9 @@ The first form of this had two holes. A starting broker emptied the record of tr
 And two copies without their start could each give up its end, trusting the other to have it, while the third lagged. The record now keeps what the broker has not opened,
 and a longest copy is given up only if the next longest has the start.
 
+A third showed later, on real nodes. Once the controller's log has been trimmed, Kafka cannot start without the snapshot that comes before it, and a node that had lost that file stopped at every start.
+It now starts afresh with its replicas, as for a damaged snapshot.
+
 **Test.** `LostDiskTest.damageThatNoChecksumShowsIsFoundAndMended`, `ReplicaCheckTest`, `MetadataFileChecksTest`, and for log-16 also `ScrubberTest.thePassReadsTheControllersLogToo`.
 
 **Cost.** One more small synced write whenever a trim frees a file.

@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * While this node is the active controller, has Kafka adopt each {@link Leadership#corrected}. No
- * record depends on how soon that happens, since a broker that is behind waits for it.
+ * While this node is the active controller, has Kafka adopt each {@link Leadership#corrected}, and
+ * the {@link Handovers}. No record depends on how soon that happens, since a broker that is behind
+ * waits for it.
  */
 final class LeaderElector {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderElector.class);
@@ -31,6 +32,7 @@ final class LeaderElector {
   private final RunningKafka kafka;
   private final ControllerRecords controller;
   private final Supplier<List<Holdings>> nodes;
+  private final Handovers handovers = new Handovers();
 
   /**
    * @param nodes asks every node afresh
@@ -56,6 +58,7 @@ final class LeaderElector {
 
   void poll() throws ReflectiveOperationException, InterruptedException {
     if (!kafka.isActiveController()) {
+      handovers.forget();
       return;
     }
     MetadataImage image = kafka.image();
@@ -65,6 +68,11 @@ final class LeaderElector {
             .filter(broker -> !broker.fenced() && !broker.inControlledShutdown())
             .map(BrokerRegistration::id)
             .collect(Collectors.toSet());
+    Map<StreamId, Leadership> due = handovers.due(streams, active, System.nanoTime() / 1_000_000);
+    if (!due.isEmpty()) {
+      apply(due, image, "whose leader nobody copied from");
+      return;
+    }
     if (streams.values().stream()
         .allMatch(
             stream ->
@@ -77,11 +85,11 @@ final class LeaderElector {
     streams.forEach((id, stream) -> changes.put(id, stream.corrected(id, heard, active)));
     changes.entrySet().removeAll(streams.entrySet());
     if (!changes.isEmpty()) {
-      apply(changes, image);
+      apply(changes, image, "which had no leader");
     }
   }
 
-  private void apply(Map<StreamId, Leadership> changes, MetadataImage image)
+  private void apply(Map<StreamId, Leadership> changes, MetadataImage image, String why)
       throws ReflectiveOperationException, InterruptedException {
     short version = image.features().metadataVersionOrThrow().partitionChangeRecordVersion();
     List<PartitionChangeRecord> records = new CopyOnWriteArrayList<>();
@@ -99,10 +107,7 @@ final class LeaderElector {
     }
     for (PartitionChangeRecord record : records) {
       if (record.isr() != null) {
-        LOG.info(
-            "Log node {} leads stream {}, which had no leader",
-            record.leader(),
-            record.partitionId());
+        LOG.info("Log node {} leads stream {}, {}", record.leader(), record.partitionId(), why);
       }
     }
   }

@@ -3,6 +3,7 @@ package baton.lognode;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.StreamId;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,6 +34,27 @@ record Leadership(
   /** No replica is known to be complete, and nobody can be appending. */
   boolean isOrphaned() {
     return leader == NO_LEADER && inSync.isEmpty() && eligible.isEmpty();
+  }
+
+  /**
+   * If the leader alone is in sync: what Kafka would do if it fenced that leader, which is to elect
+   * an eligible replica whose broker runs. Nothing was acknowledged since that one fell behind.
+   */
+  Optional<Leadership> handedOver(Set<Integer> active) {
+    if (!inSync.equals(List.of(leader))) {
+      return Optional.empty();
+    }
+    return eligible.stream()
+        .filter(active::contains)
+        .findFirst()
+        .map(
+            heir ->
+                new Leadership(
+                    replicas,
+                    heir,
+                    List.of(heir),
+                    eligible.stream().map(node -> node.equals(heir) ? leader : node).toList(),
+                    List.of()));
   }
 
   /**

@@ -147,12 +147,15 @@ public final class KafkaFolder {
       }
     }
     for (Path snapshot : controllerSnapshots()) {
-      String[] offsetAndEpoch = snapshot.getFileName().toString().split("[-.]");
-      RaftPosition end =
-          new RaftPosition(Integer.parseInt(offsetAndEpoch[1]), Long.parseLong(offsetAndEpoch[0]));
+      RaftPosition end = endOfSnapshot(snapshot);
       position = end.reaches(position) ? end : position;
     }
     return position;
+  }
+
+  static RaftPosition endOfSnapshot(Path snapshot) {
+    String[] offsetAndEpoch = snapshot.getFileName().toString().split("[-.]");
+    return new RaftPosition(Integer.parseInt(offsetAndEpoch[1]), Long.parseLong(offsetAndEpoch[0]));
   }
 
   /** The date of the last record in the controller's log, or 0. An idle one still appends. */

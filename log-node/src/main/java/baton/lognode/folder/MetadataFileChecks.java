@@ -111,7 +111,19 @@ public record MetadataFileChecks(KafkaFolder folder) {
                   .filter(id -> id.equals(idsByTopic.computeIfAbsent(replica.topic(), _ -> id)))
                   .isPresent());
     }
+    List<Segment> controllerLog = KafkaFolder.segmentsOf(folder.controllerLog());
+    if (!controllerLog.isEmpty()) {
+      checks.put(controllerLog.getFirst().file(), this::followsASnapshot);
+    }
     return checks.keySet().stream().filter(file -> fails(file, checks.get(file))).findFirst();
+  }
+
+  /** If not, a snapshot or the file before this one is missing, and Kafka fails at every start. */
+  private boolean followsASnapshot(Path oldestSegment) throws IOException {
+    long baseOffset = new Segment(oldestSegment).baseOffset();
+    return baseOffset == 0
+        || folder.controllerSnapshots().stream()
+            .anyMatch(snapshot -> KafkaFolder.endOfSnapshot(snapshot).endOffset() >= baseOffset);
   }
 
   private static boolean fails(Path file, Check check) {

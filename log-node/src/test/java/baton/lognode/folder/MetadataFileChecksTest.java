@@ -124,6 +124,30 @@ class MetadataFileChecksTest {
     assertThat(folder.clusterId()).isEqualTo("some");
   }
 
+  @Test
+  void aControllersLogThatHasLostItsBeginningIsDamage() throws IOException {
+    Path oldest = Files.createFile(folder.controllerLog().resolve("%020d.log".formatted(596)));
+    writeSnapshot(595);
+    assertThat(files.damagedEssential()).contains(oldest);
+    Path needed = writeSnapshot(596);
+    assertThat(files.damagedEssential()).isEmpty();
+
+    Files.delete(needed);
+    folder.salvage().giveUp(oldest);
+    assertThat(folder.controllerLog()).doesNotExist();
+    assertThat(root.resolve("baton-1/00000000000000000000.log")).hasContent("records");
+  }
+
+  private Path writeSnapshot(long endOffset) throws IOException {
+    ByteBuffer batch =
+        MemoryRecords.withLeaderChangeMessage(
+                0, 1, 3, ByteBuffer.allocate(256), new LeaderChangeMessage())
+            .buffer();
+    return Files.write(
+        folder.controllerLog().resolve("%020d-%010d.checkpoint".formatted(endOffset, 3)),
+        Arrays.copyOf(batch.array(), batch.limit()));
+  }
+
   /** Its peers outvote it only if both know of that epoch, which one that lags does not. */
   @Test
   void aLeaderThatTheControllersLogContradictsIsDamage() throws IOException {
