@@ -43,6 +43,7 @@ public final class MappedCrashMarkers implements CrashMarkers {
   private static final int THREAD_ID = WORKFLOW + TEXT_BYTES;
   private static final int VISIT = THREAD_ID + Long.BYTES;
   private static final int STUCK_VISIT = VISIT + Long.BYTES;
+  private static final int HEAVY_VISIT = STUCK_VISIT + Long.BYTES;
   private static final int NOTE_BYTES = 2_048;
 
   public static final int FILE_BYTES = THREAD_COUNT * NOTE_BYTES;
@@ -91,7 +92,7 @@ public final class MappedCrashMarkers implements CrashMarkers {
     return loopTurns.get();
   }
 
-  /** What that thread is running now, or null. Any thread may call this, and the next three. */
+  /** What that thread is running now, or null. Any thread may call this, and the next four. */
   Visit visitOf(int thread) {
     VarHandle.acquireFence();
     MemorySegment note = segmentOf(thread);
@@ -104,6 +105,12 @@ public final class MappedCrashMarkers implements CrashMarkers {
   /** It names the visit, so it says nothing of the next one if this has just ended. */
   void markStuck(int thread, Visit visit) {
     segmentOf(thread).set(JAVA_LONG, STUCK_VISIT, visit.number);
+    VarHandle.releaseFence();
+  }
+
+  /** Likewise, for a visit that takes far more memory than it has been charged for. */
+  void markHeavy(int thread, Visit visit) {
+    segmentOf(thread).set(JAVA_LONG, HEAVY_VISIT, visit.number);
     VarHandle.releaseFence();
   }
 
@@ -129,14 +136,18 @@ public final class MappedCrashMarkers implements CrashMarkers {
   }
 
   private boolean isStuck(MemorySegment note) {
+    return namesItsVisit(note, STUCK_VISIT);
+  }
+
+  private static boolean namesItsVisit(MemorySegment note, int offset) {
     long visit = note.get(JAVA_LONG, VISIT);
-    return visit != 0 && visit == note.get(JAVA_LONG, STUCK_VISIT);
+    return visit != 0 && visit == note.get(JAVA_LONG, offset);
   }
 
   private Evidence evidenceIn(MemorySegment note) {
     if (isStuck(note)) {
       return Evidence.STUCK;
-    } else if (note.get(JAVA_BOOLEAN, IS_HEAVY)) {
+    } else if (note.get(JAVA_BOOLEAN, IS_HEAVY) || namesItsVisit(note, HEAVY_VISIT)) {
       return Evidence.HEAVY;
     }
     return segmentOf(WORKER_THREAD).get(JAVA_BOOLEAN, IS_HEAP_FULL)

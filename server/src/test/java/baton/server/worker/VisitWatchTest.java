@@ -21,12 +21,14 @@ class VisitWatchTest {
   private MappedCrashMarkers markers;
   private VisitWatch watch;
   private long cpuNanos;
+  private long allocatedBytes;
+  private long oldBytes;
   private boolean isHeapFull;
 
   @BeforeEach
   void start() throws IOException {
     markers = open();
-    watch = new VisitWatch(Settings.DEFAULT, markers, _ -> cpuNanos, () -> isHeapFull, ends::add);
+    watch = new VisitWatch(Settings.DEFAULT, markers, new FakeGauges(), ends::add);
   }
 
   @Test
@@ -81,6 +83,35 @@ class VisitWatchTest {
     assertThat(open().lastCrash()).contains(crash("read-A.b", Evidence.RUNNING));
   }
 
+  /** Only that stops a workflow whose calls come under new IDs each time. */
+  @Test
+  void aRequestThatFillsTheHeapWithoutBeingChargedIsHeavy() throws IOException {
+    markers.noteOf(1, 7).set("fills", "A.b");
+    take(200 << 20, 200 << 20);
+    assertThat(open().lastCrash()).contains(crash("fills", Evidence.HEAVY));
+
+    markers.noteOf(1, 7).set("next", "A.b");
+    assertThat(open().lastCrash()).contains(crash("next", Evidence.RUNNING));
+  }
+
+  @Test
+  void butNotOneThatMakesGarbageOrRunsWhileOthersFillIt() throws IOException {
+    markers.noteOf(1, 7).set("garbage", "A.b");
+    take(900 << 20, 10 << 20);
+    assertThat(open().lastCrash()).contains(crash("garbage", Evidence.RUNNING));
+
+    markers.noteOf(1, 7).set("beside", "A.b");
+    take(10 << 20, 500 << 20);
+    assertThat(open().lastCrash()).contains(crash("beside", Evidence.RUNNING));
+  }
+
+  private void take(long moreAllocatedBytes, long moreOldBytes) {
+    watch.look();
+    allocatedBytes += moreAllocatedBytes;
+    oldBytes += moreOldBytes;
+    watch.look();
+  }
+
   private void pass(int cpuSeconds) {
     watch.look();
     cpuNanos += cpuSeconds * 1_000_000_000L;
@@ -93,5 +124,32 @@ class VisitWatchTest {
 
   private MappedCrashMarkers open() throws IOException {
     return new MappedCrashMarkers(folder.resolve("visits"));
+  }
+
+  private final class FakeGauges implements VisitWatch.Gauges {
+    @Override
+    public long cpuNanosOf(long threadId) {
+      return cpuNanos;
+    }
+
+    @Override
+    public long allocatedBytesOf(long threadId) {
+      return allocatedBytes;
+    }
+
+    @Override
+    public long oldBytes() {
+      return oldBytes;
+    }
+
+    @Override
+    public long maxHeapBytes() {
+      return 1 << 30;
+    }
+
+    @Override
+    public boolean isHeapFull() {
+      return isHeapFull;
+    }
   }
 }
