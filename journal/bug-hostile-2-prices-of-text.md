@@ -9,6 +9,9 @@
 time. A long word with sigmas cannot be cut, and pays before it runs. So do `%S`, the look-ups that change the case of a name, runs of marks, and
 paths with `..`.
 
+At first too few characters ended a word. So 50 KB of Greek capitals in JSON or on one line of CSV aborted, which 0.2.0 had lowered at once. Commas, quotation marks, all spaces and most symbols now do.
+A longer run of the test also found a Lithuanian dot that the pieces kept and the whole dropped.
+
 **Test.** `CasesTest` compares the pieces with the whole on random text. The corpus has each case in `limits/work-without-turns.java`.
 
 **Cost.** Text that is not ASCII costs a turn a character to change in case, and about 50 for each sigma. Code that 0.2.0 compiled keeps its old

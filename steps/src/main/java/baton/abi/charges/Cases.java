@@ -97,6 +97,7 @@ public final class Cases {
     boolean keepsWords = lowers && text.indexOf(SIGMA) >= 0;
     StringBuilder result = new StringBuilder(text.length());
     boolean hasChanged = false;
+    boolean hasOwnRulesApplied = false;
     for (int start = 0, end; start < text.length(); start = end) {
       end = Math.min(start + PIECE_CHARACTERS, text.length());
       while (end < text.length() && !(keepsWords ? endsWord(text, end) : isBase(text, end))) {
@@ -108,11 +109,12 @@ public final class Cases {
               + (keepsWords ? ticksToLower(piece) : 0)
               + ticksToGrow(piece, lowers));
       // The JDK applies a language's own rules only from the first letter that it has to change.
-      String lead = hasChanged && hasOwnRules(locale) ? (lowers ? "A " : "a ") : "";
+      String lead = hasOwnRulesApplied ? (lowers ? "A " : "a ") : "";
       String changed =
           (lowers ? (lead + piece).toLowerCase(locale) : (lead + piece).toUpperCase(locale))
               .substring(lead.length());
       hasChanged |= !changed.equals(piece);
+      hasOwnRulesApplied |= hasOwnRules(locale) && (hasChanged || beginsOwnRules(piece, locale));
       result.append(changed);
     }
     return hasChanged ? result.toString() : text;
@@ -123,6 +125,14 @@ public final class Cases {
       case "tr", "az", "lt" -> true;
       default -> false;
     };
+  }
+
+  /**
+   * The JDK also begins at some letters that it then leaves as they are. That shows only in whether
+   * Lithuanian drops a dot from a later letter that has no capital.
+   */
+  private static boolean beginsOwnRules(String piece, Locale locale) {
+    return !(piece + " \u1d62\u0307").toUpperCase(locale).endsWith("\u0307");
   }
 
   private static boolean isAscii(String text) {
@@ -137,7 +147,23 @@ public final class Cases {
   /** Whether no word with cased letters can hold both this character and the one before. */
   private static boolean endsWord(String text, int index) {
     char c = text.charAt(index);
-    return " \t\n\r;:!?()[]{}<>=+*/|".indexOf(c) >= 0 || (c >= 0x4E00 && c <= 0x9FA5);
+    if (c == ',') { // It joins only digits.
+      return isLetterAt(text, index - 1) || isLetterAt(text, index + 1) || isQuoted(text, index);
+    }
+    return switch (Character.getType(c)) {
+      case Character.SPACE_SEPARATOR, Character.MATH_SYMBOL -> true;
+      case Character.START_PUNCTUATION, Character.END_PUNCTUATION -> true;
+      case Character.INITIAL_QUOTE_PUNCTUATION, Character.FINAL_QUOTE_PUNCTUATION -> true;
+      default -> "\t\n\r;:!?*/\\@&%·、。，".indexOf(c) >= 0 || (c >= 0x4E00 && c <= 0x9FA5);
+    };
+  }
+
+  private static boolean isLetterAt(String text, int index) {
+    return index >= 0 && index < text.length() && Character.isLetter(text.charAt(index));
+  }
+
+  private static boolean isQuoted(String text, int index) {
+    return text.startsWith("\"", index + 1) || text.startsWith("'", index + 1);
   }
 
   private static boolean isBase(String text, int index) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class CasesTest {
   private static final int[] LETTERS =
       ("ΣΣΣΑσςIiİıJĮÌßŉﬁᾳᵢʰⅠ𐐀𐐨aZ1$%#&-_.,'\"  \t\n\r;:!?()[]{}<>=+*/|一漢々あアーกา"
-              + "\u0307\u0301\u0316\u0345\u20dd\u200d\u00ad\u00a0\ud801")
+              + "\u0307\u0301\u0316\u0345\u20dd\u200d\u00ad\u00a0\ud801,,\\@~·、。，«»’×2\u2003")
           .codePoints()
           .toArray();
 
@@ -35,9 +35,28 @@ class CasesTest {
   }
 
   @Test
+  void aLanguagesOwnRulesApplyAfterASurrogate() {
+    String text = "𐐀" + "J".repeat(80) + "ᵢ\u0307";
+    Locale lithuanian = Locale.of("lt");
+
+    assertThat(Cases.convert(text, lithuanian, false, meter()))
+        .isEqualTo(text.toUpperCase(lithuanian));
+  }
+
+  @Test
   void theLongestArgumentOfOrdinaryTextIsWithinTheLimits() {
     for (String words :
-        List.of("Ο ΟΔΥΣΣΕΑΣ ΕΦΥΓΕ ΝΩΡΙΣ. ", "İZMİR ", "große Straße ", "ß", "漢字Σ")) {
+        List.of(
+            "Ο ΟΔΥΣΣΕΑΣ ΕΦΥΓΕ ΝΩΡΙΣ. ",
+            "İZMİR ",
+            "große Straße ",
+            "ß",
+            "漢字Σ",
+            "\"ΟΔΟΣ\",",
+            "ΟΔΟΣ,12,",
+            "ΟΔΟΣ\u00a0",
+            "ΟΔΟΣ&",
+            "«ΟΔΟΣ»")) {
       int copies = 500_000 / words.length();
       for (boolean lowers : List.of(true, false)) {
         String once = lowers ? words.toLowerCase(Locale.US) : words.toUpperCase(Locale.US);
