@@ -48,7 +48,7 @@ public interface Runner {
    * What the last visit's transaction had used when that visit ended.
    *
    * @param turns in all its visits so far
-   * @param allocatedBytes in the last visit alone
+   * @param allocatedBytes in the last visit alone, or what it added to entities if that is more
    * @param walkedBytes of the state that the last visit decoded or searched, its largest walk apart
    * @param exceededLimit whether the last visit was stopped by one of the {@link Limits}
    * @param readTime whether the last visit asked for the time
@@ -79,6 +79,11 @@ public interface Runner {
    * form says little about that: an array of a million zeros is stored in a few bytes.
    */
   default long lastHeapBytes() {
+    return 0;
+  }
+
+  /** An entity's size as its limit counts it, unfinished changes included. It walks all of it. */
+  default long measure(Entity entity) {
     return 0;
   }
 

@@ -94,6 +94,19 @@ class OversizedRequestsTest {
 
                 public String notes() { return notes; }
 
+                private Object memo;
+                void keep(Object value) { memo = value; }
+
+                // It allocates one value, and each entity stores it.
+                @Workflow public static int broadcast(int shows, int times, boolean isText) {
+                  Object value = isText ? "x".repeat(400_000) : new int[100_000];
+                  for (int i = 0; i < shows * times; i++) {
+                    String key = "s" + i % shows;
+                    find(Show.class, key).orElseGet(() -> new Show(key, 0, 0)).keep(value);
+                  }
+                  return shows;
+                }
+
                 public static class Sweep extends Entity implements Timed {
                   private final int shows;
                   Sweep(String key, int shows) { super(key); this.shows = shows; wakeAt(Request.time()); }
@@ -127,6 +140,25 @@ class OversizedRequestsTest {
       log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
       assertThat(stateOf(other).equals(stateOf(cluster))).as("the same state").isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatStoresAValueInTooManyEntities(boolean isText) {
+    start(2, 0, 0);
+
+    SubmissionReply reply = run(0, "all", Call.of("Show", "broadcast", 450, 1, isText));
+
+    assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
+    BatchSimulator other = newCluster(1, Tuning.DEFAULT);
+    log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
+  }
+
+  @Test
+  void butNotOneThatStoresItInAFewAgainAndAgain() {
+    start(2, 0, 0);
+
+    assertThat(textOf(run(0, "few", Call.of("Show", "broadcast", 20, 20, true)))).isEqualTo("20");
   }
 
   @Test

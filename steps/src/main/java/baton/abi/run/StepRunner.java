@@ -229,7 +229,7 @@ final class StepRunner implements Runner {
     Meter meter = execution.meter;
     return new Usage(
         meter.turns(),
-        meter.allocatedBytes() - allocatedBeforeVisit,
+        Math.max(meter.allocatedBytes() - allocatedBeforeVisit, execution.values.grownBytes()),
         execution.traversals.chargedBytes(),
         meter.pending() instanceof LimitExceeded,
         execution.transaction.hasReadTime);
@@ -298,6 +298,11 @@ final class StepRunner implements Runner {
   @Override
   public long sizeBoundOf(Entity entity) {
     return ((CompiledEntity) entity).batonSizeBound;
+  }
+
+  @Override
+  public long measure(Entity entity) {
+    return asCurrent(() -> execution.values.measure(entity));
   }
 
   @Override

@@ -58,6 +58,7 @@ final class SizeAccounting implements ObjectVisitor {
   /** Whether what is being walked was added to what is surely a state. */
   private boolean isCertain;
 
+  private long grownBytes;
   private long arrayVersion;
   private Consumer<Object> joined = _ -> {};
 
@@ -71,6 +72,7 @@ final class SizeAccounting implements ObjectVisitor {
 
   void beginVisit(long position) {
     this.position = position;
+    grownBytes = 0;
     arrayVersion++;
     additions.clear();
     inDoubt = false;
@@ -89,6 +91,10 @@ final class SizeAccounting implements ObjectVisitor {
     joined = listener;
   }
 
+  long grownBytes() {
+    return grownBytes;
+  }
+
   void leave(CompiledEntity entity) {
     storeAdditions();
     long addedBytes = additions.bytes();
@@ -97,6 +103,7 @@ final class SizeAccounting implements ObjectVisitor {
     inDoubt = false;
     if (entity != null) {
       entity.batonSizeBound += addedBytes;
+      grownBytes += Math.min(addedBytes / 2, limitBytes()); // A bound has two bytes a character.
       if (wasInDoubt || entity.batonSizeBound > limitBytes()) {
         context.values.borrows.allowingOutdatedReads(() -> measure(entity));
       }

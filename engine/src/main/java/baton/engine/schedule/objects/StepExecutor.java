@@ -125,6 +125,16 @@ public final class StepExecutor {
     return slot.encode(runner);
   }
 
+  /** See {@link Runner#sizeBoundOf}. */
+  public long sizeBound(ObjectSlot slot) {
+    return slot.entity == null ? 0 : runner.sizeBoundOf(slot.entity);
+  }
+
+  /** See {@link Runner#measure}. */
+  public long measure(ObjectSlot slot) {
+    return slot.entity == null ? 0 : runner.measure(slot.entity);
+  }
+
   /** What a private copy's value comes to when it is decoded and encoded, with no change. */
   public byte[] encodeAgain(ObjectSlot copy) {
     var _ = copy.decode(runner);

@@ -219,6 +219,7 @@ final class Rehearsal {
     private final Facts facts = batch.factsAt(batch.firstPosition() + number);
     private final Runner.Parking parking = executor.newParking();
     private final List<ObjectSlot> touched = new ArrayList<>();
+    private Growth growth = newGrowth();
     private Outcome.Call waiting;
     private boolean lacksTarget;
     private boolean hasReadTime;
@@ -230,6 +231,12 @@ final class Rehearsal {
 
     Run(Submission.Call call) {
       this.call = call;
+    }
+
+    /** There is room for whatever a request may allocate, on a worker of any size. */
+    private Growth newGrowth() {
+      long bytes = Math.min(facts.limits().allocatedBytes(), Long.MAX_VALUE / 4);
+      return new Growth(executor, 2 * Math.max(roomBytes, bytes));
     }
 
     /** Returns whether it has ended. */
@@ -262,7 +269,8 @@ final class Rehearsal {
         waiting = next;
         sizeBytes += usage.allocatedBytes();
         allocatedBytes += usage.allocatedBytes();
-        lacksTarget = copies.find(next.type(), next.key()) != null; // There was no room for it.
+        // If it is here, there was no room for it.
+        lacksTarget = copies.find(next.type(), next.key()) != null || growth.isOverLimit();
         return false;
       }
       if (waiting != null && executor.needsOneStack(outcome)) {
@@ -284,6 +292,7 @@ final class Rehearsal {
         copy.endBatch();
       }
       touched.clear();
+      growth = newGrowth();
       walkedBytes = 0;
       executor.undo().clear();
       waiting = null;
@@ -315,7 +324,7 @@ final class Rehearsal {
 
     @Override
     public ObjectSlot enter(EntityType type, String key, boolean creates) {
-      ObjectSlot copy = copies.find(type, key);
+      ObjectSlot copy = growth.isOverLimit() ? null : copies.find(type, key);
       if (copy != null && copy.lastUser() != number) {
         copy.use(number);
         if (countDecoded() && !makeRoom()) {
@@ -323,7 +332,13 @@ final class Rehearsal {
         }
         touched.add(copy);
       }
+      growth.entered(copy);
       return copy;
+    }
+
+    @Override
+    public void returnedTo(ObjectSlot slot) {
+      growth.entered(slot);
     }
 
     @Override
@@ -413,9 +428,10 @@ final class Rehearsal {
       guesser.runWhole(this, facts, call);
     }
 
+    /** This also bounds the copies that it stores. */
     @Override
     public long maxWalkedBytes(Facts facts) {
-      return walkLimitOf(facts);
+      return 2 * roomBytes + facts.limits().loopTurns();
     }
 
     @Override
