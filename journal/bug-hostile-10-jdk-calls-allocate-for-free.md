@@ -17,8 +17,22 @@ Three more needed other rules:
 - A `DateTimeFormatter` could be doubled over and over, since a builder shares what is appended. Appending one now pays for the most text that it can give.
 - A pattern could repeat a long currency symbol or name of a month. Those may now have 100 characters.
 
+A second search, with about 130 small workflows, killed or held a worker with these, which now abort:
+
+- An exception made from its cause, a `NumberFormatException`, and each read of a `URISyntaxException`'s message, copy a text of any length (`Failures`).
+- A `BitSet` that is returned, or printed by concatenation. A `StringJoiner`'s delimiter, the prefix of `joining` under `groupingBy`, a printed `StringWriter`, `formatTo`, and `indent` of millions of lines.
+- `Gatherers.windowSliding` with a large window, and `%f` of a decimal such as 1e-50000000.
+- A pattern for dates of over 1,000 characters, and a regular expression of millions.
+- A regular expression with a class of thousands of characters, or thousands of ways to match nothing, did that much work for each character at the price of one (`WeighedRegex`).
+
+All are new charges in compiled code, or refuse sooner what would have aborted anyway, so the jars of 0.2.0 replay as they ran.
+Appending a small formatter was also made cheaper: building one for each of 100,000 rows had aborted.
+
+These were seen and are left to the quarantine: endless lists of patterns, matchers or digests, millions of groups in a collector, and loops that search a megabyte with a pattern that reads nothing,
+compare megabytes with `CASE_INSENSITIVE_ORDER`, or pass a pattern with a literal of 100 KB.
+
 No list of such calls can be known to be complete. A request that fills a heap in some other way is stopped by the quarantine.
 
-**Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2), and `LateChargesTest`.
+**Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2), `LateChargesTest` and `PatternPricesTest`.
 
 **Cost.** A jar keeps the prices that it was compiled with until it is deployed again.

@@ -67,6 +67,37 @@ public class Main extends Boxes {
     return "%2$s %<S".formatted(1, List.of("ß".repeat(a().pass(400_000)))).length();
   }
 
+  // > exceeds
+  @Workflow
+  public static boolean waysToMatchNothingAtEachPlace() {
+    return java.util.regex.Pattern.compile("(?:|)".repeat(13) + "(?!)").matcher("x".repeat(a().pass(1_000_000))).find();
+  }
+
+  // > exceeds
+  @Workflow
+  public static String tinyDecimalRounded() {
+    return String.format("%.2f", new java.math.BigDecimal("1e-" + a().pass(50_000_000)));
+  }
+
+  // > exceeds
+  @Workflow
+  public static Object longDatePattern() {
+    return java.time.format.DateTimeFormatter.ofPattern("[zzzz]".repeat(a().pass(10_000))).parse("") == null;
+  }
+
+  @Workflow
+  public static List<Object> ordinaryWindowsAndErrors() {
+    var text = new StringBuilder("on ");
+    java.time.format.DateTimeFormatter.ofPattern("d.M.uuuu").formatTo(java.time.LocalDate.EPOCH, text);
+    return List.of(
+        text.toString(),
+        Stream.iterate(1, n -> n + 1).gather(java.util.stream.Gatherers.windowSliding(a().pass(3))).limit(2).toList(),
+        Stream.of("a", "b").collect(Collectors.joining(", ", "<", ">")),
+        new IllegalStateException(new ArithmeticException("zero")).getMessage(),
+        Integer.parseInt("a12b", 1, 3, 10),
+        new StringJoiner("-").add("a").merge(new StringJoiner("+").add("b").add("c")).toString());
+  }
+
   static class Label {
     final String text = "x".repeat(1_000_000);
 

@@ -71,6 +71,59 @@ class LateChargesTest {
               }
               return builder.toFormatter(Locale.ROOT).format(LocalDate.EPOCH).length();
             }
+            @Workflow public static int wrappedErrors() {
+              Throwable error = new Failure(new Label().text);
+              for (int i = 0; i < 500; i++) error = new RuntimeException(error);
+              return error.getMessage().length();
+            }
+            @Workflow public static int quotedNumbers() {
+              String text = new Label().text;
+              for (int i = 0; i < 1_000; i++) {
+                try { return Short.parseShort(text); } catch (NumberFormatException e) {}
+              }
+              return 0;
+            }
+            @Workflow public static int builtMessages() {
+              var error = new java.net.URISyntaxException(new Label().text, "bad");
+              int length = 0;
+              for (int i = 0; i < 1_000; i++) length += error.getMessage().length();
+              return length;
+            }
+            @Workflow public static int delimiters() {
+              var joiner = new StringJoiner(new Label().text);
+              for (int i = 0; i < 1_000; i++) joiner.add("");
+              return String.valueOf(joiner).length();
+            }
+            @Workflow public static int prefixes() {
+              var joining = java.util.stream.Collectors.joining(",", new Label().text, "");
+              return java.util.stream.IntStream.range(0, 1_000).mapToObj(Integer::toString)
+                  .collect(java.util.stream.Collectors.groupingBy(text -> text, joining)).size();
+            }
+            @Workflow public static long windows() {
+              return java.util.stream.Stream.generate(() -> "").limit(11_000)
+                  .gather(java.util.stream.Gatherers.windowSliding(10_000)).count();
+            }
+            static BitSet bits() {
+              BitSet bits = new BitSet();
+              bits.set(0, 1_500_000);
+              return bits;
+            }
+            @Workflow public static int printedBits() { return ("" + bits()).length(); }
+            @Workflow public static int formattedTo() {
+              var format = new DateTimeFormatterBuilder().appendLiteral(new Label().text).toFormatter(Locale.ROOT);
+              var text = new StringBuilder();
+              for (int i = 0; i < 1_000; i++) format.formatTo(LocalDate.EPOCH, text);
+              return text.length();
+            }
+            @Workflow public static int indented() { return "a\\n".repeat(100_000).indent(0).length(); }
+            @Workflow public static int manyFormatters() {
+              int length = 0;
+              for (int i = 0; i < 400; i++) {
+                length += new DateTimeFormatterBuilder().append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+                    .toFormatter(Locale.ROOT).format(LocalDate.EPOCH.atStartOfDay()).length();
+              }
+              return length;
+            }
             @Workflow public static int oneLabel() {
               Label label = new Label();
               int length = 0;
@@ -106,6 +159,15 @@ class LateChargesTest {
         "doubledFormatter",
         "doubledPadding",
         "longMonth",
+        "wrappedErrors",
+        "quotedNumbers",
+        "builtMessages",
+        "delimiters",
+        "prefixes",
+        "windows",
+        "printedBits",
+        "formattedTo",
+        "indented",
         "currencySymbol"
       })
   void aLongTextIsChargedBeforeItIsMade(String workflow) {
@@ -120,6 +182,11 @@ class LateChargesTest {
   @Test
   void ordinaryFormatsWork() {
     assertThat(limitedWorker().run("ordinary", "[]")).isEqualTo("\"on 1970-01-01 Jan, EUR 1\"");
+  }
+
+  @Test
+  void aFormatterMayBeBuiltForEachRow() {
+    assertThat(limitedWorker().run("manyFormatters", "[]")).isEqualTo("7600");
   }
 
   private static OneWorker limitedWorker() {

@@ -32,11 +32,18 @@ public final class Expansions {
   /** A pattern may repeat a symbol, or the name of a month, any number of times. */
   private static final int LONGEST_SYMBOL = 100;
 
+  private static final int LONGEST_DATE_PATTERN = 1_000;
+
   /** How a formatter's {@code toString} shows the width of a padded part. */
   private static final Pattern WIDTH = Pattern.compile(",(\\d{1,10})(?:,'.')?\\)", Pattern.DOTALL);
 
-  /** The shortest description of a part, "Text(Era)", may stand for a whole symbol. */
-  private static final int PRINTED_PER_DESCRIBED = 12;
+  /** The parts that may print a whole symbol. The others print no more than their descriptions. */
+  private static final Pattern WORDED_PART = Pattern.compile("Text|Localized|Zone|Period|Chrono");
+
+  /** The JDK copies a description once for each level at which formatters are nested. */
+  private static final int COPIES_OF_A_DESCRIPTION = 12;
+
+  private static final int SHORT_DESCRIPTION = 512;
 
   private Expansions() {}
 
@@ -96,6 +103,21 @@ public final class Expansions {
     meter.requireRoom(times(count(name), count(name) * BYTES_PER_PAIR_IN_A_LOCALE));
   }
 
+  /** Each use of a formatter costs the same, however many parts its pattern has. */
+  public static void datePattern(Object pattern, Meter meter) {
+    if (count(pattern) > LONGEST_DATE_PATTERN) {
+      throw meter.limitExceeded(
+          "a pattern for dates of over " + LONGEST_DATE_PATTERN + " characters");
+    }
+  }
+
+  /** For what a formatter appends to, where no compiled call stands. */
+  public static Object appendable(Object target) {
+    return target == null || !LibrarySizes.isLibrary(target)
+        ? target
+        : new Appended((Appendable) target);
+  }
+
   public static void symbol(Object text, Meter meter) {
     if (count(text) > LONGEST_SYMBOL) {
       throw meter.limitExceeded("a format's symbol of over " + LONGEST_SYMBOL + " characters");
@@ -122,7 +144,9 @@ public final class Expansions {
     if (formatter instanceof DateTimeFormatter) {
       String parts = formatter.toString();
       long widths = WIDTH.matcher(parts).results().mapToLong(w -> Long.parseLong(w.group(1))).sum();
-      meter.allocate(widths + times(parts.length(), PRINTED_PER_DESCRIBED));
+      long symbols = WORDED_PART.matcher(parts).results().count();
+      long describing = times(parts.length() - SHORT_DESCRIPTION, COPIES_OF_A_DESCRIPTION);
+      meter.allocate(widths + parts.length() + symbols * LONGEST_SYMBOL + describing);
     }
   }
 
@@ -154,6 +178,24 @@ public final class Expansions {
       }
       meter.spendTicks(Math.max(0, at - position.getIndex()));
       Numbers.parsedDigits(digits, meter);
+    }
+  }
+
+  private record Appended(Appendable target) implements Appendable {
+    @Override
+    public Appendable append(CharSequence text) throws IOException {
+      Text.characters(text, Context.current().meter);
+      return target.append(text);
+    }
+
+    @Override
+    public Appendable append(CharSequence text, int start, int end) throws IOException {
+      return append(text.subSequence(start, end));
+    }
+
+    @Override
+    public Appendable append(char character) throws IOException {
+      return append(String.valueOf(character));
     }
   }
 

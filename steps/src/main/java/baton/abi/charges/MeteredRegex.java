@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 /**
  * Regular expressions that are charged for each character that they read, since backtracking can
  * take exponential time. Each public method but the first three replaces the JDK's method of that
- * name, and takes the receiver first.
+ * name, and takes the receiver first. Where {@link WeighedRegex} has a method of the same name, the
+ * one here serves only the jars of 0.2.0, whose requests must replay at the old prices.
  */
 public final class MeteredRegex {
   private static final int TICKS_PER_READ = Meter.TICKS_PER_TURN;
@@ -140,24 +141,30 @@ public final class MeteredRegex {
     return compile(regex).matcher(new Input(text));
   }
 
-  private static Pattern compile(String regex) {
+  static Pattern compile(String regex) {
     compiled(regex, Context.current().meter);
     return Pattern.compile(regex);
   }
 
-  private static final class Input implements CharSequence {
+  static final class Input implements CharSequence {
     private final CharSequence text;
+    private final long ticksPerRead;
     private int reads;
     private long longestGrapheme;
 
     Input(CharSequence text) {
+      this(text, 0);
+    }
+
+    Input(CharSequence text, long moreTicksPerRead) {
       this.text = text;
+      ticksPerRead = TICKS_PER_READ + moreTicksPerRead;
     }
 
     @Override
     public char charAt(int index) {
       Meter meter = Context.current().meter;
-      meter.spendTicks(TICKS_PER_READ);
+      meter.spendTicks(ticksPerRead);
       if (++reads % READS_PER_LOOK_AT_STACK == 0) {
         long frames = framesOfMatching();
         meter.spendTicks(frames * TICKS_PER_FRAME);

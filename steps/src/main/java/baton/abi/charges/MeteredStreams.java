@@ -2,9 +2,11 @@ package baton.abi.charges;
 
 import baton.abi.meter.Meter;
 import baton.abi.values.Context;
+import java.util.List;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.Gatherer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,6 +19,8 @@ public final class MeteredStreams {
   private static final int BUFFERED_BYTES = 8;
   private static final int BOX_BYTES = 8;
   private static final int COMPARISONS_PER_ELEMENT = 4;
+  private static final int TICKS_PER_COPIED_ELEMENT = 4;
+  private static final int SMALL_WINDOW_ELEMENTS = 4_096;
 
   private MeteredStreams() {}
 
@@ -68,6 +72,36 @@ public final class MeteredStreams {
           return part;
         },
         (Collector<CharSequence, ?, String>) collector);
+  }
+
+  /** Under {@code groupingBy}, each group gets a copy of the prefix and the suffix. */
+  @SuppressWarnings("unchecked")
+  public static Object enclosed(Object collector, Object prefix, Object suffix) {
+    long length = LibrarySizes.count(prefix) + LibrarySizes.count(suffix);
+    return Collectors.collectingAndThen(
+        (Collector<CharSequence, ?, String>) collector,
+        whole -> {
+          Context.current().meter.allocate(length);
+          return whole;
+        });
+  }
+
+  /**
+   * Each sliding window is a new copy. Small ones are mostly garbage at once, and pay only for the
+   * time, or a moving average over a long series would exceed the limit on memory.
+   */
+  @SuppressWarnings("unchecked")
+  public static Object windows(Object gatherer) {
+    return ((Gatherer<Object, ?, List<Object>>) gatherer)
+        .andThen(
+            Gatherer.ofSequential(
+                Gatherer.Integrator.<Void, List<Object>, List<Object>>ofGreedy(
+                    (_, window, downstream) -> {
+                      Meter meter = Context.current().meter;
+                      meter.spendTicks((long) window.size() * TICKS_PER_COPIED_ELEMENT);
+                      Allocation.slots(window.size() - SMALL_WINDOW_ELEMENTS, meter);
+                      return downstream.push(window);
+                    })));
   }
 
   private static void turn(Object element) {

@@ -4,6 +4,8 @@ import baton.Entity;
 import baton.abi.JdkNames;
 import baton.abi.MethodTest;
 import baton.abi.meter.Meter;
+import java.io.ByteArrayOutputStream;
+import java.io.StringWriter;
 import java.lang.reflect.Array;
 import java.net.URI;
 import java.time.format.DateTimeFormatter;
@@ -13,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /**
@@ -161,10 +164,14 @@ public final class Nesting {
   }
 
   /** Some of the JDK's objects hold a text of any length. */
-  private static long leastCharacters(Object value) {
+  static long leastCharacters(Object value) {
     return switch (value) {
       case CharSequence _ -> LibrarySizes.count(value) + 1;
       case URI _, Pattern _ -> value.toString().length();
+      case BitSet bits when LibrarySizes.isLibrary(bits) -> 3L * bits.cardinality();
+      case StringJoiner joiner -> Integer.toUnsignedLong(joiner.length());
+      case StringWriter writer when LibrarySizes.isLibrary(writer) -> writer.getBuffer().length();
+      case ByteArrayOutputStream bytes when LibrarySizes.isLibrary(bytes) -> bytes.size() / 4;
       case Throwable error
           when LibrarySizes.isLibrary(error) || KEEPS_MESSAGE.get(error.getClass()) ->
           LibrarySizes.count(error.getMessage());

@@ -99,6 +99,15 @@ public final class Numbers {
     meter.spendTicks(times(times(words, words), Meter.TICKS_PER_TURN));
   }
 
+  /** To round a decimal for a format, the JDK divides by ten to the power of its scale. */
+  public static void rounded(Object arguments, Meter meter) {
+    if (arguments instanceof Object[] all) {
+      for (Object argument : all) {
+        heavy(argument instanceof BigDecimal decimal ? decimal.scale() : 0, meter);
+      }
+    }
+  }
+
   public static void places(long places, Meter meter) {
     heavy(Math.abs(places), meter);
   }

@@ -13,6 +13,9 @@ final class RegexBacktracking {
   /** Far more than any pattern that was written to match something. */
   private static final double MOST_FREE_STEPS = 10_000;
 
+  /** The price of reading a character covers this many steps or tests. */
+  static final int ORDINARY_STEPS = 64;
+
   /**
    * Paths through a part of a pattern: those that read nothing, those that leave it after one read,
    * and the most that reach any point within it.
@@ -75,6 +78,14 @@ final class RegexBacktracking {
   private int flags;
   private int next;
 
+  /** The parts that read nothing since the last that reads, and the most of those in a row. */
+  private int emptyParts;
+
+  private int mostEmptyParts;
+
+  /** The most members of any class that the JDK tests one by one. */
+  private int mostMembers;
+
   private RegexBacktracking(String regex, int flags, Meter meter) {
     this.regex = withoutQuotations(regex);
     this.flags = flags;
@@ -86,6 +97,31 @@ final class RegexBacktracking {
     if ((flags & Pattern.LITERAL) != 0 || (regex.indexOf('(') < 0 && regex.indexOf('{') < 0)) {
       return;
     }
+    if (read(regex, flags, meter).group.endBranch().most > MOST_FREE_STEPS) {
+      throw meter.limitExceeded("a regular expression with too many ways to match nothing");
+    }
+  }
+
+  /**
+   * What a pattern may do beyond an ordinary one: steps that read nothing, at each place that it
+   * tries, and tests of each character that it reads.
+   */
+  record Excess(long steps, long tests) {
+    static final Excess NONE = new Excess(0, 0);
+  }
+
+  static Excess excessOf(String regex, int flags, Meter meter) {
+    if ((flags & Pattern.LITERAL) != 0) {
+      return Excess.NONE;
+    }
+    RegexBacktracking reader = read(regex, flags, meter);
+    double paths = Math.min(reader.group.endBranch().most, MOST_FREE_STEPS);
+    return new Excess(
+        Math.max(0, (long) paths + reader.mostEmptyParts - ORDINARY_STEPS),
+        Math.max(0, reader.mostMembers - ORDINARY_STEPS));
+  }
+
+  private static RegexBacktracking read(String regex, int flags, Meter meter) {
     RegexBacktracking reader = new RegexBacktracking(regex, flags, meter);
     while (reader.hasNext()) {
       reader.readOne();
@@ -93,9 +129,7 @@ final class RegexBacktracking {
         throw meter.tooDeep();
       }
     }
-    if (reader.group.endBranch().most > MOST_FREE_STEPS) {
-      throw meter.limitExceeded("a regular expression with too many ways to match nothing");
-    }
+    return reader;
   }
 
   /** The JDK turns quotations into escapes before it looks at anything else, even at comments. */
@@ -133,10 +167,16 @@ final class RegexBacktracking {
       case '+' -> repeat(1);
       case '{' -> repeat(count());
       case '[' -> characterClass();
-      case '\\' -> group.add(escape());
-      case '^', '$' -> group.add(Paths.ZERO_WIDTH);
-      default -> group.add(Paths.CHARACTER);
+      case '\\' -> add(escape());
+      case '^', '$' -> add(Paths.ZERO_WIDTH);
+      default -> add(Paths.CHARACTER);
     }
+  }
+
+  private void add(Paths part) {
+    emptyParts = part.empty == 0 ? 0 : emptyParts + 1;
+    mostEmptyParts = Math.max(mostEmptyParts, emptyParts);
+    group.add(part);
   }
 
   private void open() {
@@ -172,7 +212,7 @@ final class RegexBacktracking {
       Paths whole = group.endBranch();
       flags = group.flagsOutside;
       group = outer.pop();
-      group.add(whole);
+      add(whole);
     }
   }
 
@@ -193,8 +233,12 @@ final class RegexBacktracking {
 
   private void characterClass() {
     openClass();
+    int members = 0;
     for (int depth = 1; depth > 0 && hasNext(); ) {
-      switch (regex.charAt(next++)) {
+      char c = regex.charAt(next++);
+      // Single characters of Latin-1 share one table.
+      members += (c > 0xFF && !Character.isLowSurrogate(c)) || "\\[-&".indexOf(c) >= 0 ? 1 : 0;
+      switch (c) {
         case '\\' -> escape();
         case '[' -> {
           openClass();
@@ -205,7 +249,8 @@ final class RegexBacktracking {
         default -> {}
       }
     }
-    group.add(Paths.CHARACTER);
+    mostMembers = Math.max(mostMembers, members);
+    add(Paths.CHARACTER);
   }
 
   /** A class cannot be empty, so a bracket that would close it at once is a member. */

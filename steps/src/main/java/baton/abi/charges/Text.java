@@ -118,6 +118,22 @@ public final class Text {
     }
   }
 
+  /** A joiner shares one delimiter, so its length could grow for nothing until it wrapped round. */
+  public static void joinerFits(Object joiner, Meter meter) {
+    if (joiner instanceof StringJoiner parts
+        && Integer.toUnsignedLong(parts.length()) > meter.limits().allocatedBytes()) {
+      joinedBy(joiner, meter);
+    }
+  }
+
+  /** The JDK keeps a string for each line until it has joined them again. */
+  public static void lines(Object text, Meter meter) {
+    if (text instanceof String whole && whole.length() > SMALL_CHARACTERS) {
+      long breaks = whole.chars().filter(c -> c == '\n' || c == '\r').count();
+      meter.requireRoom(breaks * LibrarySizes.STRING_BYTES);
+    }
+  }
+
   public static void bitsPrinted(Object set, Meter meter) {
     if (set instanceof BitSet bits) {
       meter.allocate((long) bits.cardinality() * NUMBER_CHARACTERS);

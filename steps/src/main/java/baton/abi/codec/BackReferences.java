@@ -54,6 +54,7 @@ final class BackReferences {
     }
     for (int index = 0; index < count; index++) {
       if (keys[index] == key || (byValue && key.equals(keys[index]))) {
+        keys[index] = key; // A run of references to one long twin is then compared only once.
         return numbers[index];
       }
     }
@@ -82,6 +83,7 @@ final class BackReferences {
     for (; buckets[bucket] != 0; bucket = nextBucket(bucket)) {
       int index = buckets[bucket] - 1;
       if (keys[index] == key || (byValue && hashes[index] == hash && key.equals(keys[index]))) {
+        keys[index] = key;
         return numbers[index];
       }
       collides |= hashes[index] == hash;

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -195,6 +196,17 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     out.mark(']');
   }
 
+  /** One at a time, since an array of them could take 32 times the memory of the set. */
+  private void indices(BitSet bits, Shape element) {
+    out.mark('[');
+    PrimitiveIterator.OfInt indices = bits.stream().iterator();
+    for (int i = 0; indices.hasNext(); i++) {
+      separate(i);
+      writeElement(i, indices.next(), element);
+    }
+    out.mark(']');
+  }
+
   private void collection(Collection<?> values, Shape element) {
     out.mark('[');
     if (Sizes.isImmutableList(values)) {
@@ -276,7 +288,7 @@ final class ResultWriter implements CompiledRecord.Sink<Member> {
     switch (value) {
       case Object text when isText(text) -> out.string(text.toString());
       case Number number -> fraction(number);
-      case BitSet bits -> array(bits.stream().toArray(), any);
+      case BitSet bits -> indices(bits, any);
       case Map.Entry<?, ?> entry -> entry(entry, any, any);
       case Throwable error -> Errors.write(out, error);
       default -> out.ascii("null");
