@@ -12,7 +12,7 @@ called it heavy. A client's call got the same immunity under the ID `read-Class.
   without that worker reports the request, before any batch runs. One report is enough, since nothing is stuck by chance.
 - After 60 s the process ends, since nothing else frees the thread. Its next start reports the request too, which covers a worker that has no peers.
 - While the old generation is nearly full after a collection, a crash counts against a read as it does against a call.
-- A visit during which both its thread's allocations and the old generation have grown by an eighth of the heap is heavy, whatever it was charged. Before, such a call under ever new IDs was never stopped.
+- A visit whose thread has allocated an eighth of the heap, while the old generation has grown as much or is full, is heavy, whatever it was charged. Before, such a call under ever new IDs was never stopped.
 - Clients' IDs that look like the quarantine's own names are escaped.
 
 **Test.** `VisitWatchTest`, `CrashReportsTest` and `QuarantineTest`.

@@ -102,8 +102,10 @@ final class VisitWatch {
   /** It takes both: a long request may make much garbage, and others may be what fills the heap. */
   private void weigh(int thread, FirstLook first) {
     long allocatedBytes = gauges.allocatedBytesOf(first.visit.threadId()) - first.allocatedBytes;
-    long keptBytes = Math.min(allocatedBytes, gauges.oldBytes() - first.oldBytes);
-    if (keptBytes >= gauges.maxHeapBytes() / HEAVY_PARTS_OF_HEAP) {
+    long heavyBytes = gauges.maxHeapBytes() / HEAVY_PARTS_OF_HEAP;
+    // An old generation that began full of garbage cannot grow.
+    boolean hasFilled = gauges.oldBytes() - first.oldBytes >= heavyBytes || gauges.isHeapFull();
+    if (allocatedBytes >= heavyBytes && hasFilled) {
       markers.markHeavy(thread, first.visit);
     }
   }

@@ -92,6 +92,10 @@ class VisitWatchTest {
 
     markers.noteOf(1, 7).set("next", "A.b");
     assertThat(open().lastCrash()).contains(crash("next", Evidence.RUNNING));
+
+    isHeapFull = true;
+    take(200 << 20, 0);
+    assertThat(open().lastCrash()).contains(crash("next", Evidence.HEAVY));
   }
 
   @Test
