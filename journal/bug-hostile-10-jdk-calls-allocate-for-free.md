@@ -36,3 +36,6 @@ No list of such calls can be known to be complete. A request that fills a heap i
 **Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2), `LateChargesTest` and `PatternPricesTest`.
 
 **Cost.** A jar keeps the prices that it was compiled with until it is deployed again.
+
+The first deploy over a stored lambda of 0.2.0 took the compiler's notes of a collector's or a gatherer's parts for the author's code, and so refused an unchanged lambda whose call is now noted or charged otherwise.
+`CodeOutline` leaves them out (`CodeOutlineTest.soAreCallsThatAreNowChargedOrNotedOtherwise`).

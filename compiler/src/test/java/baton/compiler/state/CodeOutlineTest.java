@@ -48,6 +48,16 @@ class CodeOutlineTest {
     assertThat(deploys.read("show", "[]")).isEqualTo(shown).startsWith("[2, 1, 1, 0,");
   }
 
+  @Test
+  void soAreCallsThatAreNowChargedOrNotedOtherwise() throws IOException {
+    Deploys deploys = new Deploys(resource("charged.jar"));
+    deploys.write("open", "[]");
+    String shown = deploys.read("show", "[]");
+
+    assertThat(deploys.deploy(new String(resource("Charged.txt"), UTF_8))).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo(shown);
+  }
+
   @ParameterizedTest(name = "{1}")
   @CsvSource(
       delimiter = '|',

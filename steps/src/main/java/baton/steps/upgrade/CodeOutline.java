@@ -30,6 +30,7 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -283,6 +284,11 @@ final class CodeOutline {
       }
     } else if (owner.equals(EXECUTION) && name.matches("afterTailCall|push")) {
       dropLast(name.equals("push") ? "<init>" : CONSTANT); // A step's frame, or its number.
+    } else if (owner.equals("baton/abi/codec/FunctionCaptures")) {
+      // What is noted is a null, a boxed int, or one of the compiler's own variables.
+      var _ =
+          dropLast(CONSTANT + ConstantDescs.NULL)
+              || dropLast("valueOf" + OF_THE_JDK + "java/lang/Integer");
     } else if (name.equals("desiredAssertionStatus")) {
       words.add(CONSTANT + 1); // Which later compilers put in its place.
     } else if (owner.equals("baton/abi/charges/Printing") && name.startsWith("of")) {
