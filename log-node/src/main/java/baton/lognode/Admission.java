@@ -1,7 +1,11 @@
 package baton.lognode;
 
 import baton.command.UsageException;
+import baton.lognode.folder.CommittedOffsets;
 import baton.lognode.folder.KafkaFolder;
+import baton.lognode.folder.Mender;
+import baton.lognode.folder.Scrubber;
+import baton.server.files.DurableFiles;
 import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
@@ -36,12 +40,19 @@ final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final int POLL_MILLIS = 50;
   private static final int POLLS_BETWEEN_REMINDERS = 200;
+  private static final int CUT_POLLS_BETWEEN_REMINDERS = 50;
   private static final int ASK_MILLIS = 200;
 
   private final LogNodeSettings settings;
   private final KafkaFolder folder;
   private final Peers peers;
   private final Pledges pledges;
+  private final Donors donors;
+
+  /** The replicas with records behind damage, which are neither mended nor cut off yet. */
+  private final Set<Path> gapped = new HashSet<>();
+
+  private int pollsWithCuts;
   private volatile Map<StreamId, Replica> replicas = Map.of();
   private volatile Set<StreamId> behind = Set.of();
   private volatile long writtenMillis;
@@ -60,11 +71,25 @@ final class Admission {
     this.settings = settings;
     this.folder = folder;
     this.peers = peers;
+    donors = new Donors(peers, folder);
   }
 
-  /** Call it once the folder has been repaired, and before the node answers anybody. */
+  /** Cuts off what is damaged, unless it may be mended once the peers are heard. */
+  void repair() throws Exception {
+    gapped.addAll(new Scrubber(folder).repairAllButGaps());
+    if (gapped.isEmpty()) {
+      folder.clearSuspicion();
+    }
+  }
+
+  /** Call it after {@link #repair}, and before the node answers anybody. */
   void survey() throws IOException {
-    replicas = folder.survey();
+    Map<StreamId, Replica> found = new HashMap<>(folder.survey());
+    Map<StreamId, Path> folders = folder.replicasByStream();
+    found.replaceAll(
+        (stream, replica) ->
+            gapped.contains(folders.get(stream)) ? replica.with(Cut.UNDECIDED) : replica);
+    replicas = found;
     writtenMillis = folder.writtenMillis();
   }
 
@@ -156,6 +181,9 @@ final class Admission {
       }
       Thread.sleep(POLL_MILLIS);
       askAgain();
+      if (!nodes.isEmpty() && !isVouchedFor()) {
+        behind = check().behind(settings.self());
+      }
     }
     if (!behind.isEmpty()) {
       LOG.info("This node is behind in {} streams, and catches up before it leads", behind.size());
@@ -163,8 +191,6 @@ final class Admission {
     if (!replicas.keySet().containsAll(behind)) {
       folder.forgetInSync();
     }
-    Files.deleteIfExists(folder.cutsFile());
-    replicas = withoutCuts();
     behind = Set.of();
   }
 
@@ -181,10 +207,30 @@ final class Admission {
     return !hasTheOnlyCutRecords(leaderless) && isBarred(image);
   }
 
-  private Map<StreamId, Replica> withoutCuts() {
+  /**
+   * While the broker serves. Until it has caught up, the copy that makes up for a cut may be lost
+   * too, and the others must then still hear of the cut.
+   */
+  void watchCuts(RunningKafka kafka) throws IOException {
+    if (!Files.exists(folder.cutsFile())) {
+      return;
+    }
+    if (kafka.isInSyncEverywhere()) {
+      forgetCuts();
+    } else if (pollsWithCuts++ % CUT_POLLS_BETWEEN_REMINDERS == 0) {
+      askAgain();
+      if (hasTheOnlyCutRecords(LeaderElector.leaderless(kafka.image()))) {
+        LOG.warn("{}", whatIsCut());
+      }
+    }
+  }
+
+  void forgetCuts() throws IOException {
+    Files.deleteIfExists(folder.cutsFile());
+    DurableFiles.sync(settings.folder());
     Map<StreamId, Replica> plain = new HashMap<>(replicas);
     plain.replaceAll((_, replica) -> replica.with(Cut.NONE));
-    return plain;
+    replicas = plain;
   }
 
   /** While this node says so, no node leads those streams. */
@@ -197,9 +243,13 @@ final class Admission {
 
   private String whyNoBroker() {
     return hasTheOnlyCutRecords(behind)
-        ? "Records that may have been acknowledged, and that no other log node has, are in this node's damaged-* files, so the log does not serve. Bring back a disk that has them, or to go on without them, delete %s and start this node again."
-            .formatted(folder.cutsFile())
+        ? whatIsCut()
         : "Waiting for a controller to keep this node from leading with what it lacks";
+  }
+
+  private String whatIsCut() {
+    return "Records that may have been acknowledged, and that no other log node has, are missing from this node or in its damaged-* files, so the log does not serve. Bring back a disk that has them, or to go on without them, delete %s and start this node again."
+        .formatted(folder.cutsFile());
   }
 
   private boolean isBarred(MetadataImage image) {
@@ -215,10 +265,40 @@ final class Admission {
 
   /** Also mends whatever the answers show to be wrong with this folder. */
   private void hearAll() throws Exception {
-    for (int polls = 0; !settle(answers(), polls % POLLS_BETWEEN_REMINDERS == 0); polls++) {
+    for (int polls = 0; !hearOnce(polls % POLLS_BETWEEN_REMINDERS == 0); polls++) {
       Thread.sleep(POLL_MILLIS);
     }
     behind = check().behind(settings.self());
+  }
+
+  /** False if the nodes must be heard again. */
+  private boolean hearOnce(boolean isTimeToRemind) throws Exception {
+    List<NodeStatus> answers = answers();
+    try {
+      if (!gapped.isEmpty()) {
+        mendGaps(answers);
+        return false;
+      }
+      return answers.stream().noneMatch(node -> node.holdings().isMending())
+          && settle(answers, isTimeToRemind);
+    } catch (Donors.Unreachable failure) {
+      LOG.warn("{}", failure.getMessage());
+      return false;
+    }
+  }
+
+  /** Streams have random IDs, so a disk of another log has no records to give. */
+  private void mendGaps(List<NodeStatus> answers) throws Exception {
+    Map<Path, List<Mender.Donor>> donorsByReplica = new HashMap<>();
+    folder
+        .replicasByStream()
+        .forEach((stream, replica) -> donorsByReplica.put(replica, donors.of(stream, answers)));
+    for (Path replica : List.copyOf(gapped)) {
+      new Scrubber(folder).repair(replica, donorsByReplica.getOrDefault(replica, List.of()));
+      gapped.remove(replica);
+    }
+    folder.clearSuspicion();
+    survey();
   }
 
   private List<NodeStatus> answers() throws IOException, InterruptedException {
@@ -331,9 +411,6 @@ final class Admission {
       latest.add(answers.get(node).orElse(nodes.get(node)));
     }
     nodes = latest;
-    if (!isVouchedFor()) {
-      behind = check().behind(settings.self());
-    }
   }
 
   private boolean replaceReplicasThatLostTheirStart() throws IOException {
@@ -345,7 +422,12 @@ final class Admission {
       Path replica = folder.replicasByStream().get(stream);
       String what =
           replica + " has lost records before offset " + replicas.get(stream).firstOffset();
-      if (!check.canBeReplaced(self, stream, folder.replicasWithCommittedOffsets().get(replica))) {
+      if (new Mender(folder, replica, donors.of(stream, nodes)).mendStart()) {
+        LOG.error("{}; another log node has supplied them", what);
+        continue;
+      }
+      long committedOffset = new CommittedOffsets(folder).byEitherNote().get(replica);
+      if (!check.canBeReplaced(self, stream, committedOffset)) {
         throw new UsageException(
             what
                 + ", and no other log node has its last ones. Copy the missing .log files from"

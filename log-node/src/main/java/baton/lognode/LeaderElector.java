@@ -56,6 +56,12 @@ final class LeaderElector {
     return all;
   }
 
+  static Set<StreamId> leaderless(MetadataImage image) {
+    Map<StreamId, Leadership> streams = leaderships(image);
+    streams.values().removeIf(stream -> stream.leader() != Leadership.NO_LEADER);
+    return streams.keySet();
+  }
+
   void poll() throws ReflectiveOperationException, InterruptedException {
     if (!kafka.isActiveController()) {
       handovers.forget();

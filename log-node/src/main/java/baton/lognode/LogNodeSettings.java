@@ -62,6 +62,12 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     return Optional.empty();
   }
 
+  /** Whether the overrides may keep somebody from Kafka who can reach the status server. */
+  boolean mayRestrictAccess() {
+    return overrides.stringPropertyNames().stream()
+        .anyMatch(name -> name.contains("listener") || name.contains("authorizer"));
+  }
+
   /** TLS by itself admits every client. */
   private static boolean authenticates(Endpoint listener, KafkaConfig config) {
     String prefix = ListenerName.normalised(listener.listener()).configPrefix();

@@ -65,7 +65,17 @@ record ReplicaCheck(List<Holdings> nodes) {
             .map(node -> node.of(stream))
             .filter(heldMore.negate())
             .count();
-    return copies.stream().anyMatch(heldMore) && shorterCount < 2;
+    return copies.stream().anyMatch(heldMore) && (shorterCount < 2 || hasACopyGoneBack(copies));
+  }
+
+  /** A committed record was on two copies. If only one has come so far, another is an old one. */
+  private static boolean hasACopyGoneBack(List<Replica> copies) {
+    long committedOffset =
+        copies.stream().mapToLong(copy -> copy.cut().committedOffset()).max().orElse(0);
+    return copies.stream()
+            .filter(copy -> Math.max(copy.endOffset(), copy.cut().heldOffset()) >= committedOffset)
+            .count()
+        < 2;
   }
 
   /** A copy is also empty if the stream is, or if its node has lagged since the first record. */

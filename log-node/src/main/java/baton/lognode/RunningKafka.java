@@ -136,6 +136,16 @@ final class RunningKafka {
     return replicas;
   }
 
+  /** By the same names. A leader may count a record as committed before it has synced it. */
+  Map<String, Long> committedOffsets() {
+    Map<String, Long> offsets = new TreeMap<>();
+    for (UnifiedLog log : logs()) {
+      offsets.put(
+          log.topicPartition().toString(), Math.min(log.highWatermark(), log.recoveryPoint()));
+    }
+    return offsets;
+  }
+
   private static Replica describe(UnifiedLog log) {
     // The epoch comes first: a later one with an earlier end would claim too much.
     int epoch = log.latestEpoch().orElse(0);

@@ -167,13 +167,15 @@ class LostDiskTest {
     nodes.awaitInSync(0, 1, 2);
     nodes.kill(2);
     writers.awaitProgress();
+    writers.awaitProgress();
     nodes.kill(0, 1);
     nodes.wipeDisk(1);
-    Files.deleteIfExists(folder.resolve("log-0/replication-offset-checkpoint")); // It may be old.
+    deleteNotesOfWhatIsCommitted(0);
     Path damaged = segments(0).getFirst().file();
     byte[] whole = Files.readAllBytes(damaged);
     byte[] bytes = whole.clone();
-    bytes[CHECKSUM_AT] ^= 1;
+    // In the first batch that the laggard lacks, so that it cannot mend the file.
+    bytes[(int) segments(2).getFirst().check().goodBytes() + CHECKSUM_AT] ^= 1;
     Files.write(damaged, bytes);
     nodes.start(0, 1, 2);
     nodes.awaitOutput("Records that may have been acknowledged");
@@ -183,6 +185,46 @@ class LostDiskTest {
     nodes.start(0);
     nodes.awaitServing(0, 1, 2);
     writers.assertNothingLost();
+  }
+
+  /** Nothing shows that the last records were acknowledged, so only serving with them will do. */
+  @Test
+  void recordsBehindDamageAreSavedBesideAnOldDiskAndALaggard() throws Exception {
+    nodes.awaitInSync(0, 1, 2);
+    nodes.kill(2);
+    nodes.copyDisk(1);
+    writers.awaitProgress();
+    nodes.kill(0, 1);
+    nodes.restoreDisk(1);
+    deleteNotesOfWhatIsCommitted(0);
+    Path damaged = segments(0).getFirst().file();
+    byte[] bytes = Files.readAllBytes(damaged);
+    bytes[CHECKSUM_AT] ^= 1;
+    Files.write(damaged, bytes);
+    nodes.startAll();
+    writers.assertNothingLost();
+  }
+
+  /** Should the leader lose its disk now, this is all that is known of the last records. */
+  @Test
+  void aNodeTellsOfItsCutUntilItHasCaughtUp() throws Exception {
+    nodes.awaitInSync(0, 1, 2);
+    nodes.kill(0);
+    Path damaged = segments(0).getFirst().file();
+    byte[] bytes = Files.readAllBytes(damaged);
+    bytes[(int) segments(0).getFirst().check().goodBytes() - 1] ^= 1;
+    Files.write(damaged, bytes);
+    nodes.startWithoutCopying(0);
+    nodes.awaitServing(0);
+    assertThat(nodes.status(0).holdings().replicas().values())
+        .anyMatch(replica -> replica.cut().heldOffset() > 0);
+    assertThat(folder.resolve("log-0/baton-cuts")).exists();
+  }
+
+  /** They may be a moment old. */
+  private void deleteNotesOfWhatIsCommitted(int node) throws IOException {
+    Files.deleteIfExists(folder.resolve("log-" + node + "/replication-offset-checkpoint"));
+    Files.deleteIfExists(folder.resolve("log-" + node + "/baton-committed"));
   }
 
   @Test

@@ -77,11 +77,12 @@ class ReplicaCheckTest {
 
   /**
    * In the README's known issues. The first two nodes acknowledged up to 90, and the second is back
-   * on a disk from just before. A leader that died under load looks the same.
+   * on a disk from just before. The damage is in record 60, which no disk has any more. A leader
+   * that died under load looks the same.
    */
   @Test
   void knownIssueAnOldDiskAndALaggardGoOnWithoutTheLastRecordsOfADamagedCopy() {
-    Replica cut = whole(3, 40).with(new Cut(60, 3, 90));
+    Replica cut = whole(3, 60).with(new Cut(60, 3, 90));
     List<Integer> leaders = check(cut, whole(3, 60), whole(3, 60)).longest(STREAM);
     assertThatThrownBy(() -> assertThat(leaders).isEmpty()).isInstanceOf(AssertionError.class);
   }
@@ -97,12 +98,25 @@ class ReplicaCheckTest {
     assertThatThrownBy(() -> assertThat(leaders).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  /** In the README's known issues. The damaged disk's checkpoint said 80, and now says 180. */
+  /** Kafka's checkpoint on the damaged disk said 80, as our own note does, and now says 180. */
   @Test
-  void knownIssueNobodyLeadsIfADamagedCopysCheckpointIsAlsoTooHigh() {
-    Replica cut = whole(3, 40).with(new Cut(180, 3, 180));
-    List<Integer> leaders = check(cut, whole(3, 90), whole(3, 90)).longest(STREAM);
-    assertThatThrownBy(() -> assertThat(leaders).isNotEmpty()).isInstanceOf(AssertionError.class);
+  void theOthersLeadIfADamagedCopysCheckpointIsAlsoTooHigh() {
+    Replica cut = whole(3, 40).with(new Cut(80, 3, 180));
+    assertThat(check(cut, whole(3, 90), whole(3, 90)).longest(STREAM)).containsExactly(1, 2);
+  }
+
+  /** Some other copy must once have reached 60. It may have gone on to 90, too. */
+  @Test
+  void anOldDiskGivesItselfAwayByLackingWhatWasCommitted() {
+    Replica cut = whole(3, 70).with(new Cut(60, 3, 90));
+    assertThat(check(cut, whole(3, 59), whole(3, 20)).longest(STREAM)).isEmpty();
+    assertThat(check(cut, whole(3, 60), whole(3, 20)).longest(STREAM)).containsExactly(0);
+  }
+
+  @Test
+  void nobodyLeadsWhileACopyMayStillBeMended() {
+    Replica mending = whole(3, 40).with(Cut.UNDECIDED);
+    assertThat(check(mending, whole(3, 60), whole(3, 60)).longest(STREAM)).isEmpty();
   }
 
   @Test
@@ -139,17 +153,13 @@ class ReplicaCheckTest {
     assertThat(check(late, late, whole(3, 200)).canBeReplaced(0, STREAM, 190)).isTrue();
   }
 
-  /**
-   * In the README's known issues. The third node is down, and never got the last record. This check
-   * is not told that, and so has to refuse. A fix must tell it more, or copy the missing start.
-   */
+  /** The third node may have acknowledged it. The start is copied from the second instead. */
   @Test
-  void knownIssueACopyWithoutItsStartIsKeptForAnUnacknowledgedEndWhileANodeIsDown() {
+  void aCopyWithoutItsStartIsKeptForItsLastRecordWhileANodeIsDown() {
     Holdings unheard = new Holdings(Map.of(), Set.of());
     Holdings late = holding(new Replica(10, 100, 3, 200));
     ReplicaCheck check = new ReplicaCheck(List.of(late, holding(whole(3, 199)), unheard));
     assertThat(check.hasLostItsStart(0, STREAM)).isTrue();
-    assertThatThrownBy(() -> assertThat(check.canBeReplaced(0, STREAM, 199)).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(check.canBeReplaced(0, STREAM, 199)).isFalse();
   }
 }

@@ -3,18 +3,22 @@ package baton.lognode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.command.PeerFiles;
 import baton.command.TopicOptions;
 import baton.engine.cluster.port.FatalException;
 import baton.server.archive.LogReader;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.Topic;
+import baton.server.kafka.status.BatchRequest;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
 import baton.server.kafka.status.NodeStatus.Election;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StatusServer;
+import baton.server.kafka.status.StreamId;
 import baton.server.net.Address;
+import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -24,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Semaphore;
@@ -80,6 +85,11 @@ class SecureLogTest {
       nodes.startAll();
       try (Writers writers = new Writers(nodes.settings("baton", certified))) {
         writers.assertNothingLost();
+        PeerFiles files =
+            CommandLine.populateCommand(new PeerFiles(), flags.toArray(String[]::new));
+        assertThat(firstBatches(nodes, Optional.of(files.load()))).isNotEmpty();
+        assertThatThrownBy(() -> firstBatches(nodes, Optional.empty()))
+            .isInstanceOf(IOException.class);
         nodes.kill(2);
         while (!nodes.status(0).pledge().orElseThrow().receiptFor(1).held()) {
           Thread.sleep(50);
@@ -127,6 +137,21 @@ class SecureLogTest {
       }
       assertThat(nodes.status(0).clusterId()).as("the log that it founded").isEmpty();
     }
+  }
+
+  /** Asks as a node does that mends a file. */
+  private static byte[] firstBatches(LogNodes nodes, Optional<PeerTls> tls) throws Exception {
+    Optional<StreamId> stream = Optional.empty();
+    while (stream.isEmpty()) {
+      stream =
+          nodes.status(0).holdings().replicas().entrySet().stream()
+              .filter(replica -> replica.getValue().endOffset() > 1)
+              .map(Map.Entry::getKey)
+              .findFirst();
+    }
+    Address first = Address.parse(nodes.settings().bootstrapServers().split(",", -1)[0]);
+    return StatusServer.askForBatches(
+        LogNodePorts.status(first), tls, new BatchRequest(stream.get(), 0), 10_000);
   }
 
   private List<String> peerFlags() throws Exception {

@@ -41,6 +41,7 @@ import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 public final class KafkaFolder {
   private static final String METADATA = "__cluster_metadata-0";
   private static final String HELD = "held.";
+  private static final String HELD_EPOCH = "epoch.";
   private static final int RECOVERED_SEGMENTS = 2;
   private static final ReplicaKey NO_NODE =
       ReplicaKey.of(Integer.MAX_VALUE, ReplicaKey.NO_DIRECTORY_ID);
@@ -251,30 +252,38 @@ public final class KafkaFolder {
     for (Map.Entry<StreamId, Path> entry : replicasByStream().entrySet()) {
       String name = entry.getValue().getFileName().toString();
       Replica replica = new ReplicaFolder(entry.getValue()).survey(trims.getOrDefault(name, 0L));
-      long heldOffset = cuts.getOrDefault(HELD + name, 0L);
-      // Kafka shortens its list of epochs only as the broker starts, and then the cut is forgotten.
-      int heldEpoch =
-          heldOffset == 0
-              ? 0
-              : Math.max(replica.epoch(), new LeaderEpochs(entry.getValue()).before(heldOffset));
-      found.put(
-          entry.getKey(),
-          replica.with(new Cut(cuts.getOrDefault(name, 0L), heldEpoch, heldOffset)));
+      int heldEpoch = Math.toIntExact(cuts.getOrDefault(HELD_EPOCH + name, 0L));
+      Cut cut = new Cut(cuts.getOrDefault(name, 0L), heldEpoch, cuts.getOrDefault(HELD + name, 0L));
+      found.put(entry.getKey(), replica.with(cut));
     }
     return found;
   }
 
-  /** Lists the replicas that were cut off at damage, until another node is seen to be whole. */
+  /** Lists the replicas that were cut off at damage, until this node has caught up again. */
   public Path cutsFile() {
     return folder.resolve("baton-cuts");
   }
 
-  void rememberCut(Path replica, long committedOffset, long heldOffset) throws IOException {
+  /** Call it before the replica is cut back to {@code endOffset}. */
+  void rememberCut(Path replica, long endOffset, long committedOffset, long heldOffset)
+      throws IOException {
+    String name = replica.getFileName().toString();
     OffsetFile file = new OffsetFile(cutsFile());
     Map<String, Long> cuts = new TreeMap<>(file.readSealed());
-    cuts.merge(replica.getFileName().toString(), committedOffset, Math::max);
-    cuts.merge(HELD + replica.getFileName(), heldOffset, Math::max);
+    cuts.merge(name, committedOffset, Math::max);
+    long heldEpoch =
+        Math.max(
+            new ReplicaFolder(replica).survey(0).epoch(),
+            new LeaderEpochs(replica).before(heldOffset));
+    long epochBefore = cuts.getOrDefault(HELD_EPOCH + name, -1L);
+    if (heldEpoch > epochBefore) {
+      cuts.put(HELD_EPOCH + name, heldEpoch);
+      cuts.put(HELD + name, heldOffset);
+    } else if (heldEpoch == epochBefore) {
+      cuts.merge(HELD + name, heldOffset, Math::max);
+    }
     file.writeSealed(cuts);
+    new CommittedOffsets(this).lowerTo(replica, endOffset);
   }
 
   public Map<StreamId, Path> replicasByStream() throws IOException {
@@ -290,14 +299,17 @@ public final class KafkaFolder {
     return Stream.concat(replicas().stream(), Stream.of(controllerLog())).toList();
   }
 
-  /** Each replica, even a missing one, with an offset that it reached a moment ago. */
-  public Map<Path, Long> replicasWithCommittedOffsets() throws IOException {
-    Map<Path, Long> offsets = new TreeMap<>();
-    replicas().forEach(replica -> offsets.put(replica, 0L));
-    new OffsetFile(folder.resolve("replication-offset-checkpoint"))
-        .read()
-        .forEach((replica, offset) -> offsets.put(folder.resolve(replica), offset));
-    return offsets;
+  /** For a peer that mends its copy: whole batches from that offset on, or none. */
+  public byte[] batchesFrom(StreamId stream, long offset) throws IOException {
+    Path replica = replicasByStream().get(stream);
+    if (replica != null) {
+      for (Segment segment : segmentsOf(replica).reversed()) {
+        if (segment.baseOffset() <= offset) {
+          return segment.batchesFrom(offset);
+        }
+      }
+    }
+    return new byte[0];
   }
 
   /** Oldest first. */
@@ -312,14 +324,21 @@ public final class KafkaFolder {
   boolean needsCheck(Segment segment, int newerSegments) {
     return newerSegments < RECOVERED_SEGMENTS
         || !Files.exists(segment.index())
+        || !Files.exists(recoveryPoints())
         || Files.exists(suspicion);
+  }
+
+  /** Without it, a broker that is in doubt reads every segment as it starts. */
+  Path recoveryPoints() {
+    return folder.resolve("recovery-point-offset-checkpoint");
   }
 
   void raiseSuspicion() throws IOException {
     Files.writeString(suspicion, "");
   }
 
-  void clearSuspicion() throws IOException {
+  /** Call it once every replica has been repaired. */
+  public void clearSuspicion() throws IOException {
     Files.deleteIfExists(suspicion);
   }
 

@@ -45,6 +45,14 @@ final class LeaderEpochs {
     return (int) epoch;
   }
 
+  /**
+   * Whether {@link #allow} tells this replica's records from others in a copy that ends in that
+   * epoch. Those that are no longer listed were trimmed, and so committed before the first that is.
+   */
+  boolean canJudgeCopyOf(int epoch) {
+    return !byFirstOffset.isEmpty() && epoch >= byFirstOffset.firstEntry().getValue();
+  }
+
   private boolean agree(long offset, int epoch) {
     Map.Entry<Long, Long> listed = byFirstOffset.floorEntry(offset);
     if (listed != null) {

@@ -2,7 +2,6 @@ package baton.lognode.folder;
 
 import baton.server.kafka.status.Holdings.Replica;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,12 +16,10 @@ public final class LogStartOffsets {
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(200);
   private static final int POLLS_BETWEEN_COPIES = 25;
 
-  private final KafkaFolder folder;
   private final OffsetFile kafkas;
   private final OffsetFile ours;
 
   public LogStartOffsets(KafkaFolder folder) {
-    this.folder = folder;
     kafkas = new OffsetFile(folder.resolve("log-start-offset-checkpoint"));
     ours = new OffsetFile(folder.resolve("baton-trims"));
   }
@@ -63,12 +60,6 @@ public final class LogStartOffsets {
 
   /** A starting broker opens its replicas one by one, so those that it leaves out keep theirs. */
   void copy(Map<String, Long> startOffsets) throws IOException {
-    Map<String, Long> before = ours.readSealed();
-    Map<String, Long> after = new TreeMap<>(before);
-    after.keySet().removeIf(replica -> !Files.exists(folder.resolve(replica)));
-    after.putAll(startOffsets);
-    if (!after.equals(before)) {
-      ours.writeSealed(after);
-    }
+    ours.updateSealed(startOffsets);
   }
 }

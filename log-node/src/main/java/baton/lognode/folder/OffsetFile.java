@@ -41,6 +41,17 @@ record OffsetFile(Path file) {
     DurableFiles.replace(file, sealed(offsets));
   }
 
+  /** Those that are left out keep their offsets, for as long as their folders exist. */
+  void updateSealed(Map<String, Long> offsets) throws IOException {
+    Map<String, Long> before = readSealed();
+    Map<String, Long> after = new TreeMap<>(before);
+    after.keySet().removeIf(replica -> !Files.exists(file.resolveSibling(replica)));
+    after.putAll(offsets);
+    if (!after.equals(before)) {
+      writeSealed(after);
+    }
+  }
+
   private String text() throws IOException {
     return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +21,8 @@ public record Salvage(Path folder) {
   private static final Pattern NODES_FILE =
       Pattern.compile("[a-z-]+-offset-checkpoint|meta\\.properties|baton-(?!protections)[a-z-]+");
   private static final Pattern REPLICAS_FILE =
-      Pattern.compile("[a-z-]+-offset-checkpoint|baton-trims|baton-cuts|baton-suspect");
+      Pattern.compile(
+          "[a-z-]+-offset-checkpoint|baton-trims|baton-committed|baton-cuts|baton-suspect");
 
   /**
    * Ends a replica within the first of its last segments. What comes before stays, since a power
@@ -46,7 +48,13 @@ public record Salvage(Path folder) {
    * after a crash in between the replica is only shorter.
    */
   public void setAside(Path replica) throws IOException {
-    new KafkaFolder(folder).forgetInSync();
+    KafkaFolder files = new KafkaFolder(folder);
+    files.forgetInSync();
+    files.rememberCut(
+        replica,
+        0,
+        new CommittedOffsets(files).sure(replica).orElse(0L),
+        new ReplicaFolder(replica).survey(0).endOffset());
     for (Segment segment : KafkaFolder.segmentsOf(replica).reversed()) {
       Files.move(segment.file(), keepingPlace(segment.file()));
       DurableFiles.sync(replica);
@@ -74,10 +82,25 @@ public record Salvage(Path folder) {
     return copies;
   }
 
+  /** Puts a mended file in the place of a damaged one, or where one is missing. */
+  void replace(Segment segment, Path mended) throws IOException {
+    if (Files.exists(segment.file())) {
+      DurableFiles.sync(Files.copy(segment.file(), keepingPlace(segment.file())));
+      DurableFiles.sync(folder);
+    }
+    Files.deleteIfExists(segment.index());
+    DurableFiles.sync(segment.file().getParent());
+    DurableFiles.publish(mended, segment.file());
+  }
+
   /** Kafka rebuilds it from the records, once it is made to read them all. */
   void discardCheckpoint(Path damaged) throws IOException {
+    Path recoveryPoints = new KafkaFolder(folder).recoveryPoints();
+    if (!damaged.equals(recoveryPoints)) {
+      Files.deleteIfExists(recoveryPoints); // First, so that a crash in between leads here again.
+      DurableFiles.sync(folder);
+    }
     Files.move(damaged, keepingPlace(damaged));
-    Files.deleteIfExists(folder.resolve("recovery-point-offset-checkpoint"));
   }
 
   /**
@@ -124,6 +147,10 @@ public record Salvage(Path folder) {
   /** A plain file, since Kafka refuses a folder that it does not know. */
   private Path keepingPlace(Path file) {
     String name = folder.relativize(file).toString().replace('/', '-');
-    return folder.resolve("damaged-" + name + "-" + System.currentTimeMillis());
+    return LongStream.iterate(System.currentTimeMillis(), millis -> millis + 1)
+        .mapToObj(millis -> folder.resolve("damaged-" + name + "-" + millis))
+        .filter(Files::notExists)
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,9 +33,11 @@ public final class Scrubber {
   private static final Duration BETWEEN_PASSES = Duration.ofSeconds(5);
 
   private final KafkaFolder folder;
+  private final CommittedOffsets committed;
 
   public Scrubber(KafkaFolder folder) {
     this.folder = folder;
+    committed = new CommittedOffsets(folder);
   }
 
   /**
@@ -61,36 +64,85 @@ public final class Scrubber {
     }
   }
 
-  /** Before Kafka starts: cuts off what is damaged, so that it is copied from the other nodes. */
-  public void repair() throws Exception {
-    Map<Path, Long> replicas = folder.replicasWithCommittedOffsets();
-    Map<Segment, Future<Segment.Verdict>> verdicts = checkAtOnce(replicas.keySet());
-    for (Map.Entry<Path, Long> replica : replicas.entrySet()) {
-      List<Segment> segments = KafkaFolder.segmentsOf(replica.getKey());
-      long endOffset = -1;
-      for (int index = 0; index < segments.size(); index++) {
-        Segment segment = segments.get(index);
-        if (!verdicts.containsKey(segment)) {
-          continue;
-        }
-        Segment.Verdict verdict = verdictOf(verdicts.get(segment));
-        endOffset = verdict.endOffset();
-        if (isBad(segments, index, verdict)) {
-          distrust(segment.file() + " is damaged at offset " + endOffset);
-          long heldOffset = Math.max(replica.getValue(), segments.getLast().heldOffset());
-          folder.rememberCut(replica.getKey(), replica.getValue(), heldOffset);
-          folder.salvage().cutOff(segments.subList(index, segments.size()), verdict.goodBytes());
-          endOffset = Long.MAX_VALUE;
-          break;
-        }
-      }
-      if (Math.max(0, endOffset) < replica.getValue()) {
-        distrust(replica.getKey() + " has lost records before offset " + replica.getValue());
-        // The note has no checksum, so by itself it is no reason to refuse.
-        folder.rememberCut(replica.getKey(), 0, replica.getValue());
+  /**
+   * Before Kafka starts: cuts off what is damaged, so that it is copied from the other nodes. It
+   * leaves the replicas that have records behind their damage, and returns those for {@link
+   * #repair}.
+   */
+  public Set<Path> repairAllButGaps() throws Exception {
+    Set<Path> replicas = committed.byEitherNote().keySet();
+    Map<Segment, Future<Segment.Verdict>> verdicts = checkAtOnce(replicas);
+    Set<Path> gapped = new TreeSet<>();
+    for (Path replica : replicas) {
+      Finding finding = findDamage(replica, verdicts);
+      if (finding.isGap()) {
+        distrust(finding.describe());
+        gapped.add(replica);
+      } else {
+        cutOff(replica, finding);
       }
     }
-    folder.clearSuspicion();
+    return gapped;
+  }
+
+  /** Mends the replica's gaps from the donors, and cuts it off at the first that none can fill. */
+  public void repair(Path replica, List<Mender.Donor> donors) throws Exception {
+    Mender mender = new Mender(folder, replica, donors);
+    Finding finding = findDamage(replica, checkAtOnce(Set.of(replica)));
+    while (finding.isGap() && mender.mend(finding.rest().getFirst(), finding.limitOffset())) {
+      LOG.warn("{}; it has been mended from another log node", finding.describe());
+      finding = findDamage(replica, checkAtOnce(Set.of(replica)));
+    }
+    cutOff(replica, finding);
+  }
+
+  /**
+   * @param rest the first bad segment and all that follow, or none
+   * @param verdict on the first of those, or else on the last segment
+   */
+  private record Finding(List<Segment> rest, Segment.Verdict verdict) {
+    boolean isGap() throws IOException {
+      return !rest.isEmpty() && rest.getLast().heldOffset() > verdict.endOffset() + 1;
+    }
+
+    long limitOffset() {
+      return rest.size() > 1 ? rest.get(1).baseOffset() : Long.MAX_VALUE;
+    }
+
+    String describe() {
+      return rest.getFirst().file() + " is damaged at offset " + verdict.endOffset();
+    }
+  }
+
+  private static Finding findDamage(Path replica, Map<Segment, Future<Segment.Verdict>> verdicts)
+      throws Exception {
+    List<Segment> segments = KafkaFolder.segmentsOf(replica);
+    Segment.Verdict verdict = new Segment.Verdict(0, 0, false);
+    for (int index = 0; index < segments.size(); index++) {
+      if (verdicts.containsKey(segments.get(index))) {
+        verdict = verdictOf(verdicts.get(segments.get(index)));
+        if (isBad(segments, index, verdict)) {
+          return new Finding(segments.subList(index, segments.size()), verdict);
+        }
+      }
+    }
+    return new Finding(List.of(), verdict);
+  }
+
+  private void cutOff(Path replica, Finding finding) throws Exception {
+    long endOffset = finding.verdict().endOffset();
+    long notedOffset = committed.byEitherNote().getOrDefault(replica, 0L);
+    if (!finding.rest().isEmpty()) {
+      distrust(finding.describe());
+      long heldOffset = Math.max(notedOffset, finding.rest().getLast().heldOffset());
+      folder.rememberCut(
+          replica, endOffset, committed.sure(replica).orElse(notedOffset), heldOffset);
+      folder.salvage().cutOff(finding.rest(), finding.verdict().goodBytes());
+    } else if (endOffset < notedOffset) {
+      distrust(replica + " has lost records before offset " + notedOffset);
+      // Kafka's note has no checksum, so by itself it is no reason to refuse.
+      folder.rememberCut(replica, endOffset, committed.sure(replica).orElse(0L), notedOffset);
+    }
   }
 
   /** After a power loss none of this is cached, and a disk is quicker with many reads in flight. */

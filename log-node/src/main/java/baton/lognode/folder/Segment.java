@@ -1,6 +1,7 @@
 package baton.lognode.folder;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public record Segment(Path file) {
   private static final int MAGIC = 2;
   private static final int SECTOR_BYTES = 512;
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int TRANSFER_BYTES = 1 << 20;
 
   /**
    * @param endOffset follows the last good batch
@@ -145,6 +147,57 @@ public record Segment(Path file) {
       }
     }
     return Optional.ofNullable(end);
+  }
+
+  /** About a megabyte, from the batch that begins at that offset. Their checksums are not read. */
+  byte[] batchesFrom(long offset) throws IOException {
+    ByteArrayOutputStream found = new ByteArrayOutputStream();
+    try (var in = open()) {
+      for (long leftBytes = Files.size(file);
+          leftBytes >= HEADER_BYTES && found.size() < TRANSFER_BYTES; ) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        in.readFully(header.array());
+        long batchBytes = (long) header.getInt(LENGTH_AT) + LENGTH_COUNTS_FROM;
+        if (batchBytes < HEADER_BYTES || batchBytes > leftBytes) {
+          break;
+        }
+        if (found.size() > 0 || header.getLong(0) == offset) {
+          found.write(header.array());
+          found.write(in.readNBytes((int) batchBytes - HEADER_BYTES));
+        } else {
+          in.skipNBytes(batchBytes - HEADER_BYTES);
+        }
+        leftBytes -= batchBytes;
+      }
+    }
+    return found.toByteArray();
+  }
+
+  static Optional<ByteBuffer> firstIfWhole(byte[] batches) {
+    ByteBuffer bytes = ByteBuffer.wrap(batches);
+    return batches.length >= HEADER_BYTES && isWholeBatch(bytes, 0)
+        ? Optional.of(bytes.limit(bytes.getInt(LENGTH_AT) + LENGTH_COUNTS_FROM))
+        : Optional.empty();
+  }
+
+  /**
+   * Checks a peer's batches as far as they can stand in this file: they follow each other from
+   * {@code offset}, begin below {@code limitOffset}, and are of the epochs that this replica had.
+   */
+  Verdict checkReplacement(byte[] batches, long offset, long limitOffset) throws IOException {
+    LeaderEpochs epochs = new LeaderEpochs(file.getParent());
+    ByteBuffer bytes = ByteBuffer.wrap(batches);
+    int position = 0;
+    long next = offset;
+    while (next < limitOffset
+        && position + HEADER_BYTES <= bytes.limit()
+        && isWholeBatch(bytes, position)
+        && bytes.getLong(position) == next
+        && epochs.allow(next, bytes.getInt(position + EPOCH_AT))) {
+      next += bytes.getInt(position + LAST_OFFSET_DELTA_AT) + 1L;
+      position += bytes.getInt(position + LENGTH_AT) + LENGTH_COUNTS_FROM;
+    }
+    return new Verdict(next, position, false);
   }
 
   /** The checksum leaves out the length, and a damaged length looks like an unfinished append. */

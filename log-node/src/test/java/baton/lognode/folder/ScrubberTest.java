@@ -12,6 +12,8 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ScrubberTest {
+  private static final int CHECKSUM_AT = 17;
+
   @TempDir Path root;
   KafkaFolder folder;
   Path replica;
@@ -33,6 +37,7 @@ class ScrubberTest {
     folder.rememberBrokerEpoch(7);
     replica = Files.createDirectory(root.resolve("baton-3"));
     Files.writeString(replica.resolve("leader-epoch-checkpoint"), "0\n1\n5 0\n");
+    Files.writeString(folder.recoveryPoints(), "");
   }
 
   @Test
@@ -69,7 +74,7 @@ class ScrubberTest {
   void zerosAfterAPowerLossCostNoGoodRecord() throws Exception {
     byte[] whole = twoBatchesFrom(0);
     Segment segment = write(0, Arrays.copyOf(whole, 4096));
-    new Scrubber(folder).repair();
+    repairAlone();
     assertThat(segment.file()).hasBinaryContent(whole);
   }
 
@@ -102,7 +107,7 @@ class ScrubberTest {
     new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
     Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 4\n");
     for (int start = 0; start < 2; start++) {
-      new Scrubber(folder).repair();
+      repairAlone();
       assertThat(folder.survey().values())
           .containsExactly(new Replica(0, 0, 5, 2, new Cut(4, 5, 4)));
     }
@@ -118,7 +123,7 @@ class ScrubberTest {
     new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
     Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 4\n");
 
-    new Scrubber(folder).repair();
+    repairAlone();
 
     assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 4, new Cut(4, 5, 8)));
   }
@@ -155,7 +160,7 @@ class ScrubberTest {
     write(0, twoBatchesFrom(0));
     new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
     Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 9\n");
-    new Scrubber(folder).repair();
+    repairAlone();
     assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 4, new Cut(0, 5, 9)));
   }
 
@@ -187,8 +192,85 @@ class ScrubberTest {
     assertThat(new Scrubber(folder).pass(Set::of)).isEqualTo(damaged.file());
   }
 
+  /** Kafka then reads them all, and would delete whatever follows damage. */
+  @Test
+  void everySegmentIsCheckedOnceACheckpointIsDiscarded() throws Exception {
+    for (int base = 0; base < 20; base += 4) {
+      write(base, twoBatchesFrom(base));
+    }
+    write(4, Arrays.copyOf(twoBatchesFrom(4), 100));
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "garbage");
+    new Scrubber(folder).repairSmallParts();
+    assertThat(new Scrubber(folder).repairAllButGaps()).containsExactly(replica);
+  }
+
+  @Test
+  void aFileThatIsCutShortHasLostWhatOurOwnNoteSaysWasCommitted() throws Exception {
+    write(0, twoBatchesFrom(0));
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    new CommittedOffsets(folder).copy(Map.of("baton-3", 9L));
+    repairAlone();
+    assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 4, new Cut(9, 5, 9)));
+  }
+
+  @Test
+  void aWrongDigitInKafkasNoteCommitsNothing() throws Exception {
+    byte[] bytes = twoBatchesFrom(0);
+    bytes[bytes.length - 1] ^= 1;
+    write(0, bytes);
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    new CommittedOffsets(folder).copy(Map.of("baton-3", 4L));
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 14\n");
+    repairAlone();
+    assertThat(folder.survey().values())
+        .containsExactly(new Replica(0, 0, 5, 2, new Cut(4, 5, 14)));
+  }
+
+  @Test
+  void aCutThatTheOperatorHasAcceptedDoesNotComeBack() throws Exception {
+    byte[] bytes = twoBatchesFrom(0);
+    bytes[bytes.length - 1] ^= 1;
+    write(0, bytes);
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    new CommittedOffsets(folder).copy(Map.of("baton-3", 4L));
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 4\n");
+    repairAlone();
+    Files.delete(folder.cutsFile());
+    repairAlone();
+    assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 5, 2));
+  }
+
+  /** Kafka shortens its list of epochs as the broker starts, which may die before it catches up. */
+  @Test
+  void aCutKeepsItsEpoch() throws Exception {
+    byte[] bytes = twoBatchesFrom(0);
+    bytes[CHECKSUM_AT] ^= 1;
+    write(0, bytes);
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    repairAlone();
+    Files.writeString(LeaderEpochs.fileOf(replica), "0\n0\n");
+    assertThat(folder.survey().values()).containsExactly(new Replica(0, 0, 0, 0, new Cut(0, 5, 4)));
+  }
+
+  @Test
+  void aReplicaThatIsSetAsideSaysHowFarItHadCome() throws Exception {
+    write(8, twoBatchesFrom(8));
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    new CommittedOffsets(folder).copy(Map.of("baton-3", 10L));
+    folder.salvage().setAside(replica);
+    assertThat(folder.survey().values()).containsExactly(Replica.NONE.with(new Cut(10, 5, 12)));
+  }
+
+  /** With no peer to mend from. */
+  private void repairAlone() throws Exception {
+    Scrubber scrubber = new Scrubber(folder);
+    for (Path gapped : scrubber.repairAllButGaps()) {
+      scrubber.repair(gapped, List.of());
+    }
+  }
+
   private boolean isTrustedAfterRepair() throws Exception {
-    new Scrubber(folder).repair();
+    repairAlone();
     return Files.exists(root.resolve("baton-broker-epoch"));
   }
 

@@ -31,6 +31,9 @@ public record Holdings(
    */
   public record Cut(long committedOffset, int heldEpoch, long heldOffset) {
     public static final Cut NONE = new Cut(0, 0, 0);
+
+    /** The node has yet to mend this copy from its peers, so it may turn out to be any length. */
+    public static final Cut UNDECIDED = new Cut(Long.MAX_VALUE, 0, 0);
   }
 
   /**
@@ -66,6 +69,10 @@ public record Holdings(
       long writtenMillis,
       boolean wasInSync) {
     this(true, Map.copyOf(replicas), Set.copyOf(behind), writtenMillis, wasInSync);
+  }
+
+  public boolean isMending() {
+    return replicas.values().stream().anyMatch(replica -> replica.cut().equals(Cut.UNDECIDED));
   }
 
   public Replica of(StreamId stream) {

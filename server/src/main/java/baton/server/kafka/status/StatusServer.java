@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>With the peers' certificates, a caller may then begin a TLS handshake, and gets the status a
  * second time. That one comes from a log node, and not from whoever has taken its port.
+ *
+ * <p>A caller that sends a {@link BatchRequest} as it connects gets records after the first status,
+ * and with certificates only over TLS.
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
@@ -36,15 +40,30 @@ public final class StatusServer {
     NodeStatus status() throws IOException;
   }
 
+  public interface Batches {
+    Batches NONE = _ -> new byte[0];
+
+    /** Empty if this node does not have them, or does not give them. */
+    byte[] answer(BatchRequest request);
+  }
+
   private StatusServer() {}
 
   /** Serves until the process ends. */
   public static void serve(Address address, Optional<PeerTls> tls, Source source)
       throws IOException {
+    serve(address, tls, source, Batches.NONE);
+  }
+
+  public static void serve(Address address, Optional<PeerTls> tls, Source source, Batches batches)
+      throws IOException {
     ServerSocket server = new ServerSocket();
     server.setReuseAddress(true);
     server.bind(address.resolve());
-    Thread.ofPlatform().name("status-server").daemon().start(() -> answerAll(server, tls, source));
+    Thread.ofPlatform()
+        .name("status-server")
+        .daemon()
+        .start(() -> answerAll(server, tls, source, batches));
   }
 
   /** Whether the log node that workers know by this address is ready for them. */
@@ -97,18 +116,45 @@ public final class StatusServer {
     }
   }
 
-  private static void answerAll(ServerSocket server, Optional<PeerTls> tls, Source source) {
+  /**
+   * Try again if it fails: without certificates the server hangs up on a caller whose request has
+   * not arrived by the time the status is sent.
+   */
+  public static byte[] askForBatches(
+      Address address, Optional<PeerTls> tls, BatchRequest request, int timeoutMillis)
+      throws IOException {
+    byte[] encoded = request.encode();
+    try (Socket socket = new Socket()) {
+      socket.setTcpNoDelay(true);
+      socket.connect(address.resolve(), timeoutMillis);
+      socket.getOutputStream().write(encoded);
+      socket.setSoTimeout(timeoutMillis);
+      InputStream plain = new BufferedInputStream(socket.getInputStream());
+      var _ = StatusCodec.read(plain);
+      if (tls.isEmpty()) {
+        return BatchRequest.readAnswer(plain);
+      }
+      try (Socket secure =
+          sockets(tls.get().caller()).createSocket(socket, address.host(), address.port(), true)) {
+        return BatchRequest.readAnswer(secure.getInputStream());
+      }
+    }
+  }
+
+  private static void answerAll(
+      ServerSocket server, Optional<PeerTls> tls, Source source, Batches batches) {
     // The oldest makes way, so that strangers who only hold connections keep no peer out.
     Deque<Socket> handshakes = new ArrayDeque<>();
     while (!server.isClosed()) {
       try {
         Socket socket = server.accept();
         Optional<byte[]> status = answer(socket, source);
-        if (tls.isEmpty() || status.isEmpty()) {
+        if (status.isEmpty() || (tls.isEmpty() && socket.getInputStream().available() == 0)) {
           socket.close();
           continue;
         }
-        Thread.ofVirtual().start(() -> certify(socket, tls.get(), status.get()));
+        Thread.ofVirtual().start(() -> goOn(socket, tls, status.get(), batches));
+        handshakes.removeIf(Socket::isClosed);
         handshakes.add(socket);
         if (handshakes.size() > MAX_HANDSHAKES) {
           handshakes.remove().close();
@@ -130,23 +176,34 @@ public final class StatusServer {
     }
   }
 
-  private static void certify(Socket socket, PeerTls tls, byte[] status) {
+  private static void goOn(Socket socket, Optional<PeerTls> tls, byte[] status, Batches batches) {
     try (socket) {
       socket.setSoTimeout(HANDSHAKE_MILLIS);
       socket.setTcpNoDelay(true);
-      byte[] first = socket.getInputStream().readNBytes(1);
-      if (first.length == 0) {
-        return;
-      }
-      try (SSLSocket secure =
-          (SSLSocket)
-              sockets(tls.callee()).createSocket(socket, new ByteArrayInputStream(first), true)) {
-        secure.setNeedClientAuth(true);
-        secure.getOutputStream().write(status);
+      int first = socket.getInputStream().read();
+      if (first == BatchRequest.FIRST_BYTE) {
+        BatchRequest request = BatchRequest.read(socket.getInputStream());
+        try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
+          BatchRequest.writeAnswer(batches.answer(request), peer.getOutputStream());
+        }
+      } else if (first >= 0 && tls.isPresent()) {
+        try (Socket peer = certify(socket, tls.get(), new byte[] {(byte) first})) {
+          peer.getOutputStream().write(status);
+        }
       }
     } catch (IOException stranger) {
-      LOG.debug("No certified status given", stranger);
+      LOG.debug("Nothing more was given", stranger);
     }
+  }
+
+  /** Returns only if the caller has a certificate of the peers' authority. */
+  private static Socket certify(Socket socket, PeerTls tls, byte[] alreadyRead) throws IOException {
+    SSLSocket secure =
+        (SSLSocket)
+            sockets(tls.callee()).createSocket(socket, new ByteArrayInputStream(alreadyRead), true);
+    secure.setNeedClientAuth(true);
+    secure.startHandshake();
+    return secure;
   }
 
   private static SSLSocketFactory sockets(SslContext context) {
