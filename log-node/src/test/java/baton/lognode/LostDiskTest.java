@@ -189,6 +189,7 @@ class LostDiskTest {
 
   /** Nothing shows that the last records were acknowledged, so only serving with them will do. */
   @Test
+  @Timeout(180) // A writer that sees the log go back gives up.
   void recordsBehindDamageAreSavedBesideAnOldDiskAndALaggard() throws Exception {
     nodes.awaitInSync(0, 1, 2);
     nodes.kill(2);

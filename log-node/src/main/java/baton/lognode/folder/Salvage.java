@@ -95,12 +95,12 @@ public record Salvage(Path folder) {
 
   /** Kafka rebuilds it from the records, once it is made to read them all. */
   void discardCheckpoint(Path damaged) throws IOException {
-    Path recoveryPoints = new KafkaFolder(folder).recoveryPoints();
-    if (!damaged.equals(recoveryPoints)) {
-      Files.deleteIfExists(recoveryPoints); // First, so that a crash in between leads here again.
-      DurableFiles.sync(folder);
+    // That goes first, so that a crash in between leads here again.
+    Files.deleteIfExists(new KafkaFolder(folder).recoveryPoints());
+    DurableFiles.sync(folder);
+    if (Files.exists(damaged)) {
+      Files.move(damaged, keepingPlace(damaged));
     }
-    Files.move(damaged, keepingPlace(damaged));
   }
 
   /**

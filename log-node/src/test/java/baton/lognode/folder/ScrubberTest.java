@@ -205,6 +205,14 @@ class ScrubberTest {
   }
 
   @Test
+  void bothOfKafkasCheckpointsMayBeDamagedAtOnce() throws Exception {
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "garbage");
+    Files.writeString(folder.recoveryPoints(), "garbage");
+    new Scrubber(folder).repairSmallParts();
+    assertThat(folder.offsetCheckpoints()).isEmpty();
+  }
+
+  @Test
   void aFileThatIsCutShortHasLostWhatOurOwnNoteSaysWasCommitted() throws Exception {
     write(0, twoBatchesFrom(0));
     new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
