@@ -14,22 +14,36 @@ or has hidden records too, nobody leads (`ReplicaCheck`). A last batch with a se
 A copy is also empty if its stream has no record yet, as most have in a small cluster, or if its node has lagged since the first. At first that counted as a lost copy too, and one wrong bit in one node's
 checkpoint stopped the log. So a node notes when its disk has first been in sync everywhere (`baton-was-in-sync`), and from then on its empty copies count as ones that never came so far.
 
-An old disk looks like a sound one, so there only the checkpoint helps. Kafka now writes it four times a second.
+An old disk looks like a sound one, so there only a note of what is committed helps. Kafka now writes it four times a second.
 
 **Test.** `ScrubberTest`, `ReplicaCheckTest`, and on real nodes `LostDiskTest.theLogWaitsWhileItsLastRecordsAreOnlyInADamagedFile` and `LogNodeTest.aWrongDigit...`.
 
-**Cost.** Four small synced writes a second on each node. With two bad disks the log may wait for records that were never acknowledged, until [the operator's word](../docs/operations.md#when-the-only-copy-is-damaged).
-So it may if a power loss leaves other bytes than whole sectors of zeros at the end of two copies, or if one disk has both a damaged replica and too high a digit for it in the checkpoint.
-And a node that has lost its oldest file, and has a last record that its voucher lacks, refuses to start while the third is down, since that one may have acknowledged the record.
-Each of these three was found by reading, and has a `knownIssue` test in `ReplicaCheckTest`. In each, the check is given the same as if an acknowledged record were at stake, so a fix has to tell it more.
+**Cost.** Small synced writes, up to eight a second on each node. With two bad disks the log may wait for records that were never acknowledged, until [the operator's word](../docs/operations.md#when-the-only-copy-is-damaged).
+So it may if a power loss leaves other bytes than whole sectors of zeros at the end of two copies, which is just what an acknowledged record looks like that is damaged on both (`ReplicaCheckTest.knownIssue...`).
+
+## What a second pass found
+
+1. **Whole records behind earlier damage were given up,** if the second bad disk was old and they were younger than the checkpoint. On real nodes a stream went back from offset 13 to 9. A refusal is no answer, since one damaged disk
+   looks the same. So a node now mends such a gap with a peer's batches before it cuts anything, and can lead with what lies behind (`Mender`). A batch of one offset and epoch is the same bytes everywhere, so it fits in place, and the node's own list of epochs says
+   whether a peer's batch is the one that it had. A missing file, the oldest too, is fetched in the same way, and a wrong digit in that list is found. Until it has tried, the node says so, and nobody starts or is elected on its word.
+   The batches go over the status port (`Donors`), since Kafka may be running nowhere.
+2. **A file that was cut short was known only by Kafka's checkpoint,** which has no checksum, and so could not be a reason to refuse. Nodes now keep a note of their own that has one (`baton-committed`).
+   For the same reason, too high a digit in the checkpoint of a damaged disk no longer stops the log.
+3. **An old disk counted as one that never came so far,** even if it lacked records that were noted as committed. If only one copy reaches that note, another has gone back, and hidden records count as acknowledged.
+4. **A cut was forgotten as the broker started.** If the one whole disk was lost before the node had caught up, a laggard led without a word. The node now tells of its cut until it is in sync, and notes one for a replica that it sets aside.
+5. **The operator's word did not work.** With `baton-cuts` deleted, the next start found the replica shorter than the checkpoint, and refused again. The notes are now lowered once the cut has been written down.
+6. **After a damaged checkpoint Kafka read every segment, and the node had checked only the last two.** Kafka deletes whatever follows damage. The node now checks them all. With both checkpoints damaged, its first start also failed.
+
+Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `ReplicaCheckTest`, and on real nodes `LostDiskTest.recordsBehindDamageAreSaved...` and `aNodeTellsOfItsCut...`.
+
+Nothing is mended if the list of epochs is lost too, if every peer that is heard lacks the damaged part or has trimmed it, or if Kafka has listeners of the operator's own and there is no `--peer-cert`, since records must not take a less guarded way.
+The replica is then cut off as before, and the limit below holds for the records behind the damage too.
 
 ## What cannot be seen
 
-Let A lead, and append a record while C lags. B copies it, it is acknowledged, and A dies before its next checkpoint. Now damage that record on A, and put B back to the moment before.
+Let A lead, and append a record while C lags. B copies it, it is acknowledged, and A dies before its next note. Now damage that record on A, or cut it off, and put B back to the moment before.
 The disks are, bit for bit, those of a cluster in which B never copied the record. That cluster has one bad disk, and must serve. Likewise a last batch whose sector was zeroed
-after its sync is the same as one that was never synced. To tell either apart, a node would have to sync a second note before each acknowledgment.
-And a file that is cut short is known only by the checkpoint, which has no checksum, so beside an old disk it is the same as one wrong digit there. Those records are on no disk any more.
-`ReplicaCheckTest.knownIssue...` shows the loss.
+after its sync is the same as one that was never synced. So no rule can refuse, and none can serve with that record, which is on no disk any more. Later ones cannot follow a hole.
+`ReplicaCheckTest.knownIssue...` shows the loss. It takes a disk that is old by no more than that note, which is about half a second, or that was idle until then.
 
-This proves that no rule can always tell. It leaves two narrower cases that could be saved, and neither has been tried. If A's damage lies in a part that C has, the records behind it are whole in A's `damaged-*` file.
-A could mend its copy from C and lead with them, but nodes have no way to copy records before they have a leader. And a disk of B that is much older may give itself away by its controller's log.
+Syncing a note on two disks before each acknowledgment would tell these two histories apart, at twice the latency. It would not end such losses, since [two old disks](bug-log-1-short-replica-leads.md#what-cannot-be-seen) forget the notes too.
