@@ -47,9 +47,12 @@ Where it is not, nobody leads until G is heard.
 ## More than three nodes
 
 They give no pledges, and a restart beside a dead node stalled each stream that has both among its three replicas. Of five or more, a node now starts without one if all the others serve under a leader of their own
-(`RejoinCheck.isMajorityServingWithout`). They are a majority and have each caught up, so one of them has every committed record. The missing node counts as a voter that is behind, and the starting one as behind in every stream.
+(`RejoinCheck.areEnoughServingWithout`). They are a majority and have each caught up, so one of them has every committed record. The missing node counts as a voter that is behind, and the starting one as behind in every stream.
 They must all say so in one round of questions. At first an earlier answer counted too, from a node that might since have come back on an old disk, and so made a majority with the starting node and the missing one.
-`AdmissionTest` has the rule. Five real nodes were tried by hand, with intact, old, damaged and empty disks. One of four still waits, which `AdmissionTest.knownIssue...` shows.
+`AdmissionTest` has the rule. Five real nodes were tried by hand, with intact, old, damaged and empty disks.
+
+Of four, the two that are left are no majority, but every majority has one of them. So if both serve, the further one has every committed record, and the starting node takes that for its mark.
+It and the missing node may both be behind, since two of four elect nobody. If a third is behind too, it waits. Two leaders of one epoch would need two nodes that vote twice.
 
 ## What must still wait
 

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The waits of a starting node, which cannot tell whether its disk is an old one: before its
  * controller may vote ({@link RejoinCheck}), and before its broker may run ({@link ReplicaCheck}).
- * It hears every other node, or else the one that holds its {@link Pledge}. Of five or more, it can
+ * It hears every other node, or else the one that holds its {@link Pledge}. Of four or more, it can
  * do without one while the rest serve.
  */
 final class Admission {
@@ -112,9 +112,9 @@ final class Admission {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {
         LOG.warn("{}", whyNoVote());
       }
-      if (vouchers.size() == 1 && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
-        // The voucher cannot elect another leader by itself, so this node ends its own epoch.
-        folder.abstainThrough(nodes.get(vouchers.getFirst()).election().epoch() + 1);
+      if (isVouchedFor() && RejoinCheck.hasForgottenThatItLeads(settings.self(), nodes)) {
+        // The vouchers cannot elect another leader by themselves, so this node ends its own epoch.
+        folder.abstainThrough(RejoinCheck.lastEpochOfAnyVote(nodes, true));
       }
       Thread.sleep(POLL_MILLIS);
       hearAll();
@@ -318,7 +318,7 @@ final class Admission {
 
   private boolean isEnough(List<Optional<NodeStatus>> heard, boolean isVoting) {
     // A disk without a vote makes no majority with one voucher, so it needs the third in any case.
-    return RejoinCheck.isMajorityServingWithout(settings.self(), heard)
+    return RejoinCheck.areEnoughServingWithout(settings.self(), heard)
         || (isVoting
             && settings.others().stream()
                 .flatMap(node -> heard.get(node).stream())

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Polls the other two nodes. While one of them is down, it exchanges a {@link Pledge} with the
  * other, so that either can restart. No record depends on whether a node is rightly taken for down.
- * Other logs than those of three nodes have none: see {@link RejoinCheck#isMajorityServingWithout}.
+ * Other logs than those of three nodes have none: see {@link RejoinCheck#areEnoughServingWithout}.
  */
 final class Pledges {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * <p>Whatever this node once acknowledged is also on another, so it lies at or below the mark,
  * which is the furthest position of any node's controller log. A node that has reached the mark
  * votes only for another that has. So no election can lose anything while the running voters below
- * the mark are a minority.
+ * the mark are no majority.
  */
 public record RejoinCheck(int self, RaftPosition mark) {
   /** Takes the status of every node, this one included, heard since this one stopped. */
@@ -41,13 +41,14 @@ public record RejoinCheck(int self, RaftPosition mark) {
   }
 
   /**
-   * Whether all the other nodes but one serve, under a leader of their own, and are a majority. A
-   * node serves only once it has caught up, so each committed record is then on one of them, and
-   * the mark can be taken without the missing node. That needs five nodes or more.
+   * Whether all the other nodes but one serve, and are so many that every majority has one of them.
+   * A node serves only once it has caught up, so each committed record is then on one of them, and
+   * the mark can be taken without the missing node. That needs four nodes or more. If they can
+   * elect a leader of their own, they must have done so.
    *
    * @param heard empty for a node that has not answered
    */
-  static boolean isMajorityServingWithout(int self, List<Optional<NodeStatus>> heard) {
+  static boolean areEnoughServingWithout(int self, List<Optional<NodeStatus>> heard) {
     List<Integer> serving =
         IntStream.range(0, heard.size())
             .filter(node -> node != self && heard.get(node).filter(NodeStatus::serving).isPresent())
@@ -55,10 +56,9 @@ public record RejoinCheck(int self, RaftPosition mark) {
             .toList();
     List<Election> elections =
         serving.stream().map(node -> heard.get(node).orElseThrow().election()).distinct().toList();
+    boolean hasLeader = elections.size() == 1 && serving.contains(elections.getFirst().leader());
     return serving.size() >= heard.size() - 2
-        && 2 * serving.size() > heard.size()
-        && elections.size() == 1
-        && serving.contains(elections.getFirst().leader());
+        && (2 * serving.size() == heard.size() || (2 * serving.size() > heard.size() && hasLeader));
   }
 
   /**
@@ -103,7 +103,7 @@ public record RejoinCheck(int self, RaftPosition mark) {
         .filter(node -> nodes.get(node).voting() && !nodes.get(node).position().reaches(mark))
         .filter(node -> nodes.get(node).running() || !hasForgottenThatItLeads(node, nodes))
         .sorted(queue)
-        .limit((nodes.size() - 1) / 2)
+        .limit(nodes.size() / 2)
         .anyMatch(node -> node == self);
   }
 

@@ -40,6 +40,13 @@ class RejoinCheckTest {
     assertThat(admitted(waiting(3, 10), waiting(4, 9), waiting(3, 10))).containsExactly(0, 1);
   }
 
+  /** The last leader is a record ahead. It needs two votes, and two cannot outvote it. */
+  @Test
+  void afterABlackoutOfFourNodesAMajorityStarts() {
+    assertThat(admitted(waiting(3, 89), waiting(3, 90), waiting(3, 89), waiting(3, 89)))
+        .containsExactly(0, 1, 2);
+  }
+
   @Test
   void aDiskThatIsBehindWaitsForARunningLaggard() {
     assertThat(admitted(running(3, 90), waiting(3, 80), running(3, 20))).isEmpty();
