@@ -10,7 +10,10 @@ import java.util.Map;
  */
 public final class Outbox {
   private final Map<String, Object> effects = new LinkedHashMap<>();
+
+  /** Each is {@code @Name json}, since a deploy may rename the class but not what was sent. */
   private final Map<String, String> bodies = new LinkedHashMap<>();
+
   private long lastSendPosition = -1;
   private int sendsAtThatPosition;
 
@@ -26,7 +29,7 @@ public final class Outbox {
     }
     String id = TimersAndEffects.effectId(position, outbox.sendsAtThatPosition++);
     outbox.effects.put(id, effect);
-    outbox.bodies.put(id, json);
+    outbox.bodies.put(id, "@" + effect.getClass().getSimpleName() + " " + json);
     return outbox;
   }
 

@@ -550,4 +550,32 @@ class StoredValuesTest {
     deploys.answerEffects("Order", "a", "\"paid\"");
     assertThat(deploys.read("show", "[]")).isEqualTo("paid");
   }
+
+  @Test
+  void aPendingEffectKeepsItsTypeWhenItsClassIsRenamed() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Order("a"); }
+          @Workflow public static String show() { return Entity.get(Order.class, "a").state; }
+        }
+        record Charge(Order of) implements Effect<String> {
+          public void onAnswer(String answer) { of.state = answer; }
+        }
+        class Order extends Entity implements Sender {
+          String state = "waiting";
+          Order(String key) { super(key); send(new Charge(this)); }
+        }
+        """;
+    Deploys deploys = opened(source);
+    assertAccepted(
+        deploys, edited(source, "Charge => Bill && record => @Renamed(\"shop.Charge\") record"));
+    deploys.write("show", "[]");
+
+    assertThat(deploys.pendingEffects("Order", "a"))
+        .map(effect -> effect.name() + effect.json())
+        .containsExactly("Charge{\"of\":\"a\"}");
+    deploys.answerEffects("Order", "a", "\"paid\"");
+    assertThat(deploys.read("show", "[]")).isEqualTo("paid");
+  }
 }

@@ -144,7 +144,7 @@ public final class Catalogue {
       String typeName, String key, PendingEffect effect, String body) {
     String json = body.isBlank() ? "null" : body.strip();
     InternalCall.Answer answer =
-        new InternalCall.Answer(typeName, key, effect.name(), effect.id(), json);
+        new InternalCall.Answer(typeName, key, effect.className(), effect.id(), json);
     boolean expectsNothing = endpointOf(answer).parameters.length == 1;
     if (expectsNothing != json.equals("null")) {
       throw BadCall.malformed(

@@ -56,13 +56,18 @@ public final class HiddenState {
     if (outboxOf(entity) instanceof Outbox outbox) {
       outbox
           .effects()
-          .forEach(
-              (id, effect) ->
-                  effects.add(
-                      new PendingEffect(
-                          id, effect.getClass().getSimpleName(), outbox.bodies().get(id))));
+          .forEach((id, effect) -> effects.add(pending(id, effect, outbox.bodies().get(id))));
     }
     return effects;
+  }
+
+  /** The code of 0.2.0 keeps no name in front of the JSON. */
+  private static PendingEffect pending(String id, Object effect, String body) {
+    String className = effect.getClass().getSimpleName();
+    int end = body.indexOf(' ');
+    return body.startsWith("@")
+        ? new PendingEffect(id, body.substring(1, end), body.substring(end + 1), className)
+        : new PendingEffect(id, className, body);
   }
 
   /** Whether a body has more members of one of those names than its effect would now be given. */

@@ -2,6 +2,7 @@ package baton.steps.upgrade;
 
 import static baton.steps.upgrade.GenericTypes.nameOf;
 
+import baton.Effect;
 import baton.Entity;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.HasInitialiser;
@@ -170,6 +171,12 @@ public final class DeployChanges {
   private void compare(Class<?> type, Class<?> successor) {
     if (!type.getName().equals(successor.getName())) {
       sentences.add("Renames the class %s to %s.".formatted(type.getName(), successor.getName()));
+    }
+    if (Effect.class.isAssignableFrom(type)
+        && !type.getSimpleName().equals(successor.getSimpleName())) {
+      sentences.add(
+          "Sends new effects as %s. Keep --effect %s too, for those that are pending."
+              .formatted(successor.getSimpleName(), type.getSimpleName()));
     }
     if (Record.class.isAssignableFrom(type) != Record.class.isAssignableFrom(successor)) {
       sentences.add(

@@ -1,0 +1,12 @@
+# A rename changed the type of pending effects
+
+**How it showed.** A deploy renamed the effect `Charge` to `Bill` with `@Renamed`. A `Charge` that was pending, and may have been delivered already, was then a `Bill`, with the same ID and the old data.
+It waited for another URL, whose receiver need not know that ID. The documents say that a body is fixed when it is sent.
+
+**Cause.** The outbox kept the JSON of the components, and the type was taken from the class at each delivery.
+
+**Fix.** The outbox keeps the name in front of the JSON. The answer goes to the class as it is called now. The deploy says that the old `--effect` is still needed.
+
+**Test.** `StoredValuesTest.aPendingEffectKeepsItsTypeWhenItsClassIsRenamed`.
+
+**Cost.** The name and two bytes for each pending effect. One that the code of 0.2.0 sent has no name, and still follows its class.
