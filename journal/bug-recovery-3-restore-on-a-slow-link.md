@@ -8,6 +8,9 @@ and after 6 s of that the worker took itself to be cut off from the log.
 **Fix.** Once a read of records has timed out, such reads wait 30 s, until one is quick again (`KafkaClients.read`). After a failure a restore fetches one step at a time,
 and adds another for each quick one. Only the time between failures counts towards being cut off, and not that of a read under way. The same restore now moves 18 MB, and ends after 38 s.
 
+`baton restore` had the same fault in the other direction. It appended 4 MB at a time, which 6 Mbit/s cannot carry within the producer's 5 s, and so gave up on a backup of 12 MB after 113 s.
+It now begins with one record, and appends more at a time only while that is quick (`SteppedLog`, tested in `LongRestoreTest`).
+
 **Test.** `RestoreTest.afterAFailureOneReadIsMadeAtATimeAndItsTimeIsNoTrouble`. The longer wait of Kafka's consumer has no test in the suite, since that needs a shaped link.
 
 **Cost.** After a failed read, a second fault can hold a restore up for 30 s, unless a log node is replaced or the leader dismisses the worker first.

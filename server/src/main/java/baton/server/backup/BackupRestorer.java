@@ -122,7 +122,7 @@ public final class BackupRestorer {
 
   /** Call it once. Returns the last position that it restored. */
   public long fill(Log empty) throws IOException {
-    log = empty;
+    log = new SteppedLog(empty);
     readUnusedLog();
     Restored restored = new Restored(writeCode());
     writeBase();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.server.archive.LogReader;
 import java.io.IOException;
@@ -22,7 +24,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The backup has more batches after its last snapshot than one record of the log can name. */
+/**
+ * The backup has more batches after its last snapshot than one record of the log can name, and a
+ * large application.
+ */
 class LongRestoreTest {
   private static final int BATCH_COUNT = 30_000;
 
@@ -33,6 +38,7 @@ class LongRestoreTest {
   @BeforeAll
   static void backUp() throws IOException {
     MadeHistory history = new MadeHistory(new StrictLog()).lead(1).batch(10, 1).cut();
+    history.deploy("x".repeat(2_000_000));
     for (int i = 0; i < BATCH_COUNT; i++) {
       history.batch(1, 1);
     }
@@ -70,6 +76,16 @@ class LongRestoreTest {
     assertWhole();
   }
 
+  @Test
+  void aLinkThatCarriesOnlyOneRecordInTimeIsEnough() throws IOException {
+    log.maxAppendBytes = Log.MAX_RECORD_BYTES + 300_000;
+
+    restore();
+    assertWhole();
+    assertThat(Blobs.read(log, ControlLogState.read(log).code().orElseThrow().blobRef()))
+        .hasSize(2_000_000);
+  }
+
   private void restore() throws IOException {
     new BackupRestorer(backup, OptionalLong.empty()).fill(log);
   }
@@ -88,9 +104,13 @@ class LongRestoreTest {
     private final List<List<byte[]>> streams =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(Streams.COUNT).toList();
     int controlRecordsLeft = Integer.MAX_VALUE;
+    int maxAppendBytes = Integer.MAX_VALUE;
 
     @Override
     public long[] append(int stream, List<byte[]> records) {
+      if (records.stream().mapToInt(record -> record.length).sum() > maxAppendBytes) {
+        throw new LogUnavailable("timed out");
+      }
       return records.stream().mapToLong(record -> append(stream, record)).toArray();
     }
 

@@ -113,7 +113,7 @@ final class MadeHistory {
 
   private DeployedCode logged(String release) {
     byte[] bytes = release.getBytes(StandardCharsets.UTF_8);
-    return new DeployedCode(Blobs.write(log, Streams.CODE, bytes), release, 0);
+    return new DeployedCode(Blobs.write(log, Streams.CODE, bytes), "%.20s".formatted(release), 0);
   }
 
   private MadeHistory commit(ControlEntry... entries) {
