@@ -15,9 +15,9 @@ Each of two nodes says so before it asks, so at least one sees the other. A peer
 
 Before its controller starts, a node notes a vote for nobody in the latest epoch that any peer knows, unless its file already has a vote or a leader for it (`KafkaFolder.abstainThrough`).
 A candidate writes down its epoch before it asks for votes, so a forgotten vote that can still count is for that epoch or an earlier one.
-Of five nodes, the candidate may be the one that is not heard. To stand in epoch *e* it had to win a pre-vote, which brought a majority to *e* - 1, and so one of the three that are heard.
+Of four nodes or more, the candidate may be the one that is not heard. To stand in epoch *e* it had to win a pre-vote, which brought a majority to *e* - 1, and so one of those that are heard.
 There the node therefore abstains for one epoch more. Of three, [the pledge](bug-log-13-restart-while-another-is-down.md#why-it-is-safe) has ended every election that involved the missing node.
 
 **Test.** `AdmissionTest`: `aPeerThatHasGone...`, `aPeerThatComesBackOld...`, `aNodeSaysThatItRuns...`, and the two `anOldDisk...`, which ask Kafka's own rule whether the file allows a vote.
 
-**Cost.** One more round of questions at each start. Peers that are never up at the same time keep a node waiting. One of five that starts while another is down causes an election of the controller.
+**Cost.** One more round of questions at each start. Peers that are never up at the same time keep a node waiting. One of four or more that starts while another is down causes an election of the controller.

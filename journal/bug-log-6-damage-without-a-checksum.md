@@ -9,7 +9,7 @@ position, which locked a restarting peer out (log-16).
 **Cause.** The scrubber judged each file of records by itself, and a running node read its position from its file.
 
 **Fix.** A starting node compares where each replica begins with the last trim that any node has recorded. If it begins later, and a peer has the missing records, it is set
-aside and copied again. If it may have the only copy of the stream's end, the node stops and says which files to copy. A trim is now recorded before Kafka deletes its files.
+aside and copied again. If it may have the only copy of the stream's end, the node stops and says which files to copy. Since then it first tries to [fetch just the missing files](bug-log-1-records-behind-damage.md#what-a-second-pass-found). A trim is now recorded before Kafka deletes its files.
 While it runs, the scrubber compares each file's length with the broker's, checks each index against its records, and reads the controller's log too. The position comes from memory.
 For damage to the controller's log a node stops only once the others are up, or it would turn one node's absence into an outage.
 
