@@ -15,8 +15,10 @@ and the log keeps the abort, as for [one that does not fit](bug-scheduler-5-wide
 That limit at first aborted ordinary code. A job over 1,000 entities, each of which replaced a list of 100 strings and returned a new array, searched 1.2 GB, since every array was also looked for in
 all that the transaction had removed so far. Each removed value is now walked once, and the exact search, newest first, is made only if that walk or a later addition has met the array.
 
-**Still open.** Each stored array that leaves an entity costs a search of it. A queue of 1,000 small arrays that is drained in one request searches 2.6 MB (`RemovedArraysTest.knownIssue...`).
-That grows with the square, so some 20,000 would reach the default limit.
+Each stored array that left an entity also cost a search of it, so draining a queue of some 20,000 reached that limit. A search now notes which arrays it meets twice. Any other that a list, a queue or a hash map
+lets go of is struck from what it found. The charges are as before, since the array is still searched for if it may be in the state.
+
+**Still open.** An array inside a removed object, or from a tree, still costs a search (`RemovedArraysTest.knownIssue...`). That would take a count of references for every object.
 
 **Test.** `RemovedArraysTest`, `LargeEntitiesTest.eachIsSearchedOnceWhileNoArrayJoinsAState`, `orWhileOnlyOtherArraysDo` and `aRequestThatSearchesWithoutEndAbortsAndIsNotReplayed`.
 

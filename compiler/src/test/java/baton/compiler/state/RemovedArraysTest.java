@@ -3,6 +3,7 @@ package baton.compiler.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,9 +28,9 @@ class RemovedArraysTest {
             }
 
             @Workflow public static void stock(int count) { shop(0).stock(count); }
-            @Workflow public static int drain(int count) {
+            @Workflow public static int drain(int count, String way) {
               int total = 0;
-              for (int i = 0; i < count; i++) total += shop(0).next().length;
+              for (int i = 0; i < count; i++) total += shop(0).take(i, way).length;
               return total;
             }
 
@@ -49,7 +50,22 @@ class RemovedArraysTest {
               for (int i = 0; i < 20; i++) today.orders.add("order " + i + " of " + key);
             }
 
-            void stock(int count) { for (int i = 0; i < count; i++) queue.add(new int[1]); }
+            Map<Integer, int[]> blobs = new HashMap<>();
+            Deque<int[][]> boxes = new ArrayDeque<>();
+            List<int[]> kept = new ArrayList<>();
+
+            void stock(int count) {
+              for (int i = 0; i < count; i++) {
+                queue.add(new int[1]);
+                blobs.put(i, new int[1]);
+                boxes.add(new int[][] {{0}});
+              }
+            }
+            int[] take(int number, String way) {
+              if (way.equals("kept") && number == 0) kept.addAll(queue);
+              if (way.equals("requeued")) queue.add(queue.element());
+              return way.equals("map") ? blobs.remove(number) : way.equals("boxed") ? boxes.remove()[0] : next();
+            }
             int[] next() { return queue.remove(); }
 
             int[] close(String way) {
@@ -109,13 +125,37 @@ class RemovedArraysTest {
     assertThat(worker.run("scribble", "[\"free\"]")).isEqualTo("null");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"queue", "map"})
+  void anEntityIsNotSearchedAgainForEachStoredArrayThatItPassesOn(String way) {
+    stock();
+    assertThat(worker.run("drain", "[1000, \"" + way + "\"]")).isEqualTo("1000");
+    assertThat(worker.walkedBytes()).isLessThan(200_000L);
+  }
+
+  /** That charge must not depend on which searches this worker happens to remember. */
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "requeued"})
+  void oneThatItStillHoldsElsewherePaysForItsSearch(String way) {
+    stock();
+    worker.limits = Limits.DEFAULT.withLoopTurns(100_000);
+
+    assertThat(worker.run("drain", "[1000, \"queue\"]")).isEqualTo("1000");
+    stock();
+    assertThat(worker.run("drain", "[1000, \"" + way + "\"]")).contains("loop turns");
+  }
+
   /** In the README's known issues. Some thousands of arrays reach the limit on searches. */
   @Test
-  void knownIssueAnEntityIsSearchedAgainForEachStoredArrayThatItPassesOn() {
-    worker.run("stock", "[1000]");
-    worker.store();
-    assertThat(worker.run("drain", "[1000]")).isEqualTo("1000");
+  void knownIssueItIsForEachArrayInsideWhatItTakesOut() {
+    stock();
+    assertThat(worker.run("drain", "[1000, \"boxed\"]")).isEqualTo("1000");
     assertThatThrownBy(() -> assertThat(worker.walkedBytes()).isLessThan(200_000L))
         .isInstanceOf(AssertionError.class);
+  }
+
+  private void stock() {
+    worker.run("stock", "[1000]");
+    worker.store();
   }
 }

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * The objects that each unfinished transaction has removed from an entity's state. Its local
@@ -25,6 +26,7 @@ public final class RemovedValues {
   private final Journal journal;
   private Map<Long, Removed> byPosition = new HashMap<>();
   private long position;
+  private BiConsumer<Object, Object> arrayTaken = (_, _) -> {};
 
   RemovedValues(Journal journal) {
     this.journal = journal;
@@ -41,6 +43,18 @@ public final class RemovedValues {
       if (removed.distinct.add(value)) {
         removed.inOrder.add(value);
       }
+    }
+  }
+
+  /** Tells of each array that a collection has let go of, and that collection. */
+  public void whenArrayTaken(BiConsumer<Object, Object> listener) {
+    arrayTaken = listener;
+  }
+
+  /** The collection has one reference fewer to that value, which must be added here as well. */
+  public void noteTaken(Object value, Object collection) {
+    if (value != null && value.getClass().isArray()) {
+      arrayTaken.accept(value, collection);
     }
   }
 

@@ -93,7 +93,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
   final Node<K, V> delete(Object key) {
     Link<K, V> link = find(key);
     if (link != null) {
-      table.remove(link);
+      table.take(link);
     }
     return link;
   }
@@ -285,7 +285,7 @@ public class HashMap<K, V> extends TrackedMap<K, V> implements Cloneable, Serial
         throw new IllegalStateException();
       }
       requireUnchanged(expectedChanges);
-      table.remove(last);
+      table.take(last);
       last = null;
       expectedChanges = table.changes;
     }

@@ -115,6 +115,14 @@ final class HashTable<K, V> implements ObjectPart {
     changes++;
   }
 
+  /** Removes a link that will not be added again, as one is that only moves. */
+  void take(Link<K, V> link) {
+    remove(link);
+    if (MarkWord.isInState(owner.batonMark())) {
+      Barriers.journal().removals().noteTaken(link.value, owner);
+    }
+  }
+
   void remove(Link<K, V> link) {
     Journal journal = Barriers.journal();
     if (needsEntry(journal)) {

@@ -203,6 +203,7 @@ public class Sequence<E> extends TrackedList<E> {
   private void removing(Journal journal, int from, int to) {
     for (int index = from; index < to && MarkWord.isInState(mark); index++) {
       journal.removals().add(slots[slotOf(index)]);
+      journal.removals().noteTaken(slots[slotOf(index)], this);
     }
   }
 

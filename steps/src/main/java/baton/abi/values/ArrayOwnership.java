@@ -1,6 +1,7 @@
 package baton.abi.values;
 
 import baton.Entity;
+import baton.abi.Cell;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.MapEntry;
 import baton.abi.codec.ObjectVisitor;
@@ -51,6 +52,9 @@ final class ArrayOwnership implements ObjectVisitor {
    */
   private Map<Entity, Set<Object>> searches = new IdentityHashMap<>();
 
+  /** The arrays to which one of those searches found more than one reference. */
+  private Set<Object> repeated = Borrows.newIdentitySet();
+
   /**
    * What may have joined some state or a removed value since the first of the searches, the first
    * {@link #joinedRemovalCount} removed values themselves, and all that those held.
@@ -73,6 +77,7 @@ final class ArrayOwnership implements ObjectVisitor {
     journal = context.journal;
     writer = new ValueWriter(codecs);
     accounting.whenJoined(this::noteJoined);
+    journal.removals().whenArrayTaken(this::noteTaken);
   }
 
   /**
@@ -124,6 +129,19 @@ final class ArrayOwnership implements ObjectVisitor {
     return hasJoined(array) || hasUnmarked;
   }
 
+  /**
+   * If the search found only one reference to the array, that was the collection's, unless the
+   * array has joined since. So a queue of arrays can be drained with a single search.
+   */
+  private void noteTaken(Object array, Object collection) {
+    if (context.cell() instanceof Cell cell
+        && currentSearches().get(cell.entity) instanceof Set<Object> found
+        && found.contains(collection)
+        && !repeated.contains(array)) {
+      found.remove(array);
+    }
+  }
+
   private void noteJoined(Object value) {
     forgetIfOutdated();
     // The elements of an array are told of separately.
@@ -155,6 +173,7 @@ final class ArrayOwnership implements ObjectVisitor {
   private void forgetIfOutdated() {
     if (searchedVersion != accounting.arrayVersion() && hasSearched()) {
       searches = new IdentityHashMap<>();
+      repeated = Borrows.newIdentitySet();
       joined = Borrows.newIdentitySet();
       unwalked = new ArrayList<>();
       joinedRemovalCount = 0;
@@ -186,6 +205,7 @@ final class ArrayOwnership implements ObjectVisitor {
 
   private void searchState(Entity sender) {
     if (inState == null) {
+      forgetIfOutdated();
       inState = Borrows.newIdentitySet();
       reached = inState;
       search(() -> writer.writeState(sender));
@@ -208,7 +228,11 @@ final class ArrayOwnership implements ObjectVisitor {
   @Override
   public boolean meet(Object value, Object holder) {
     hasUnmarked |= reached == joined && !tellsOfAdditions(value);
-    return reached.add(value) && (!value.getClass().isArray() || value instanceof Object[]);
+    boolean isNew = reached.add(value);
+    if (!isNew && reached == inState && value.getClass().isArray()) {
+      repeated.add(value);
+    }
+    return isNew && (!value.getClass().isArray() || value instanceof Object[]);
   }
 
   /** A frozen object gets its mark as it thaws. An entry goes by its map's, even once removed. */
