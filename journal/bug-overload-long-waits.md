@@ -37,6 +37,7 @@ so it needs a round trip for each, one walk after another, and with no free proc
 The whole plan, run before the busy objects were added, also had a walk wait 33 s under warm overload. A run of that spell with them had 29.5 s.
 
 Refusing a post also costs its parsing. In one run, clients that resent at once had 50,000 calls a second refused, and throughput fell to a quarter for 8 s.
+A post is now refused unparsed if the queue is full when it arrives, or when a parser gets to it (`HttpConnectionTest`). One that is shed for its likely wait is still parsed first, since that depends on its number of calls.
 
 **The run that was 27% slower than 0.2.0** is not explained. It was one run of each on a shared host, and its other two overloaded spells were within 4% of 0.2.0.
 The likeliest fix to blame is that of [recovery-5](bug-recovery-5-abandoned-calls.md), through those refusals. But the same mix was 23% slower flat out too, where nothing should be refused. No comparison was repeated.

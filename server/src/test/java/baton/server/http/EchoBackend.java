@@ -116,6 +116,10 @@ class EchoBackend implements Backend, Admin, Program {
   volatile boolean keepsCallGroups;
   volatile CompletableFuture<String> deployOutcome = leave();
   volatile boolean isReady = true;
+
+  /** How many more times it will say that it has room. */
+  final AtomicLong looksWithRoom = new AtomicLong(Long.MAX_VALUE);
+
   volatile long logTimeMillis;
   private volatile Program program = this;
 
@@ -126,7 +130,7 @@ class EchoBackend implements Backend, Admin, Program {
 
   @Override
   public boolean hasRoom() {
-    return true;
+    return looksWithRoom.getAndDecrement() > 0;
   }
 
   @Override

@@ -46,6 +46,14 @@ class HttpConnectionTest extends ServerFixture {
     }
   }
 
+  /** Parsing would have found that it is not JSON. */
+  @Test
+  void aPostIsNotParsedIfTheRoomHasGoneWhileItWaitedForAParser() throws IOException {
+    backend.looksWithRoom.set(1);
+
+    assertThat(connect().ask(post("/v1/batch", "x".repeat(100_000))).status()).isEqualTo(503);
+  }
+
   @Test
   void chunkedBodiesAndContinueWork() throws IOException {
     RawClient client = connect();

@@ -49,6 +49,7 @@ public final class CallRoutes {
     }
     run(
         exchange,
+        () -> {},
         (catalogue, _) -> List.of(read(catalogue, exchange, className, key, method)),
         (entries, replies) ->
             entries[0].call() == null
@@ -67,13 +68,18 @@ public final class CallRoutes {
 
   public void batch(HttpExchange exchange) {
     exchange.id = null;
+    requireRoom();
+    run(
+        exchange,
+        this::requireRoom, // It may have waited for a parser behind posts that took the room.
+        (catalogue, isWanted) -> BatchReader.read(catalogue, exchange, isWanted),
+        CallRoutes::array);
+  }
+
+  private void requireRoom() {
     if (!backend.hasRoom()) {
       throw turnAway(1); // Counting its entries would take the time that this saves.
     }
-    run(
-        exchange,
-        (catalogue, isWanted) -> BatchReader.read(catalogue, exchange, isWanted),
-        CallRoutes::array);
   }
 
   private static CallEntry read(
@@ -91,11 +97,15 @@ public final class CallRoutes {
   /** The responder gets a place for a reply beside each entry. */
   private void run(
       HttpExchange exchange,
+      Runnable beforeParsing,
       CallEntry.Reader reader,
       BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
     Program program = program();
     exchange.parse(
-        () -> reader.read(program.catalogue(), _ -> true).toArray(CallEntry[]::new),
+        () -> {
+          beforeParsing.run();
+          return reader.read(program.catalogue(), _ -> true).toArray(CallEntry[]::new);
+        },
         entries -> runParsed(exchange, program, entries, reader, responder));
   }
 
