@@ -6,4 +6,8 @@ In four runs of four the others took that worker for silent and went on without 
 **Cause.** One collection of the young generation took 1.1 to 1.8 s. It promoted about 550 MB, of which the next full collection freed all but a few.
 We guess that dead objects in the old generation still pointed to the arrays, and that the time went into touching new pages. Neither is confirmed.
 
-**Fix.** None was tried. It has no test, since it needs a real collector's timing.
+One call that stored 120 MB in 300 entities also cost its worker's place, once, with six nodes on three cores. We did not look at that worker's collector.
+
+**Fix.** None was tried. The others cannot tell such a pause from a crash, so only a longer `silenceMillis` avoids the failover, and that delays every real one.
+
+**Test.** `EvictionTest.knownIssueALongCollectionCostsAFailover` shows what a simulated pause of that length costs. That the allocations cause the pause needs a real collector's timing, and has no test.

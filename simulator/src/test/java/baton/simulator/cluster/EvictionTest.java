@@ -3,6 +3,7 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -34,6 +35,18 @@ class EvictionTest extends ClusterFixture {
 
     assertThat(memberNames()).hasSize(4).doesNotContain(victim.name());
     assertThat(count(LifecycleEvent.CLAIM_WON)).isEqualTo(1);
+  }
+
+  /** In the README's known issues. The pause is one that a post of large allocations caused. */
+  @Test
+  void knownIssueALongCollectionCostsAFailover() {
+    form(3);
+    machineOf(1).process().orElseThrow().freeze(1_800 * MILLI);
+    serveFor(10 * SECOND);
+
+    assertThat(memberNames()).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(count(LifecycleEvent.CLAIM_WON)).isZero())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
