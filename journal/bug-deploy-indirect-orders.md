@@ -8,9 +8,10 @@ A set that one version made and only a later one filled was never checked at all
 Each version listed only the collections that its own code makes.
 
 **Fix.** Where a comparison goes through one of the JDK's types, its digest notes a `Callback`, and each class has a digest of its own part in that. The review compares those of the classes that have been stored.
+A comparator that reads a class's name or a constant's identity hash makes a rename count as a change.
 A logged jar takes over the natural orders that the version before it made.
 
 **Test.** `StoredValuesTest.anEditToWhatAComparatorCallsBackIsRefused` and `aSortedSetKeepsItsOrderForKeysThatOnlyALaterVersionStored`.
 
 **Cost.** With such a comparator, an edit to another stored function or natural order is refused too, since the review cannot tell which one the comparator holds.
-A jar of 0.2.0 has no callbacks, so the first deploy over it does not see these edits. A comparator that reads a class's name or a constant's identity hash is not checked against a rename, which is only printed.
+A jar of 0.2.0 has no callbacks, so the first deploy over it does not see these edits.

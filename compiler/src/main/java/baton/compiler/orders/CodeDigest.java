@@ -136,9 +136,15 @@ final class CodeDigest {
     }
   }
 
-  /** Whether the JDK may turn an enum constant into text here, which a rename would change. */
+  /**
+   * Whether the JDK may turn an enum constant into text or a hash here, which a rename would
+   * change.
+   */
   private boolean mayReadName(AbstractInsnNode instruction) {
     return switch (instruction) {
+      case MethodInsnNode call when call.name.matches("hashCode|identityHashCode") ->
+          call.owner.matches("java/lang/(Object|System)")
+              || hierarchy.isSubtype(call.owner, "java/lang/Enum");
       case MethodInsnNode call when call.name.matches("name|toString") ->
           Type.getArgumentCount(call.desc) > 0
               ? takesObjects(call.desc)
@@ -244,6 +250,8 @@ final class CodeDigest {
               || hierarchy.isInterface(call.owner))) {
         callbacks.add(new Callback("", method));
       }
+    } else if (signature.matches("java/lang/Class\\.get\\w*Name\\(.*")) {
+      callbacks.add(new Callback("", Callback.CLASS_NAME));
     } else if (call.owner.matches(CALLED_BACK) && call.getOpcode() != INVOKESTATIC) {
       callbacks.add(new Callback("", Callback.nameOf(call.name)));
     }

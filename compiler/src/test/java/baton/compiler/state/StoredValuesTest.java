@@ -109,6 +109,8 @@ class StoredValuesTest {
           record L(long c) {} | L | new L(fee) | held | record L => @Renamed("shop.Main$L") record Old(long c) {} record L | B015
           record L(long c) {} | L | new L(fee) | held | (long c) => (@Renamed("c") long net, long c) && L(fee) => L(fee, 0) | B015
           interface R { long of(); } record Half() implements R { public long of() { return 2; } } static LongSupplier wrap(R r) { return () -> r.of(); } | LongSupplier | wrap(new Half()) | held.getAsLong() | new Half() => () -> 1 | never makes one
+          record A() {} | Set<Object> | new TreeSet<>(Comparator.comparing(o -> o.getClass().getName())); held.add(new A()) | held.size() | record A => @Renamed("shop.Main$A") record Z && new A => new Z | has changed how it compares
+          enum T { GOLD } | Set<T> | new TreeSet<>(Comparator.comparing(T::hashCode)); held.add(T.values()[0]) | held | GOLD => @Renamed("GOLD") BEST | has changed how it compares
           interface S {} abstract static class B implements S {} static Object b() { return new B() {}; } | List<S> | List.of((S) b()) | held.size() | B implements S => B | no longer fits
           interface S {} interface R extends S { long of(); } static Object r() { return (R) () -> 3; } | S | (S) r() | held != null | R extends S => R | no longer fits
           interface S {} static class M implements S {} static final M ONE = new M(); | Object | new S[] {ONE} | held != null | M implements S => M && {ONE} => {} | stored in an array

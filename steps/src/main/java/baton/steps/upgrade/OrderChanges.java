@@ -154,6 +154,10 @@ record OrderChanges(
         add(callback.toString(), successorOf(callback.className()) + suffix);
       } else if (callback.method().equals(Callback.COMPARE_TO)) {
         addNaturalOrders(Object.class);
+      } else if (callback.method().equals(Callback.CLASS_NAME)) {
+        storedOf(Object.class).stream()
+            .filter(type -> !type.getName().equals(successors.get(type).getName()))
+            .forEach(type -> changed.add(type.getName()));
       } else {
         // Every object has these two, and most never meet a comparator.
         Class<?> bound = callback.method().matches("toString|hashCode") ? key : Object.class;

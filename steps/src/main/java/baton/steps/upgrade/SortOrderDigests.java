@@ -45,6 +45,9 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
     public static final String APPLY = "apply";
     public static final String COMPARE_TO = "compareTo";
 
+    /** No class has a method for this. It changes with a rename. */
+    public static final String CLASS_NAME = "getClass";
+
     /** All the forms of {@code apply} count as one. */
     public static String nameOf(String method) {
       return method.startsWith("applyAs") ? APPLY : method;
