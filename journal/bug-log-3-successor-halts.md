@@ -7,4 +7,5 @@ exception in any of the node's threads halted it.
 
 **Fix.** That refusal is caught. Threads on which no record depends now log a failure and go on (`Watches.repeated`).
 
-**Test.** `WatchesTest`.
+**Test.** `WatchesTest`. At 0823a06c we also killed the controller a hundred times in a row, with three log nodes, a worker and two busy loops on four cores, and restarted it each time.
+No other node stopped, and all 9,123 acknowledged requests were there at the end.
