@@ -17,4 +17,6 @@ and the second still had 42 s without an answer as it began. So the fix is not s
 A post is answered as a whole, and all posts took turns, so none ended until the cluster was nearly through its backlog. Now a worker that is over `maxQueueMillis` behind gives up to half of each batch to the post that has the fewest calls left.
 The others keep taking turns in the rest. `AdmissionQueueTest.aWorkerThatIsFarBehindAnswersItsPostsOneAfterAnother` shows that.
 
-**What is left.** Nothing makes up for the lack of processors.
+**What is left.** Nothing makes up for the lack of processors. In one more such run, with both fixes, every step up to the last fault was answered within the limit of 40 s, and the run was then stopped.
+But no post was answered for 28 s at its start, and for 22 s after each of two cold joins. Batches then had 130 requests or more, and took 0.5 to 1.2 s. That client gives up a post of 250 calls after 4 s,
+which is less than they take even when they go first. So the second fix helps only clients that wait longer, and was not shown to help on real processes.

@@ -4,7 +4,7 @@
 In four runs of four the others took that worker for silent and went on without it. So they did in one run of two with 0.2.0. No worker died, and another client waited 2.1 s at most.
 
 **Cause.** One collection of the young generation took 1.1 to 1.8 s. It promoted about 550 MB, of which the next full collection freed all but a few.
-We guess that dead objects in the old generation still pointed to the arrays, and that the time went into touching new pages. Neither is confirmed.
+We guess that dead objects in the old generation still pointed to the arrays, and that the time went into touching new pages. The second was measured in [another workload](bug-recovery-2-long-replay-is-silent.md), where such pauses were nearly all in the kernel.
 
 One call that stored 120 MB in 300 entities also cost its worker's place, once, with six nodes on three cores. We did not look at that worker's collector.
 

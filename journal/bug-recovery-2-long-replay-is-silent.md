@@ -12,7 +12,7 @@ A first run can also keep that thread for over 5 s, if the settings allow it. On
 
 On a starved machine the script's long request sometimes never committed, and the generation changed with no fault. The collector's log shows why. The first collections that promote much pause for 0.7 to 2.4 s,
 nearly all of it in the kernel, which supplies the old generation's pages on first use. Later ones took under 0.3 s. Such a pause is longer than `silenceMillis`, so that worker is replaced.
-It then hands its calls back with a 503, and the script does not send that one again. Touching the whole heap at the start would avoid the pauses, but a worker would take all its memory at once, so we have not.
+It then hands its calls back with a 503, and the script does not send that one again. A copy of the script that does so saw it commit, on two cores and after such a failover. Touching the whole heap at the start would avoid the pauses, but a worker would take all its memory at once, so we have not.
 One thing was wrong: a rehearsal that was still queued for its thread ran even after its generation had ended, so each change could put one more run ahead of the one that counts.
 It is now skipped (`LongRequestsTest.aRehearsalThatStillWaitsForItsThreadEndsWithItsGeneration`). One that has begun still runs to its end.
 
