@@ -23,7 +23,8 @@ arguments and on each other's results, in three JVMs with different identity has
 | `getAvailableLocales`, `DateTimeFormatter.toFormat` | compile errors |
 | `super.hashCode()` in an enum | that of its name |
 | `Arrays.deepToString` of an array inside a collection; `Arrays.toString` of an array that holds itself | aborts |
-| a JVM that does not explain null pointers, or has the old merge sort, other locales, currencies or zone rules | does not start |
+| a JVM that does not explain null pointers, or has the old merge sort, other locales, currencies or zone rules | does not start. `common.options` overrides those that a host may give every JVM in `JAVA_TOOL_OPTIONS`, which at first stopped every command |
+| `-XX:+OmitStackTraceInFastThrow`, with which hot code throws exceptions that have no message | `worker`, `dev` and `export` do not start |
 
 Samples cannot show that nothing is left.
 

@@ -142,6 +142,7 @@ class ExactInputTest {
         "-Dfile.encoding=ISO-8859-1",
         "-Dline.separator=x",
         "-Djava.util.Arrays.useLegacyMergeSort=true",
+        "-XX:+OmitStackTraceInFastThrow",
         "-XX:-ShowCodeDetailsInExceptionMessages"
       })
   void aJvmWhoseTextDiffersDoesNotStart(String option, @TempDir Path folder) throws Exception {
@@ -149,6 +150,22 @@ class ExactInputTest {
     Commands.start(output, List.of(option), List.of("dev", "--help")).waitFor();
 
     assertThat(output).content().contains("Results depend on");
+  }
+
+  @Test
+  void optionsThatAHostGivesEveryJvmAreOverridden() throws IOException {
+    Path baton = Path.of(System.getProperty("baton.home"), "bin", "baton");
+    ProcessBuilder command = new ProcessBuilder(baton.toString(), "--version");
+    command.environment().put("BATON_NO_BUILD", "1");
+    command
+        .environment()
+        .put(
+            "JAVA_TOOL_OPTIONS",
+            "-Djava.locale.providers=COMPAT,CLDR -Djava.util.Arrays.useLegacyMergeSort=true");
+
+    assertThat(command.start().getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .startsWith("baton ");
   }
 
   private String inShell(String bytes) throws IOException {

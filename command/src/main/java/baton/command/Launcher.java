@@ -3,18 +3,21 @@ package baton.command;
 import baton.command.output.JsonLogProvider;
 import baton.engine.cluster.port.FatalException;
 import baton.server.net.Address;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
-import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TimeZone;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,14 +34,19 @@ public final class Launcher {
   /** What the JVM puts in an argument for bytes that it cannot decode. */
   private static final String UNDECODED = Character.toString(0xFFFD);
 
-  /** Each changes what some of the JDK's methods give, so a replay without it would differ. */
-  private static final List<String> PROPERTIES_THAT_CHANGE_RESULTS =
-      List.of(
-          "java.locale.providers",
-          "java.locale.useOldISOCodes",
-          "java.time.zone.DefaultZoneRulesProvider",
-          "java.util.Arrays.useLegacyMergeSort",
-          "java.util.currency.data");
+  /**
+   * Each changes what some of the JDK's methods give, so a replay without it would differ. The
+   * values are the defaults, with which {@code common.options} overrides the environment.
+   */
+  private static final Map<String, String> PROPERTIES_THAT_CHANGE_RESULTS =
+      Map.of(
+          "java.locale.providers", "CLDR",
+          "java.locale.useOldISOCodes", "false",
+          "java.time.zone.DefaultZoneRulesProvider", "",
+          "java.util.Arrays.useLegacyMergeSort", "false",
+          "java.util.currency.data", "");
+
+  private static final Set<String> COMMANDS_THAT_RUN_REQUESTS = Set.of("dev", "export", "worker");
 
   private Launcher() {}
 
@@ -70,8 +78,10 @@ public final class Launcher {
       return Optional.of("Results depend on the default charset; leave file.encoding at UTF-8.");
     } else if (!System.lineSeparator().equals("\n")) {
       return Optional.of("Results depend on the line separator; leave line.separator unset.");
-    } else if (PROPERTIES_THAT_CHANGE_RESULTS.stream()
-            .filter(name -> System.getProperty(name) != null)
+    } else if (PROPERTIES_THAT_CHANGE_RESULTS.entrySet().stream()
+            .filter(
+                each -> !each.getValue().equals(System.getProperty(each.getKey(), each.getValue())))
+            .map(Map.Entry::getKey)
             .findFirst()
             .orElse(null)
         instanceof String name) {
@@ -79,11 +89,23 @@ public final class Launcher {
     } else if (!explainsNullPointers()) {
       return Optional.of(
           "Results depend on the messages of null pointers; leave ShowCodeDetailsInExceptionMessages and StackTraceInThrowable on.");
+    } else if (arguments.length > 0
+        && COMMANDS_THAT_RUN_REQUESTS.contains(arguments[0])
+        && reusesExceptions()) {
+      return Optional.of(
+          "Results depend on the messages of exceptions; leave OmitStackTraceInFastThrow off.");
     } else if (Stream.of(arguments).anyMatch(argument -> argument.contains(UNDECODED))) {
       return Optional.of(
           "An argument is not valid text in this locale; set LC_ALL, or use JSON's escapes.");
     }
     return Optional.empty();
+  }
+
+  /** Code that has become hot would throw one without a message. Asking slows a short command. */
+  private static boolean reusesExceptions() {
+    HotSpotDiagnosticMXBean jvm =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return Boolean.parseBoolean(jvm.getVMOption("OmitStackTraceInFastThrow").getValue());
   }
 
   /** Trying it is far quicker than asking the JVM for its flags. */
