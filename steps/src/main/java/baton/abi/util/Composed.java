@@ -145,12 +145,31 @@ public abstract class Composed implements Tracked, Encodable {
 
   @Override
   public boolean equals(Object other) {
-    return Identity.same(this, other);
+    return Identity.same(this, other)
+        || (how == How.REVERSED
+            && other instanceof Ordering that
+            && that.how == How.REVERSED
+            && Identity.equal(first, that.first));
+  }
+
+  /**
+   * The JDK reverses each of its two natural orders into the other. Here that is done only for
+   * comparing, since stored state holds the reversed ones as they are.
+   */
+  static Object orJdksConstant(Object value) {
+    if (value instanceof Ordering own && own.how == How.REVERSED) {
+      if (own.first == Comparator.naturalOrder()) {
+        return Comparator.reverseOrder();
+      } else if (own.first == Comparator.reverseOrder()) {
+        return Comparator.naturalOrder();
+      }
+    }
+    return value;
   }
 
   @Override
   public int hashCode() {
-    return 0;
+    return orJdksConstant(this) instanceof Enum<?> natural ? Hashes.of(natural) : 0;
   }
 
   @Override

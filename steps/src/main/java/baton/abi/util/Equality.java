@@ -46,7 +46,9 @@ public final class Equality {
 
   /** {@code first.equals(second)}, which looks inside the JDK's own containers itself. */
   public static boolean ofValues(Object first, Object second) {
-    if (first instanceof Enum || first.getClass().getClassLoader() != null) {
+    if (second instanceof Composed && first == Composed.orJdksConstant(second)) {
+      return true;
+    } else if (first instanceof Enum || first.getClass().getClassLoader() != null) {
       return first.equals(second);
     }
     return switch (first) {

@@ -34,7 +34,7 @@ public final class Identity {
         || first instanceof Date) {
       return refuseIfEqual(first, second);
     }
-    if (first == second) {
+    if (Composed.orJdksConstant(first) == Composed.orJdksConstant(second)) {
       return true;
     } else if (first == null || second == null || first instanceof Enum) {
       return false;
