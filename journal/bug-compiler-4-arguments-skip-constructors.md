@@ -26,6 +26,9 @@ A builder's methods are trusted as a constructor's parameters are, so they may c
 Five more ordinary shapes were refused, and now work: a factory in Kotlin's companion object; a constructor that hands its parameter to a generic superclass, as `OrderId extends Id<UUID>` does; one that checks two parameters of one type
 under other names than the fields have; a setter named `setxCoord`, or `setId` for `_id` or `mId`; and a computed field that is sent back as it came, if its class has no `equals`.
 
+That refused two others: `setName` was taken for the setter of a derived `_name`, and a parameter was matched to a field of type `T` ahead of one of its own type. Both work again, and so does a `Set` parameter for a list.
+A `List<Long>` parameter could also be handed the strings of a field that has its name. The elements' classes are now checked.
+
 **Test.** `PlainArgumentsTest` and `ValueClassesTest`, which run plain and compiled.
 
 **Cost.** A class whose private fields only reflection could set is no longer a parameter: give it a constructor or setters. A class with a checking constructor needs setters before a client may send only some of its fields. A jar of 0.2.0 has no marks, and makes its arguments as before,

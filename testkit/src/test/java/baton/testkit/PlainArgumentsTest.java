@@ -260,6 +260,26 @@ class PlainArgumentsTest {
           private final List<Amount> taxes;
           Taxed(Amount net) { this.net = net; taxes = List.of(new Amount(net.cents / 5)); }
         }
+        static class Login {
+          private String _name;
+          private String name;
+          public void setName(String name) { this.name = name; _name = name.trim(); }
+        }
+        static class Sized { private final long size; Sized(long size) { this.size = positive(size); } }
+        static class Page<T> extends Sized { public T item; Page(long count) { super(count); } }
+        static final class Topics {
+          private final List<String> names;
+          Topics(Set<String> names) { this.names = new ArrayList<>(names); }
+        }
+        static final class Codes {
+          private final String[] codes;
+          private final List<Long> numbers;
+          Codes(List<Long> codes) { numbers = codes; this.codes = new String[] {"a"}; }
+        }
+        @Workflow public static Login login(Login it) { return it; }
+        @Workflow public static Page<String> page(Page<String> it) { return it; }
+        @Workflow public static Topics topics(Topics it) { return it; }
+        @Workflow public static Codes codes(Codes it) { return it; }
         @Workflow public static Serial serial(Serial it) { return it; }
         @Workflow public static Name name(Name it) { return it; }
         @Workflow public static Spot spot(Spot it) { return it; }
@@ -349,6 +369,11 @@ class PlainArgumentsTest {
           Shop.label [{"width": 2, "tags": ["b", "a"], "lines": ["c"], "note": "d", "copies": 3}] | {"width":2,"tags":["a","b"],"lines":["c"],"note":"d","copies":3}
           Shop.label [{"width": 4294967297}]                  | does not fit
           Shop.label [{"width": 2, "tags": [], "lines": [], "copies": null}] | does not fit
+          Shop.login [{"name": "a "}]                         | {"_name":"a","name":"a "}
+          Shop.page [{"size": 7, "item": "a"}]                | {"size":7,"item":"a"}
+          Shop.topics [{"names": ["b", "a"]}]                 | {"names":["b","a"]}
+          Shop.topics [{"names": ["a", "a"]}]                 | Topics.names cannot be given
+          Shop.codes [{"codes": ["a"]}]                       | does not fit
           Shop.serial [{"value": 7}]                          | {"value":7}
           Shop.serial [{"value": -7}]                         | not positive
           Shop.name [{"first": "a", "last": "b"}]             | {"last":"b","first":"a"}

@@ -266,10 +266,23 @@ public final class JsonMembers {
     String bare = field.name.replaceFirst("^(_|m(?=[A-Z]))|_$", "");
     return (own.equals("set" + name)
             || own.equals("set" + name.replaceFirst("^Is(?=[A-Z])", ""))
-            || (own.equalsIgnoreCase("set" + bare) && isComputedFrom(method, field, 1)))
+            || (own.equalsIgnoreCase("set" + bare)
+                && isComputedFrom(method, field, 1)
+                && !assignsAnother(method, bare, field)))
         && (method.access & (ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC)) == 0
         && Type.getArgumentCount(method.desc) == 1
         && converts(Type.getArgumentTypes(method.desc)[0], field);
+  }
+
+  /** A setter of {@code name} may keep something that it derives in {@code _name}. */
+  private static boolean assignsAnother(MethodNode setter, String name, FieldNode field) {
+    return Stream.of(setter.instructions.toArray())
+        .anyMatch(
+            each ->
+                each instanceof FieldInsnNode write
+                    && write.getOpcode() == PUTFIELD
+                    && write.name.equalsIgnoreCase(name)
+                    && !write.name.equals(field.name));
   }
 
   /** A constructor that is less visible than a factory may leave its checks to that factory. */
@@ -389,7 +402,9 @@ public final class JsonMembers {
       FieldNode guess =
           fields.values().stream()
               .filter(field -> isFree(field, parameter, names))
-              .min(Comparator.comparing(field -> !isComputedFrom(method, field, itsSlot)))
+              .min(
+                  Comparator.comparing((FieldNode field) -> !isComputedFrom(method, field, itsSlot))
+                      .thenComparing(field -> !accepts(parameter, field)))
               .orElse(null);
       if (guess == null) {
         return null;
@@ -474,7 +489,7 @@ public final class JsonMembers {
         || (from.matches(WHOLE_NUMBER) && to.matches(WHOLE_NUMBER))
         || from.equals("java.util.Optional")
         || (from.matches(".*\\[]|java.util.\\w*(Collection|List|Set|Deque|Queue)")
-            && to.matches(".*\\[]|java.util.(Collection|List)|java.lang.Iterable"));
+            && to.matches(".*\\[]|java.util.(Collection|List|Set)|java.lang.Iterable"));
   }
 
   static String boxOf(String className) {

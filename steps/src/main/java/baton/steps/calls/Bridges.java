@@ -85,7 +85,7 @@ final class Bridges {
   private static Object call(Method method, Object target, String field, Object value)
       throws ReflectiveOperationException {
     return method.invoke(
-        null, target, Conversions.convert(field, value, method.getParameterTypes()[1]));
+        null, target, Conversions.convert(field, value, method.getParameters()[1]));
   }
 
   private Method find(int role, String field) {

@@ -3,9 +3,12 @@ package baton.steps.calls;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Parameter;
+import java.lang.reflect.ParameterizedType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -20,7 +23,35 @@ final class Conversions {
    *
    * @throws InvocationTargetException with what the request must abort with
    */
-  static Object convert(String name, Object value, Class<?> type) throws InvocationTargetException {
+  static Object convert(String name, Object value, Parameter parameter)
+      throws InvocationTargetException {
+    Object converted = convert(name, value, parameter.getType());
+    // The field's elements may be of another class than the parameter's, which no cast would show.
+    if (converted instanceof Collection<?> elements
+        && elementClassOf(parameter) instanceof Class<?> element
+        && !elements.stream().allMatch(each -> each == null || element.isInstance(each))) {
+      throw misfit(name);
+    }
+    return converted;
+  }
+
+  /**
+   * Null unless the parameter is one of the JDK's collections, of a class without type arguments.
+   */
+  private static Class<?> elementClassOf(Parameter parameter) {
+    try {
+      return parameter.getType().getClassLoader() == null
+              && parameter.getParameterizedType() instanceof ParameterizedType type
+              && type.getActualTypeArguments()[0] instanceof Class<?> element
+          ? element
+          : null;
+    } catch (TypeNotPresentException pruned) {
+      return null;
+    }
+  }
+
+  private static Object convert(String name, Object value, Class<?> type)
+      throws InvocationTargetException {
     Class<?> boxed = MethodType.methodType(type).wrap().returnType();
     if (value == null ? !type.isPrimitive() : boxed.isInstance(value)) {
       return value;
@@ -42,8 +73,24 @@ final class Conversions {
       return array;
     } else if (type.isInstance(elements)) {
       return elements;
+    } else if (elements != null && type == Set.class) {
+      return setOf(elements);
     }
-    throw new InvocationTargetException(
+    throw misfit(name);
+  }
+
+  private static Collection<Object> setOf(List<?> elements) throws InvocationTargetException {
+    Collection<Object> set = Containers.collectionFor(Set.class).maker().apply(Object.class);
+    try {
+      set.addAll(elements);
+      return set;
+    } catch (RuntimeException fromHashOrEquals) {
+      throw new InvocationTargetException(fromHashOrEquals);
+    }
+  }
+
+  private static InvocationTargetException misfit(String name) {
+    return new InvocationTargetException(
         new IllegalArgumentException(
             "'" + name + "' does not fit the parameter of the constructor or setter"));
   }

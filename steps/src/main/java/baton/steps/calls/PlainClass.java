@@ -205,7 +205,7 @@ public final class PlainClass {
   private boolean assign(Maker maker, Object made, String name, Object value)
       throws ReflectiveOperationException {
     if (setters.get(name) instanceof Method setter) {
-      setter.invoke(made, Conversions.convert(name, value, setter.getParameterTypes()[0]));
+      setter.invoke(made, Conversions.convert(name, value, setter.getParameters()[0]));
     } else if (isAssignable(maker, fields.get(name))) {
       fields.get(name).set(made, value);
     } else {
@@ -275,7 +275,7 @@ public final class PlainClass {
       String name = maker.fields.get(i);
       arguments.add(
           given.containsKey(name)
-              ? Conversions.convert(name, given.get(name), types[i])
+              ? Conversions.convert(name, given.get(name), maker.code.getParameters()[i])
               : absent(types[i]));
       if (!given.containsKey(name) && maker.optional.contains(name)) {
         masks[i / Integer.SIZE] |= 1 << (i % Integer.SIZE);
