@@ -7,6 +7,9 @@
 **Fix.** `FreshComparisons` makes the test false where the method itself has made one operand, and the other is a parameter, a literal or made elsewhere in it.
 The other may be anything, if the new one has not been passed or stored yet. And a call counts as making a string if its method returns only new ones, and keeps none.
 
+`compareAndSet` and `compareAndExchange` had the same fault, and now fail if they expect such a new string. They cannot abort on every equal string, since `state.compareAndSet("idle", "busy")` is ordinary.
+That they take two equal results of `List.of` for one is no bug: those lists are value-based, and Java lets a factory return the same one twice.
+
 **A bug of the fix.** In any method that concatenated strings, `e == other` was false of a caught exception `e`, even if it was the other. The analysis gave that exception no source, and "every source is new" holds of none.
 Its handler is now its source.
 

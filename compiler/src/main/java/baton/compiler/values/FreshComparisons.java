@@ -6,12 +6,17 @@ import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
 import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import baton.compiler.application.Application;
+import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
+import baton.compiler.application.Substitutes;
 import baton.compiler.code.Code;
 import baton.compiler.code.Instructions;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +31,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 /**
  * Equal strings and boxes count as the same object, since either may be a copy. But Java says that
  * {@code new} and a concatenation make another. This makes {@code ==} false where one method shows
- * that, with the help of those that it calls.
+ * that, with the help of those that it calls. A {@code compareAndSet} that expects such a value
+ * fails.
  */
 public final class FreshComparisons {
   private final Application application;
@@ -42,17 +48,40 @@ public final class FreshComparisons {
 
   private void rewrite(Method method) {
     List<JumpInsnNode> tests = Instructions.identityTests(method.node());
-    if (tests.isEmpty()
+    List<MethodInsnNode> swaps =
+        Instructions.calls(method.node()).stream().filter(this::isCompareAndSet).toList();
+    if ((tests.isEmpty() && swaps.isEmpty())
         || Instructions.of(method.node(), AbstractInsnNode.class).stream()
             .noneMatch(this::makesAValue)) {
       return;
     }
     OperandSources sources = new OperandSources(method);
+    List<MethodInsnNode> failing = swaps.stream().filter(each -> mustFail(each, sources)).toList();
     for (JumpInsnNode test : tests.stream().filter(each -> isFalse(each, sources)).toList()) {
       int opcode = test.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ;
       Instructions.replace(
           method.node(), test, new Code().op(POP2, ICONST_0).jump(opcode, test.label));
     }
+    for (MethodInsnNode swap : failing) {
+      Code expectAnother = new Code().op(SWAP, POP);
+      expectAnother.allocate(Hierarchy.OBJECT).construct(Hierarchy.OBJECT).op(SWAP);
+      method.node().instructions.insertBefore(swap, expectAnother.instructions());
+    }
+  }
+
+  private boolean isCompareAndSet(MethodInsnNode call) {
+    return call.name.matches("compareAnd(Set|Exchange)")
+        && application.hierarchy().resolve(call) instanceof Method declared
+        && declared.owner().name.startsWith(Substitutes.PACKAGE + "AtomicReference");
+  }
+
+  /** Whether it expects a new value that nothing else has got hold of. */
+  private boolean mustFail(MethodInsnNode swap, OperandSources sources) {
+    int last = Instructions.operandCount(swap) - 1;
+    Set<AbstractInsnNode> expected = sources.of(swap, last - 1);
+    return expected.stream().allMatch(this::makesAValue)
+        && Collections.disjoint(expected, sources.of(swap, last))
+        && !sources.mayHandOnBefore(swap, expected);
   }
 
   private boolean isFalse(JumpInsnNode test, OperandSources sources) {

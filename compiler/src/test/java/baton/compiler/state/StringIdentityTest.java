@@ -35,6 +35,12 @@ class StringIdentityTest {
               String copy = copy(text);
               return List.of(copy(text) == text, copy.isEmpty() || all.getFirst() == copy, kept(all, text) == all.getLast());
             }
+            @Workflow public static String swapped(String text) {
+              var held = new java.util.concurrent.atomic.AtomicReference<>(text);
+              String copy = copy(text);
+              return held.compareAndSet(new String(text), "a") + " " + held.compareAndExchange(text + "", "b")
+                  + " " + held.compareAndSet(text, copy) + " " + held.compareAndSet(copy, "c");
+            }
             @Workflow public static boolean comparedElsewhere(String text) { return same(copy(text), text); }
           }
           """);
@@ -53,6 +59,11 @@ class StringIdentityTest {
   @Test
   void norIsOneThatACalleeHasMadeUnlessItWasKept() {
     assertThat(run("madeElsewhere")).isEqualTo("[false,false,true]");
+  }
+
+  @Test
+  void compareAndSetDoesNotTakeANewStringForAnEqualOne() {
+    assertThat(run("swapped")).isEqualTo("\"false tea true true\"");
   }
 
   /** This is in the README's known issues. */
