@@ -14,17 +14,21 @@ The first version followed only the user's own fields, and took any clearing for
 - A change is harmless only if every path through it clears the cache (`CacheClearing`), in its own method or in all of its callers.
   A `throw` is a way out too, since a caller may catch it. Only a boolean result, or a test of the result itself, excuses a path that does not clear.
 - If the input is a field of the cache's own class, it is that very object's cache that must be cleared.
-- A call, a division or an array access between the change and the clearing may throw (`Throwing`). That is a way out unless a `finally` clears, or no handler that can return may run above it,
-  in which case the request aborts and the change is undone.
+- So is a call between the change and the clearing, if it declares or makes an exception whose very class a handler above it names (`Catches`). The program expects that one.
+- Any other exception between the change and the clearing is seen when it happens. The transaction counts the stretches of such code that it has entered and not left (`CacheGaps`),
+  and aborts instead of committing if there is one. A handler that goes on to clear resets the count, and an exception that nothing catches is still the reply.
 - Assigning a field of a new object that has not been passed or stored yet is no change.
+
+**A bug of the fix.** At first a cache counted as stale if anything between a change and the clearing *might* throw beneath some handler. So `lines.add(line); lines.sort(null); total = null;`
+made every read of a copy abort, if any workflow had a `catch` around it. Of 27 ordinary setters that 0.2.0 answered rightly, 20 aborted. Now none does.
 
 **What was tried.** Applying that rule to Guava as it stands found `ImmutableMap.entrySet` stale, through calls that cannot happen. So a library's cached collection that is made from another of its collections is taken for a view.
 Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
 **Still open.** It is not a proof. If the input is a field of another class, as an order's total has its lines, it cannot tell which objects hold the one that is changed, so clearing any one's cache passes.
-Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, a null pointer that is caught between the two,
+Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, an exception between the two in a method that catches and clears for another,
 a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
-**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
 
-**Cost.** Such a request aborts even if the input would never have changed afterwards. An application with Guava takes about a second longer to compile.
+**Cost.** Such a request aborts even if the input would never have changed afterwards. One that catches an unforeseen exception between a change and the clearing aborts even if no copy was ever read. An application with Guava takes about a second longer to compile.

@@ -13,6 +13,7 @@ import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
 import baton.compiler.values.FieldChanges.Change;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,28 +34,24 @@ final class CacheClearing {
    *
    * @param object the sources of the object whose cache must be cleared. Empty if that is unknown,
    *     and then any will do
-   * @param isInCaller whether it calls a method that was found not to clear for this change
-   * @param mayThrow whether the instruction may throw once it has made the change
+   * @param inCallee the same change in the method that it calls, which does not clear; or null
    */
-  record Site(
-      Method method,
-      AbstractInsnNode at,
-      Set<AbstractInsnNode> object,
-      boolean isInCaller,
-      boolean mayThrow) {}
+  record Site(Method method, AbstractInsnNode at, Set<AbstractInsnNode> object, Site inCallee) {}
 
   private record Callee(Method method, boolean isForItsReceiver) {}
 
   private final Hierarchy hierarchy;
-  private final Throwing throwing;
+  private final Catches catches;
+  private final CacheGaps gaps;
   private final Method filler;
   private final Field cache;
   private final Map<Callee, Boolean> alwaysClears = new HashMap<>();
   private final Map<Method, OperandSources> sources = new HashMap<>();
 
-  CacheClearing(Hierarchy hierarchy, Throwing throwing, Method filler, Field cache) {
+  CacheClearing(Hierarchy hierarchy, Catches catches, CacheGaps gaps, Method filler, Field cache) {
     this.hierarchy = hierarchy;
-    this.throwing = throwing;
+    this.catches = catches;
+    this.gaps = gaps;
     this.filler = filler;
     this.cache = cache;
   }
@@ -69,11 +66,11 @@ final class CacheClearing {
     while (at != null && seen.add(at)) {
       Set<AbstractInsnNode> receiver = sourcesOf(method).receiverOf(at);
       if (at instanceof FieldInsnNode access && change.field().equals(hierarchy.resolve(access))) {
-        return new Site(method, change.at(), receiver, false, false);
+        return new Site(method, change.at(), receiver, null);
       }
       at = receiver.size() == 1 ? receiver.iterator().next() : null;
     }
-    return new Site(method, change.at(), Set.of(), false, false);
+    return new Site(method, change.at(), Set.of(), null);
   }
 
   /** The same change, as a caller of the site's method sees it. */
@@ -84,8 +81,7 @@ final class CacheClearing {
                 && site.object.iterator().next() instanceof VarInsnNode parameter
             ? sourcesOf(caller).of(call, parameter.var)
             : Set.of();
-    boolean mayThrow = reaches(site.at, each -> throwsAfter(site, each), _ -> false);
-    return new Site(caller, call, object, true, mayThrow);
+    return new Site(caller, call, object, site);
   }
 
   /**
@@ -98,7 +94,8 @@ final class CacheClearing {
     AbstractInsnNode at = site.at;
     Predicate<AbstractInsnNode> clears =
         instruction ->
-            !(site.isInCaller && instruction == at) && clears(method, instruction, site.object);
+            !(site.inCallee != null && instruction == at)
+                && clears(method, instruction, site.object);
     boolean isBooleanUsed =
         at instanceof MethodInsnNode call
             && call.desc.endsWith(")Z")
@@ -111,30 +108,68 @@ final class CacheClearing {
                     && reaches(test.getNext(), CacheClearing::isExit, clears));
     AbstractInsnNode first = method.node().instructions.getFirst();
     // Only a handler is not reached from the start at all.
-    return (reaches(first, at::equals, _ -> false) && !reaches(first, at::equals, clears))
-        || ((!reaches(at, CacheClearing::isExit, clears.or(clearsOnOneBranch))
-                || (isBooleanUsed && reaches(at, clears, _ -> false)))
-            && !reaches(at, each -> skipsClearing(site, each, clears), clears));
+    if (reaches(first, at::equals, _ -> false) && !reaches(first, at::equals, clears)) {
+      return true;
+    } else if (reaches(at, CacheClearing::isExit, clears.or(clearsOnOneBranch))
+        && !(isBooleanUsed && reaches(at, clears, _ -> false))) {
+      return false;
+    }
+    return noteGap(site, clears);
   }
 
   /**
-   * Whether it may throw on the way to the clearing, and the request may then go on without that.
+   * Notes what runs between the change and the clearing that follows it, in callees too. False if
+   * the program expects an exception there, which is then a way out like any other.
    */
-  private boolean skipsClearing(
-      Site site, AbstractInsnNode instruction, Predicate<AbstractInsnNode> clears) {
-    List<TryCatchBlockNode> handlers = Throwing.handlersOf(site.method, instruction);
-    return handlers.stream()
-            .noneMatch(
-                each -> each.type == null && !reaches(each.handler, CacheClearing::isExit, clears))
-        && (throwing.mayBeCaught(site.method)
-            || handlers.stream()
-                .anyMatch(each -> reaches(each.handler, Instructions::isReturn, clears)))
-        && throwsAfter(site, instruction)
-        && reaches(instruction, clears, _ -> false);
+  private boolean noteGap(Site site, Predicate<AbstractInsnNode> clears) {
+    Method method = site.method;
+    if (!catches.mayBeCaught(method) && method.node().tryCatchBlocks.isEmpty()) {
+      return true;
+    }
+    Predicate<AbstractInsnNode> goesOnToClear =
+        handler -> !reaches(handler, CacheClearing::isExit, clears);
+    for (AbstractInsnNode each : after(site.at, clears)) {
+      if (reaches(each, clears, _ -> false)) {
+        gaps.add(method, each, goesOnToClear);
+        if (expects(method, each, catches.thrownBy(method, each), goesOnToClear)) {
+          return false;
+        }
+      }
+    }
+    gaps.addHandlers(method, site.at, goesOnToClear);
+    Set<String> thrown = new HashSet<>();
+    for (Site inner = site.inCallee; inner != null; inner = inner.inCallee) {
+      for (AbstractInsnNode each : after(inner.at, _ -> false)) {
+        gaps.add(
+            inner.method,
+            each,
+            handler -> !reaches(handler, at -> at.getOpcode() == ATHROW, _ -> false));
+        thrown.addAll(catches.thrownBy(inner.method, each));
+      }
+    }
+    return !expects(method, site.at, thrown, goesOnToClear);
   }
 
-  private boolean throwsAfter(Site site, AbstractInsnNode instruction) {
-    return instruction == site.at ? site.mayThrow : throwing.mayThrow(instruction);
+  /** Whether a handler that does not clear names one of the classes that the instruction throws. */
+  private boolean expects(
+      Method method,
+      AbstractInsnNode at,
+      Set<String> thrown,
+      Predicate<AbstractInsnNode> goesOnToClear) {
+    List<TryCatchBlockNode> blocks = Catches.handlersOf(method, at);
+    return blocks.stream().noneMatch(block -> goesOnToClear.test(block.handler))
+        && thrown.stream()
+            .anyMatch(
+                type ->
+                    catches.mayBeCaught(method, type)
+                        || blocks.stream().anyMatch(block -> type.equals(block.type)));
+  }
+
+  private static List<AbstractInsnNode> after(
+      AbstractInsnNode at, Predicate<AbstractInsnNode> isObstacle) {
+    List<AbstractInsnNode> reached = new ArrayList<>();
+    reaches(at.getNext(), each -> !reached.add(each), isObstacle);
+    return reached;
   }
 
   /** A caller may catch what is thrown, and keep the change. */

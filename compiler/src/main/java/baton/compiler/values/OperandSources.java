@@ -107,15 +107,18 @@ final class OperandSources {
     return worksOnNewObject(instruction) && !mayHandOnBefore(instruction, of(instruction, 0));
   }
 
-  /** Whether what those have made may be passed or stored before the instruction runs. */
+  /**
+   * Whether what those have made may be passed or stored by another instruction before this one
+   * runs.
+   */
   boolean mayHandOnBefore(AbstractInsnNode instruction, Set<AbstractInsnNode> made) {
     return Stream.of(method.node().instructions.toArray())
-        .filter(other -> handsOn(other, made))
+        .filter(other -> other != instruction && handsOn(other, made))
         .anyMatch(
             other ->
                 CacheClearing.reaches(
                     other,
-                    at -> at == instruction || !Throwing.handlersOf(method, at).isEmpty(),
+                    at -> at == instruction || !Catches.handlersOf(method, at).isEmpty(),
                     _ -> false));
   }
 

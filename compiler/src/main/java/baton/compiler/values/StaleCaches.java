@@ -51,14 +51,15 @@ final class StaleCaches {
 
   private final Application application;
   private final Hierarchy hierarchy;
-  private final Throwing throwing;
+  private final Catches catches;
+  final CacheGaps gaps = new CacheGaps();
   private FieldChanges changes;
   private Map<Method, List<Call>> callers;
 
   StaleCaches(Application application) {
     this.application = application;
     hierarchy = application.hierarchy();
-    throwing = new Throwing(application);
+    catches = new Catches(application);
   }
 
   boolean mayGoStale(Method filler, FieldNode node) {
@@ -66,7 +67,8 @@ final class StaleCaches {
       changes = new FieldChanges(application);
     }
     Field cache = new Field(filler.owner(), node);
-    CacheClearing clearing = new CacheClearing(hierarchy, throwing, filler, cache);
+    CacheGaps itsGaps = new CacheGaps();
+    CacheClearing clearing = new CacheClearing(hierarchy, catches, itsGaps, filler, cache);
     boolean isEverCleared = changes.to(cache).stream().anyMatch(c -> !c.method().equals(filler));
     boolean isOwn = !application.isDependency(filler.owner());
     for (Map.Entry<Field, Boolean> input : inputsOf(filler).entrySet()) {
@@ -81,6 +83,7 @@ final class StaleCaches {
         }
       }
     }
+    gaps.addAll(itsGaps);
     return false;
   }
 
@@ -233,9 +236,9 @@ final class StaleCaches {
   }
 
   /** Where the class does clear its cache, it may be the callers of the changing method that do. */
-  private boolean isClearedByCallers(Site site, CacheClearing clearing, Set<Site> seen) {
+  private boolean isClearedByCallers(Site site, CacheClearing clearing, Set<List<?>> seen) {
     Method method = site.method();
-    if (!seen.add(site)) {
+    if (!seen.add(List.of(site.at(), site.object()))) {
       return true;
     }
     return !method.isWorkflow()

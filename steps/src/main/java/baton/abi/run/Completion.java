@@ -32,13 +32,21 @@ record Completion(Execution execution, Messages messages) {
       // A plain run would have failed before the workflow logged anything.
       return OutcomeFrame.aborted(execution, missing);
     }
-    if (ending instanceof Outcome.Committed && execution.transaction.locks.holdsAReadLock()) {
-      // A later request's tryLock would have to fail.
-      return withLog(
-          OutcomeFrame.aborted(
-              execution, execution.meter.unsupported("a read lock is still held at the end")));
+    if (ending instanceof Outcome.Committed && whatIsUnfinished() instanceof String problem) {
+      return withLog(OutcomeFrame.aborted(execution, execution.meter.unsupported(problem)));
     }
     return withLog(ending instanceof Outcome.Committed ? pin(ending) : ending);
+  }
+
+  /** What would give a later request a wrong answer if this one committed, or null. */
+  private String whatIsUnfinished() {
+    if (execution.transaction.locks.holdsAReadLock()) {
+      return "a read lock is still held at the end"; // A later tryLock would have to fail.
+    } else if (execution.transaction.openCacheGaps > 0) {
+      return "an exception was caught that came after a change, and before the clearing of a field"
+          + " that caches something of it. Clear that field first, or in a finally block";
+    }
+    return null;
   }
 
   private Outcome withLog(Outcome outcome) {

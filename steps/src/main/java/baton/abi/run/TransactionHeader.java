@@ -23,6 +23,9 @@ final class TransactionHeader {
 
   boolean hasMetDeletable;
 
+  /** See {@link FieldCaches#enterGap}. */
+  int openCacheGaps;
+
   /** The message that this visit came in, which starts with the encoded request ID; or null. */
   private byte[] received;
 
@@ -41,6 +44,7 @@ final class TransactionHeader {
     lookups = 0;
     hasReadTime = false;
     hasMetDeletable = false;
+    openCacheGaps = 0;
     draws = 0;
     random = null;
   }
@@ -78,9 +82,16 @@ final class TransactionHeader {
     }
     out.writeUnsigned(calls)
         .writeUnsigned(lookups)
-        .writeUnsigned(draws << 2 | (locks.isEmpty() ? 0 : 2) | (hasMetDeletable ? 1 : 0));
+        .writeUnsigned(
+            draws << 3
+                | (openCacheGaps == 0 ? 0 : 4)
+                | (locks.isEmpty() ? 0 : 2)
+                | (hasMetDeletable ? 1 : 0));
     if (!locks.isEmpty()) {
       locks.write(out);
+    }
+    if (openCacheGaps != 0) {
+      out.writeUnsigned(openCacheGaps);
     }
   }
 
@@ -96,10 +107,13 @@ final class TransactionHeader {
     calls = (int) in.readUnsigned();
     lookups = in.readUnsigned();
     long drawsAndFlags = in.readUnsigned();
-    draws = drawsAndFlags >> 2;
+    draws = drawsAndFlags >> 3;
     hasMetDeletable = (drawsAndFlags & 1) != 0;
     if ((drawsAndFlags & 2) != 0) {
       locks.read(in);
+    }
+    if ((drawsAndFlags & 4) != 0) {
+      openCacheGaps = (int) in.readUnsigned();
     }
   }
 }
