@@ -1,12 +1,14 @@
 package baton.lognode;
 
 import static baton.lognode.RejoinCheck.areEnoughServingWithout;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.lognode.folder.KafkaFolder;
 import baton.server.kafka.status.Holdings;
+import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
@@ -15,6 +17,7 @@ import baton.server.kafka.status.PledgeStatus;
 import baton.server.kafka.status.PledgeStatus.Receipt;
 import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StatusServer;
+import baton.server.kafka.status.StreamId;
 import baton.server.net.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +44,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AdmissionTest {
@@ -279,6 +284,51 @@ class AdmissionTest {
 
     isEqual.set(true);
     assertThat(vote).succeedsWithin(30, SECONDS);
+  }
+
+  /** Kafka may list it as the only replica that can lead a stream, until it says otherwise. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster.id=earlier\nnode.id=0", "cluster.id=cluster\nnode.id=1"})
+  void aNodeOnTheWrongDiskStaysOutAndSaysThatItIsBehind(String identity) throws Exception {
+    KafkaFolder folder = new KafkaFolder(root);
+    Files.writeString(folder.identityFile(), identity);
+    StreamId stream = new StreamId("topic", 0);
+    Holdings holdings = new Holdings(Map.of(stream, new Replica(0, 0, 1, 9)), Set.of());
+    for (int node : settings.others()) {
+      StatusServer.serve(
+          settings.statusServer(node), Optional.empty(), () -> starting("cluster", holdings));
+    }
+    Holdings nothing = new Holdings(Map.of(), Set.of());
+    Peers peers =
+        new Peers(settings, Optional.empty(), () -> starting(folder.clusterId(), nothing));
+    Admission admission =
+        new Admission(
+            settings, folder, peers, new Pledges(peers, new RaftFilter(), Optional::empty));
+    FutureTask<Void> vote =
+        new FutureTask<>(
+            () -> {
+              admission.awaitVote();
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(vote);
+    while (admission.holdings().behind().isEmpty()) {
+      Thread.sleep(10);
+    }
+    assertThat(admission.holdings().behind()).containsExactly(stream);
+    assertThatThrownBy(() -> vote.get(200, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    vote.cancel(true);
+  }
+
+  private static NodeStatus starting(String clusterId, Holdings holdings) {
+    return new NodeStatus(
+        clusterId,
+        new RaftPosition(4, 90),
+        new Election(4, 1),
+        false,
+        true,
+        false,
+        LogNodeHealth.ABSENT,
+        holdings);
   }
 
   private FutureTask<Void> awaitVote() throws IOException {
