@@ -13,10 +13,10 @@ and the second still had 42 s without an answer as it began. So the fix is not s
 
 **Cost.** Where only a few costly requests fit a batch, up to a quarter of each sub-batch is now started in vain.
 
-**The rest of the silence.** With four busy loops beside it on two cores, a cold cluster's batches now stayed at 180 requests or more. But no post was answered for 35 s at its start, and for 24 s after a kill, while hundreds of requests a second ran.
-A post is answered as a whole, and all posts took turns, so none ended until the cluster was nearly through its backlog. Now a worker that is over `maxQueueMillis` behind gives up to half of each batch to the post that has the fewest calls left.
-The others keep taking turns in the rest. `AdmissionQueueTest.aWorkerThatIsFarBehindAnswersItsPostsOneAfterAnother` shows that.
+**What is left.** With four busy loops beside it on two cores, a cold cluster's batches now stayed at 180 requests or more. But no post was answered for 35 s at its start, and for 24 s after a kill, while hundreds of requests a second ran.
+A post is answered as a whole, and all posts take turns, so none ends until the cluster is nearly through its backlog. A cold worker does not know its rate, so it has accepted more than it should.
+That is not only the harness's client giving up after 4 s: `AdmissionQueueTest.knownIssueAWorkerThatIsFarBehindAnswersNoPostUntilNearlyAllAreDone` shows it with clients that wait. Single calls go ahead of posts, and do not wait for the backlog.
 
-**What is left.** Nothing makes up for the lack of processors. In one more such run, with both fixes, every step up to the last fault was answered within the limit of 40 s, and the run was then stopped.
-But no post was answered for 28 s at its start, and for 22 s after each of two cold joins. Batches then had 130 requests or more, and took 0.5 to 1.2 s. That client gives up a post of 250 calls after 4 s,
-which is less than they take even when they go first. So the second fix helps only clients that wait longer, and was not shown to help on real processes.
+**An attempt that was undone.** A worker that was far behind gave up to half of each batch to the post with the fewest calls left. On real processes there were still 28 s without an answer at the start, and 22 s after each of two cold joins.
+A post of 250 calls took longer than its client's 4 s even when it went first. The rule also let one client shut out the others: a stream of short posts of large calls took all the bytes of every batch, and a longer post was handed back.
+`AdmissionQueueTest.aStreamOfShortPostsDoesNotStarveALongOne` fails with it.

@@ -11,12 +11,10 @@ import baton.engine.schedule.LargeCalls;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -235,10 +233,8 @@ public final class AdmissionQueue {
    * turn.
    */
   List<ClientRequest> take(int maxCount) {
-    ArrayDeque<SubmissionGroup.QueuedSubmission> favoured = null;
     if (queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
         > maxCount) {
-      favoured = isStale() ? putShortestPostFirst() : null;
       putSingleCallsFirst(maxCount / 4);
     }
     long nowMillis = clock.realMillis();
@@ -261,11 +257,7 @@ public final class AdmissionQueue {
         long others = queues.keySet().stream().filter(AdmissionQueue::isInternal).count();
         internalTurn = Math.min(TURN_COUNT, Math.ceilDiv(internalRoom, 1 + (int) others));
       }
-      int turnCount =
-          isRationed
-              ? Math.min(internalTurn, internalRoom)
-              : queue == favoured ? Math.min(TURN_COUNT, maxCount / 2) : TURN_COUNT;
-      favoured = queue == favoured ? null : favoured;
+      int turnCount = isRationed ? Math.min(internalTurn, internalRoom) : TURN_COUNT;
       List<SubmissionGroup.QueuedSubmission> turn =
           new ArrayList<>(Math.min(queue.size(), TURN_COUNT));
       boolean isPassedOver = false;
@@ -342,21 +334,6 @@ public final class AdmissionQueue {
         .toList()
         .reversed()
         .forEach(client -> queues.putFirst(client, queues.get(client)));
-  }
-
-  /**
-   * A post is answered as a whole. If all went on taking turns, a worker that is far behind would
-   * answer none until it had nearly caught up. Returns that post's queue, or null if there is none.
-   */
-  private ArrayDeque<SubmissionGroup.QueuedSubmission> putShortestPostFirst() {
-    Optional<Long> client =
-        queues.entrySet().stream()
-            .filter(entry -> !isInternal(entry.getKey()))
-            .filter(entry -> entry.getValue().getFirst().group().size() > 1)
-            .min(Comparator.comparingInt(entry -> entry.getValue().size()))
-            .map(Map.Entry::getKey);
-    client.ifPresent(first -> queues.putFirst(first, queues.get(first)));
-    return client.map(queues::get).orElse(null);
   }
 
   private boolean isStale() {
