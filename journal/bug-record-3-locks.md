@@ -6,7 +6,7 @@
 
 **Fix.** A count in the lock would be a write, which a constant or a read-only workflow may not make. So each lock gets an ID when it is made, which its copies share, and the transaction counts its holds by that (`LockHolds`).
 Such a `tryLock` is false. Such an `unlock` aborts with `baton.Unsupported`, since an earlier request may have left the lock held. So does ending with a read lock held, which a later `tryLock` would have to see.
-The locks that 0.2.0 stored have no ID, and are counted together.
+The locks that 0.2.0 stored have no ID (see below).
 
 Three smaller things were fixed with it. `assert` never fired on a worker, and now does in the application's own classes. `AtomicReference.updateAndGet` aborted on a `BigDecimal`.
 So did a hand-written loop of `get` and `compareAndSet`, since an equal `BigDecimal` may be a copy. `SureCompareAndSets` now turns the call into a `set` where nothing in between sets any atomic reference.
@@ -22,3 +22,7 @@ And a lock that a copy makes on first use is another at each use, so its `unlock
 A read lock of that kind still could not be released, and `tryLock` under any read lock still aborted on a write lock that 0.2.0 had stored, or whose read lock was no constant.
 Now every lock that is frozen for good is counted by its name, and `tryLock` aborts only where the read lock that is held may be its own: if 0.2.0 stored both, or both are frozen for good and no constants.
 If it is its own, 0.2.0 gave the wrong answer.
+
+Locks without an ID were also counted together, so a request could lock one and unlock another. Besides those of 0.2.0, they are those of a field that a deploy adds.
+Such a lock is now borrowed when it is locked, as if a getter had returned it, and goes by that mark. It changes nothing that is stored. An application's own subclass of such a lock is still counted with the others,
+since a change to one of its fields would end the borrow while it is held.

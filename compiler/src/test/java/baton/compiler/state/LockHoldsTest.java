@@ -1,8 +1,11 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.program.Program;
+import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +32,15 @@ class LockHoldsTest {
               till("a").release();
               return "released";
             }
+            @Workflow public static String own() {
+              till("a").take();
+              till("a").take();
+              till("a").release();
+              till("a").lock.unlock();
+              return "released";
+            }
+            @Workflow public static void ownAndOther() { till("a").take(); till("b").release(); }
+            @Workflow public static void subclasses() { till("a").latch.lock(); till("b").latch.unlock(); }
             @Workflow public static String upgrades() {
               ReadWriteLock one = new ReentrantReadWriteLock();
               one.readLock().lock();
@@ -66,11 +78,14 @@ class LockHoldsTest {
             String count() { lock().lock(); try { return "counted"; } finally { lock().unlock(); } }
             String read() { pair().readLock().lock(); try { return "counted"; } finally { pair().readLock().unlock(); } }
           }
+          class Latch extends ReentrantLock {}
           class Till extends Entity {
             final Lock lock = new ReentrantLock();
+            final Lock latch = new Latch();
             final Drawer drawer = new Drawer();
             Till(String key) { super(key); }
             Drawer drawer() { return drawer; }
+            void take() { lock.lock(); }
             void release() { lock.unlock(); }
           }
           """);
@@ -99,6 +114,48 @@ class LockHoldsTest {
   @Test
   void aWriteLockThatACopyMakesOnFirstUseIsNotTakenUnderItsReadLock() {
     assertThat(run("lazyUpgrade")).contains("what may be its read lock");
+  }
+
+  /** So are those that 0.2.0 stored, and those of a field that a deploy has added. */
+  @ParameterizedTest
+  @CsvSource({
+    "stored, does not hold",
+    "copies, released",
+    "own, released",
+    "ownAndOther, does not hold"
+  })
+  void aLockWithoutAnIdIsCountedByItselfToo(String workflow, String expected)
+      throws ReflectiveOperationException {
+    OneWorker worker = withoutIds("lock");
+    Map<String, byte[]> before = Map.copyOf(worker.store());
+
+    assertThat(worker.run(workflow, "[]")).contains(expected);
+    before.forEach((key, state) -> assertThat(worker.store().get(key)).isEqualTo(state));
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueSubclassesWithoutAnIdAreCountedTogether() throws ReflectiveOperationException {
+    String reply = withoutIds("latch").run("subclasses", "[]");
+
+    assertThatThrownBy(() -> assertThat(reply).contains("does not hold"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static OneWorker withoutIds(String fieldName) throws ReflectiveOperationException {
+    OneWorker worker = new OneWorker(PROGRAM, Map.of());
+    worker.run("open", "[]");
+    for (String key : List.of("a", "b")) {
+      Object till = worker.enter(PROGRAM.entityTypes().getFirst(), key).entity;
+      Field field = till.getClass().getDeclaredField(fieldName);
+      field.setAccessible(true);
+      Field id =
+          Class.forName("baton.library.ErasedLock", false, till.getClass().getClassLoader())
+              .getDeclaredField("batonLockId");
+      id.setAccessible(true);
+      id.setLong(field.get(till), 0);
+    }
+    return worker;
   }
 
   private static String run(String workflow) {
