@@ -21,6 +21,8 @@ And no snapshot could be cut during a replay, so a few workers had to hold all t
 after snapshots within batches. Every seed of `simulate schedule` now also replays on at most three workers with budgets from 1 kB and no caches, and fails if a host holds more than its budget.
 That test once failed because its evenly spaced calls happened to give no such snapshot. Its workload was then changed to a burst, with the same assertions, and another engineer accepted it as a replacement that is as strict.
 `FeedAndBackupTest` restores a backup to either side of such a snapshot. A third of the seeds of `simulate faults` have small budgets.
+That simulation deploys between crashes, and every seed of it fails if the counter `replays_over_budget` has risen. `ReplayAcrossDeploysTest` does the same with compiled code, whose deploys make stored entities many times larger,
+and replays on at most three small workers with no caches. Both fail if a host ends its slices too late.
 With traces, the check of the budget failed where nothing was wrong: a call that aborts is run once more on one stack, and the objects that it had fetched were then counted as if earlier calls had left them.
 
 **Cost.**

@@ -190,9 +190,9 @@ final class Replay {
         : actAsOwner(delivery.roundCounts());
   }
 
-  /** The most that this worker has held as a host, by {@link ReplayHost#peakBytes}. */
-  long peakBytes() {
-    return peakBytes;
+  /** Whether this worker has held too much as a host, by {@link ReplayHost#peakBytes}. */
+  boolean hasExceededBudget() {
+    return peakBytes > budgetBytes;
   }
 
   void discard() {

@@ -155,7 +155,6 @@ public final class Scheduler {
   private long lastBatchNanos;
   private long countedFetches;
   private long countedCalls;
-  private long replayPeakBytes;
   private boolean isAdvancing;
   private boolean hasFailed;
 
@@ -395,11 +394,6 @@ public final class Scheduler {
     return space.overlay().unstoredBytes();
   }
 
-  /** The most that this worker has held for the calls of a replay, as its budget counts that. */
-  public long replayPeakBytes() {
-    return replayPeakBytes;
-  }
-
   /** Frees what unfinished transactions have parked. The scheduler cannot be used afterwards. */
   public void discard() {
     if (run != null) {
@@ -475,7 +469,7 @@ public final class Scheduler {
     callbacks.roundEnded();
     if (replay != null) {
       if (replay.advance(delivery) instanceof BatchResult batchResult) {
-        replayPeakBytes = Math.max(replayPeakBytes, replay.peakBytes());
+        counters.add(SchedulerCounter.REPLAYS_OVER_BUDGET, replay.hasExceededBudget() ? 1 : 0);
         replay = null;
         settle(batchResult);
       }

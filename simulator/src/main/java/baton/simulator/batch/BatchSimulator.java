@@ -126,10 +126,8 @@ public final class BatchSimulator {
         snapshot();
       }
     }
-    for (SimulatedWorker worker : workers) {
-      if (worker.scheduler().replayPeakBytes() > budgetBytes) {
-        throw new AssertionError("a replay held more than its budget");
-      }
+    if (acrossWorkers(SchedulerCounter.REPLAYS_OVER_BUDGET).getSum() > 0) {
+      throw new AssertionError("a replay held more than its budget");
     }
     return digest;
   }

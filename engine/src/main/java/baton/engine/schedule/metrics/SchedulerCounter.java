@@ -51,6 +51,8 @@ public enum SchedulerCounter {
   REPLAY_MISSES,
   /** Times that a replay wrote back and let go of its objects, to stay within its budget. */
   REPLAY_SLICES,
+  /** Replays that held more than their budget between two calls. The simulators allow none. */
+  REPLAYS_OVER_BUDGET,
   STRUCK_AS_DUPLICATE,
   STRUCK_FOR_NO_ROOM,
   STRUCK_AS_BLOCKED,
