@@ -72,6 +72,9 @@ final class LogOracle {
   private Snapshot snapshot;
   private long horizonMillis;
 
+  /** That of the last base to be written in more than one slice. */
+  private long slicedNumber;
+
   LogOracle(EventLoop eventLoop, SimulatedLog log, SimulatedWorkload workload) {
     this.eventLoop = eventLoop;
     this.log = log;
@@ -183,9 +186,16 @@ final class LogOracle {
     switch (entry) {
       case Snapshot next -> {
         require(next.position() <= position, "a snapshot is ahead of the manifests");
+        if (snapshot != null && next.base().number() != snapshot.base().number()) {
+          BaseAudit.check(next, this::bytesOf);
+          eventLoop.count("bases_checked", 1);
+          eventLoop.count("bases_of_several_slices", slicedNumber == next.base().number() ? 1 : 0);
+        }
         snapshot = next;
         eventLoop.count("snapshots_within_batches", isSnapshotWithinABatch() ? 1 : 0);
       }
+      case UnfinishedBase base when !base.finished().isEmpty() ->
+          slicedNumber = base.start().number();
       case AgreedSettings _, Restored _, UnfinishedBase _ -> {}
       case Timeline next ->
           require(

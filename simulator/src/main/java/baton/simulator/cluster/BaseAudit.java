@@ -1,0 +1,60 @@
+package baton.simulator.cluster;
+
+import static baton.simulator.cluster.LogOracle.require;
+
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.BlobRef;
+import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.SnapshotIndex;
+import baton.engine.cluster.storage.SnapshotPart;
+import baton.engine.state.Change;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Checks a base as it is committed. The audit of the disks would see a wrong one only if some
+ * worker had happened to restore from it.
+ */
+final class BaseAudit {
+  private BaseAudit() {}
+
+  /**
+   * The new base and the deltas after it must give the same state as the base before and its own.
+   *
+   * @param blobs reads the log, trimmed or not
+   */
+  static void check(Snapshot snapshot, Function<BlobRef, byte[]> blobs) {
+    require(
+        stateFrom(snapshot.base(), snapshot, blobs)
+            .equals(stateFrom(snapshot.spare(), snapshot, blobs)),
+        "a base differs from the deltas that it replaces");
+  }
+
+  private static Map<ByteBuffer, ByteBuffer> stateFrom(
+      Snapshot.Base base, Snapshot last, Function<BlobRef, byte[]> blobs) {
+    Deque<SnapshotIndex> indexes = new ArrayDeque<>();
+    for (Snapshot at = last; at.number() > base.number(); at = indexes.getFirst().previous()) {
+      indexes.addFirst(SnapshotIndex.CODEC.decode(blobs.apply(at.recentIndexes().getFirst())));
+    }
+    if (base.number() > 0) {
+      indexes.addFirst(SnapshotIndex.CODEC.decode(blobs.apply(base.index())));
+    }
+    Map<ByteBuffer, ByteBuffer> state = new HashMap<>();
+    for (SnapshotIndex index : indexes) {
+      for (SnapshotPart part : index.parts()) {
+        for (Change change : Chunk.decode(blobs.apply(part.blobRef()))) {
+          if (change.isDeletion() || change.dateMillis() < last.horizonMillis()) {
+            state.remove(ByteBuffer.wrap(change.key()));
+          } else {
+            state.put(ByteBuffer.wrap(change.key()), ByteBuffer.wrap(change.value()));
+          }
+        }
+      }
+    }
+    return state;
+  }
+}
