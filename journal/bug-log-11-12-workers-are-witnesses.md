@@ -18,10 +18,12 @@ It appends nothing to the control stream, so an empty log can still be restored 
   At first a worker stopped at eight copies, which ended a nightly restore for staging on its ninth night. Now only the disk's size bounds them.
   At first that went for any such log, so a worker that met the log of an abandoned restore erased newer data and joined it. A restored cluster's ID now
   exceeds the key by the time of the restore, and a disk gives way only to a later one. A wrong clock costs a refusal.
-- Workers meet only through the log, so at first one on an empty disk founded a cluster while its peers refused. They now note `Objections` in the catalog of an
+- Workers meet only through the log, so at first one on an empty disk founded a cluster while its peers refused. They now note `Objections` in an
   empty log. A founder looks before it claims, and again before its roster if an expected worker has not come. It waits until each objector has come back without its state.
 - They object to a log that was put back, too, and every starting worker looks. Log nodes rank copies by the epoch of their last record, so a note could make an old copy outrank a whole one that returns later.
-  It therefore goes in the stream of code, and only if the witness knows of no later deploy than the log. It lapses with the log's next snapshot.
+  Notes therefore have a stream of their own, which was the sixth for input. They lapse with the log's next snapshot.
+  At first they went in the stream of code, unless the witness knew of a later deploy than the log. One that had been down during that deploy could not know, and put its note in the place of the jar.
+  One that did know left no note, so a worker on an empty disk served. A disk that only 0.2.0 has used still leaves none in a log that was put back, since 0.2.0 wrote input to that stream.
   The witness writes down a deploy at once. At first it did so with the next snapshot, so it forgot one that no request followed.
   It also stops at a log that lacks that deploy. At first it compared only snapshots, so if no request had followed, it served the old code without a word.
 - `cluster up` remembers that its log has served, and then starts workers with `resumeOnly`. Those stop at an empty log before they claim, as do those of `cluster start`, which have no application.
@@ -36,13 +38,10 @@ Until a worker that kept its disk has started, every byte that any running node 
 An emptied log and a new one are alike in the same way, unless the worker is told which to expect: `--set resumeOnly=true`, or no `--app`.
 A witness that comes after the new history has been acknowledged refuses to join it, and keeps its disk. It does not stop the others, since both histories now have requests that the other lacks, and only an operator can choose.
 
-A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If a deploy was lost too, it stops but leaves no note.
-One that was down during that deploy does leave it. If a whole log disk then returns beside the old ones, the note may outrank the deploy's jar, which is then only in that node's `damaged-*`, and no worker loads the code.
-That is reasoned from the ranking, and was not tried on log nodes. The witness cannot tell: its disk and the log are the same, byte for byte, whether or not a deploy followed its stop, and without the note an empty worker would serve.
-Every other stream may have lost records too, and to rank the note last would leave two copies with different records at one offset and epoch. So the note would need a place outside the log. To avoid it, [empty the old disks and trust the whole one](../docs/operations.md#when-two-log-disks-are-lost).
+A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If the log has lost only a deploy, it stops but leaves no note.
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
 **Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.
 
-**Cost.** Two small writes for each snapshot, and a few reads of the catalog and the stream of code at a start. A disk of an unrelated cluster must now be emptied by hand.
+**Cost.** Two small writes for each snapshot, and a few reads of the catalog and the stream of notes at a start. Input is spread over five streams, where it had six; we did not measure that. A disk of an unrelated cluster must now be emptied by hand.
 After a restore a worker's disk needs room for its old state as well.

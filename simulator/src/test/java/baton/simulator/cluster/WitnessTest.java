@@ -24,6 +24,7 @@ import baton.engine.state.Partitions;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +137,12 @@ class WitnessTest {
   }
 
   @Test
+  void noInputGoesWhereItsNoteDoes() {
+    assertThat(IntStream.range(0, Streams.COUNT).map(Streams::input))
+        .doesNotContain(Streams.OBJECTIONS);
+  }
+
+  @Test
   void aLateWitnessDoesNotStopAHistoryThatHasBeenAcknowledged() {
     putTheLogBack.run();
     SimulatedMachine other = cluster.addMachine();
@@ -184,15 +191,11 @@ class WitnessTest {
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
   }
 
-  /** It would take the place of the deploy's code, and could outrank a whole copy that returns. */
   @Test
-  void itLeavesNoNoteInALogThatHasLostADeployWhichNoRequestFollowed() {
+  void itsNoteTakesThePlaceOfNoLostDeployThatItRan() {
     deployOn(witness);
-    putTheLogBack.run();
-    long appendCount = cluster.log.appendCount();
 
-    assertStops("gone back");
-    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+    assertOnlyANoteIsAppendedOnceTheLogIsPutBack();
   }
 
   @Test
@@ -236,16 +239,11 @@ class WitnessTest {
     assertStops("an earlier restore");
   }
 
-  /** In the README's known issues. */
   @Test
-  void knownIssueItLeavesANoteInPlaceOfALostDeployThatItNeverSaw() {
+  void itsNoteTakesThePlaceOfNoLostDeployThatItNeverSaw() {
     deployOn(cluster.addMachine());
-    putTheLogBack.run();
-    long appendCount = cluster.log.appendCount();
 
-    assertStops("gone back");
-    assertThatThrownBy(() -> assertThat(cluster.log.appendCount()).isEqualTo(appendCount))
-        .isInstanceOf(AssertionError.class);
+    assertOnlyANoteIsAppendedOnceTheLogIsPutBack();
   }
 
   /** In the README's known issues. All that it can see is as after a real loss of every disk. */
@@ -372,7 +370,12 @@ class WitnessTest {
     assertStops("gone back to snapshot");
     assertThat(cluster.log.appendCount()).isEqualTo(appendCount + 1);
     assertThat(
-            cluster.log.connect(() -> false, () -> {}).readFrom(Streams.CODE, 0).getLast().bytes())
+            cluster
+                .log
+                .connect(() -> false, () -> {})
+                .readFrom(Streams.OBJECTIONS, 0)
+                .getLast()
+                .bytes())
         .as("in the one stream that has lost nothing")
         .asString()
         .startsWith("Objection");
@@ -496,6 +499,34 @@ class WitnessTest {
         .hasMessageContainingAll(why, "baton restore");
     witness.stop();
     assertThat(state()).isNotEmpty().isEqualTo(before);
+  }
+
+  /** In a stream that has lost records, a note could outrank a whole copy that returns. */
+  private void assertOnlyANoteIsAppendedOnceTheLogIsPutBack() {
+    List<Integer> whole = recordCounts();
+    putTheLogBack.run();
+    List<Integer> old = recordCounts();
+    long appendCount = cluster.log.appendCount();
+    assertThat(old.get(Streams.CODE)).isLessThan(whole.get(Streams.CODE));
+
+    assertStops("gone back");
+    List<Integer> noted = recordCounts();
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (!old.get(stream).equals(whole.get(stream))) {
+        assertThat(noted.get(stream)).as("records in stream " + stream).isEqualTo(old.get(stream));
+      }
+    }
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount + 1);
+    cluster.addMachine().start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).as("another serves").isFalse();
+  }
+
+  private List<Integer> recordCounts() {
+    Log log = cluster.log.connect(() -> false, () -> {});
+    return IntStream.range(0, Streams.COUNT)
+        .mapToObj(stream -> log.readFrom(stream, 0))
+        .map(entries -> entries.isEmpty() ? 0 : (int) entries.getLast().offset() + 1)
+        .toList();
   }
 
   /** Gives the cluster a new ID and no leader, as a restore does. */

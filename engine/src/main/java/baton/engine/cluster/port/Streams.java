@@ -12,6 +12,10 @@ public final class Streams {
   public static final int CATALOG = 2;
 
   private static final int FIRST_INPUT = 3;
+
+  /** Notes of workers whose disks hold what the log lacks. 0.2.0 used it for input. */
+  public static final int OBJECTIONS = 8;
+
   private static final int FIRST_STATE = 9;
   public static final int COUNT = 12;
 
@@ -19,7 +23,7 @@ public final class Streams {
 
   /** One of the streams for sub-batches. */
   public static int input(int choice) {
-    return FIRST_INPUT + Math.floorMod(choice, FIRST_STATE - FIRST_INPUT);
+    return FIRST_INPUT + Math.floorMod(choice, OBJECTIONS - FIRST_INPUT);
   }
 
   /** One of the streams for parts of deltas and bases. */
@@ -27,7 +31,7 @@ public final class Streams {
     return FIRST_STATE + Math.floorMod(choice, COUNT - FIRST_STATE);
   }
 
-  /** Whether the stream is read by a replay, and so can be trimmed after a snapshot. */
+  /** Whether the stream may be read by a replay, and so can be trimmed after a snapshot. */
   public static boolean isReplayed(int stream) {
     return stream == CONTROL || (stream >= FIRST_INPUT && stream < FIRST_STATE);
   }

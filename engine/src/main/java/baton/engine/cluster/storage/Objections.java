@@ -1,7 +1,6 @@
 package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.ControlLogState;
-import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import java.nio.charset.StandardCharsets;
@@ -15,14 +14,12 @@ import java.util.TreeSet;
  */
 final class Objections {
   private final Log log;
-  private final int stream;
   private final long firstOffset;
   private final String raised;
   private final String withdrawn;
 
-  private Objections(Log log, int stream, long firstOffset, String subject) {
+  private Objections(Log log, long firstOffset, String subject) {
     this.log = log;
-    this.stream = stream;
     this.firstOffset = firstOffset;
     raised = "Objection to " + subject + ", raised by ";
     withdrawn = "Objection to " + subject + ", withdrawn by ";
@@ -31,8 +28,7 @@ final class Objections {
   /**
    * Those to the log as it is. They lapse once it has another snapshot.
    *
-   * <p>An empty log has them in its catalog, so the control stream stays empty, as a restore needs
-   * it. Any other has them after its code. Log nodes rank the copies of a stream by their last
+   * <p>They have a stream of their own. Log nodes rank the copies of a stream by their last
    * records, so in a stream that has lost some, a note could outrank a whole copy that returns.
    */
   static Objections to(ControlLogState logState, Log log) {
@@ -42,20 +38,15 @@ final class Objections {
             latest ->
                 new Objections(
                     log,
-                    Streams.CODE,
-                    endOf(logState.code().orElseThrow()),
+                    latest.streamOffsets().get(Streams.OBJECTIONS),
                     "snapshot " + latest.number()))
-        .orElse(new Objections(log, Streams.CATALOG, 0, "a new cluster"));
-  }
-
-  private static long endOf(DeployedCode code) {
-    return code.blobRef().offsets().getLast() + 1;
+        .orElse(new Objections(log, 0, "a new cluster"));
   }
 
   /** The names of those whose objections stand. */
   SortedSet<String> read() {
     SortedSet<String> workers = new TreeSet<>();
-    for (Log.Entry entry : log.readFrom(stream, firstOffset)) {
+    for (Log.Entry entry : log.readFrom(Streams.OBJECTIONS, firstOffset)) {
       String text = new String(entry.bytes(), StandardCharsets.UTF_8);
       if (text.startsWith(raised)) {
         workers.add(text.substring(raised.length()));
@@ -77,6 +68,6 @@ final class Objections {
   }
 
   private void append(String note) {
-    log.append(stream, List.of(note.getBytes(StandardCharsets.UTF_8)));
+    log.append(Streams.OBJECTIONS, List.of(note.getBytes(StandardCharsets.UTF_8)));
   }
 }

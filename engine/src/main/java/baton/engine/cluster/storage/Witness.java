@@ -131,7 +131,7 @@ public final class Witness {
 
   /**
    * Not once another history has been acknowledged, since to stop that would save nothing. Nor if
-   * the log has lost code, which the note could then outrank.
+   * only 0.2.0 has used this disk, since the note could then outrank input that the log has lost.
    */
   private boolean mayObjectTo(
       ControlLogState logState, HeldState lacked, Optional<DeployStamp> known) {
@@ -141,9 +141,7 @@ public final class Witness {
             || (!epochs.isEmpty()
                 && lacked.stamps().stream()
                     .anyMatch(stamp -> stamp.timeMillis() < epochs.getLast().firstTimeMillis()));
-    return !hasMovedOn
-        && known.equals(
-            Optional.of(DeployStamp.of(lacked.clusterId(), logState.code().orElseThrow())));
+    return !hasMovedOn && known.isPresent();
   }
 
   /**
