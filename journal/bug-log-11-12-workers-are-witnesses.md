@@ -13,7 +13,7 @@ It appends nothing to the control stream, so an empty log can still be restored 
 - A log restored from a backup of the disk's own cluster is known by its fingerprint key, and the store is emptied as before.
   That log may be a copy for staging, and nothing in it says so. So the store's files are first linked into a folder beside it, with their stamp. Back at its own log, the worker checks that stamp, and only then drops the copy.
   At first it went back by itself. But that is also what it sees when the folders from before a real restore are mounted again, or an old `--topic` is given, and it then served without all that had been acknowledged since.
-  So it now stops there, until its `store` is deleted.
+  So it now stops there, until its `store` is deleted. Its message says to keep the copy, which still tells whether that log has gone back.
   A purge empties copies, or it would leave erased values behind, but keeps their stamps. None makes way for another, since any may be the one that matters, and a store that damage has emptied replaces none.
   At first a worker stopped at eight copies, which ended a nightly restore for staging on its ninth night. Now only the disk's size bounds them.
   At first that went for any such log, so a worker that met the log of an abandoned restore erased newer data and joined it. A restored cluster's ID now

@@ -270,6 +270,7 @@ class WitnessTest {
 
     pointItBack.run();
     assertStops("from before the restore"); // Nor does anything tell it that the restore was not.
+    assertStops("only for staging, delete `store` and keep its copies");
     deleteTheStore();
     serve(witness, 0);
     assertThat(state()).isEqualTo(before);

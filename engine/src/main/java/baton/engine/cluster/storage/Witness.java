@@ -249,9 +249,10 @@ public final class Witness {
     if (latest.clusterId() != held.clusterId()) {
       if (isRestoredLater(held, latest)) {
         return Optional.of(
-            latest.isOfRestoredCluster()
-                ? "the log is of an earlier restore than the disk"
-                : "the log is from before the restore that the disk belongs to");
+            (latest.isOfRestoredCluster()
+                    ? "the log is of an earlier restore than the disk"
+                    : "the log is from before the restore that the disk belongs to")
+                + ". If the disk's restore was only for staging, delete `store` and keep its copies");
       }
       return isRestoredFrom(held, latest)
           ? Optional.empty()
