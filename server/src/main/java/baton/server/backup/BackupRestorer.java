@@ -123,7 +123,12 @@ public final class BackupRestorer {
   /** Call it once. Returns the last position that it restored. */
   public long fill(Log empty) throws IOException {
     log = new SteppedLog(empty);
-    readUnusedLog();
+    Timeline timeline = folder.timelineOf(listing);
+    boolean isWayBack = isTheWayBackFromAnUpgrade(timeline);
+    if (!readUnusedLog().manifests().isEmpty() && isWayBack) {
+      throw new BackupRefused(
+          "The log has batches of an interrupted restore, which 0.2.0 could not skip; restore into new log nodes, or a new --topic.");
+    }
     Restored restored = new Restored(writeCode());
     writeBase();
     written = relocated(point.snapshot(), List.of(), 0); // It stands if no delta follows.
@@ -134,8 +139,7 @@ public final class BackupRestorer {
     List<Manifest> input = writeInput();
     List<ControlEntry> last = new ArrayList<>(List.of(written));
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
-    Timeline timeline = folder.timelineOf(listing);
-    if (!isTheWayBackFromAnUpgrade(timeline)) {
+    if (!isWayBack) {
       last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
     }
     commit(restored, input, last);

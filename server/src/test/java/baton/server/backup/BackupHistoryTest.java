@@ -7,6 +7,8 @@ import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.Streams;
 import baton.server.archive.LogHead;
 import baton.server.archive.LogReader;
 import baton.server.filelog.FileLog;
@@ -223,6 +225,23 @@ class BackupHistoryTest {
     assertThat(restore(OptionalLong.empty()).timeline().gaps()).hasSize(1);
     backUp(old.lead(1).batch(10, 3).cutWithinLastBatch());
     assertThat(restore(OptionalLong.empty()).timeline().gaps()).hasSize(1);
+  }
+
+  /** 0.2.0 would take the batches of both attempts, and never serve. */
+  @Test
+  void theWayBackIsNotRestoredOverTheBatchesOfAnInterruptedRestore() throws IOException {
+    backUp(old.batch(10, 2).cutWithinLastBatch());
+    FileLog whole = newLog();
+    new BackupRestorer(backup, OptionalLong.empty()).fill(whole);
+    List<byte[]> records =
+        whole.readFrom(Streams.CONTROL, 0).stream().map(Log.Entry::bytes).toList();
+    FileLog interrupted = newLog();
+    interrupted.append(Streams.CONTROL, records.subList(0, records.size() - 1));
+
+    assertThatThrownBy(() -> new BackupRestorer(backup, OptionalLong.empty()).fill(interrupted))
+        .isInstanceOf(BackupRefused.class)
+        .hasMessageContaining("new log nodes");
+    new BackupRestorer(backup, OptionalLong.of(9)).fill(interrupted);
   }
 
   private static LogHead headOf(MadeHistory history) {
