@@ -18,5 +18,6 @@ Two smaller things also kept short generations from trimming. A finished base wa
 A generation must still outlast one scan of a store, and the writing of a 256th of the state. What was written of an interrupted slice stays until the log is trimmed past it.
 
 **Test.** `BasesTest.theLogStaysWithinAMultipleOfTheState`, with keys that do not compress: under twice a state that only grows, and under eight times one that is overwritten. `theLogIsTrimmedThoughEachBaseIsInterrupted` has generations a third as long as a base, and then restores an empty disk.
+Every fault simulation compares each base with the deltas that it replaces (`BaseAudit`). In 3,000 seeds that was 7,166 bases, 1,161 of them in several slices.
 
 **Cost.** A new record in the control log, of 1 or 2 KB with each snapshot while a base is under way. Backups do not hold it. An interrupted base scans the stores more than once, and a leader reads one more index as it starts.

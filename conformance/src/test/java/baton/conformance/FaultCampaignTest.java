@@ -22,7 +22,7 @@ class FaultCampaignTest {
       submissions_requeued suspected_gone suspected_silent suspected_slow wiped_disk bad_frame
       dismissed_as_cut_off dismissed_as_slow straggler_held_up straggler_slow_processor
       slow_dismissals_put_off overworked_workers joins_held_by_network_partition
-      sub_batches_capped queues_filled
+      sub_batches_capped queues_filled bases_of_several_slices
       processes_killed_by_requests schedulers_killed_by_requests innocents_running_at_a_stop
       quarantined quarantined_calls_refused released
       crashes_met_by_struck_for_miss crashes_met_by_loan_cache_revocations crashes_met_by_rehearsals
