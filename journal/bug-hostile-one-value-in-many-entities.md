@@ -11,3 +11,6 @@ A replay never applies this limit, so logs of 0.2.0 replay as before. The budget
 **Test.** `OversizedRequestsTest.soDoesOneThatStoresAValueInTooManyEntities`, and the test after it.
 
 **Cost.** A new limit: a request may add twice `budgetBytes` to its entities, and always twice `allocatedBytes`. By default that is an eighth of the heap, and at least 128 MB. The sizes are checked in steps, so up to a quarter more may pass.
+
+**A variant.** The limit was checked only as a call entered an entity. A chain of 300 calls, each of which stored the value after its callee had returned, still killed the worker.
+It is now checked whenever control leaves an entity (`Host.isOutgrown`). `OversizedRequestsTest.orThatStoresItInEachAsAChainOfCallsReturns` shows it, with and without callbacks.

@@ -48,6 +48,14 @@ public interface Host {
   }
 
   /**
+   * Asked whenever control leaves an entity or the workflow. If what the transaction has stored no
+   * longer fits this worker, the run ends as over a limit, and the host must not use its outcome.
+   */
+  default boolean isOutgrown() {
+    return false;
+  }
+
+  /**
    * The visit's transaction is about to take so much memory that it could fill the heap. If the
    * host says no, the run ends as over a limit, and the host must not use its outcome.
    */

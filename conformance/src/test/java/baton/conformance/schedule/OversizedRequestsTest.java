@@ -107,6 +107,22 @@ class OversizedRequestsTest {
                   return shows;
                 }
 
+                // Each stores the value only as the calls return, so no entity is entered after that.
+                void relay(Object value, int left) {
+                  if (left > 0) new Show(key() + "x", 0, 0).relay(value, left - 1);
+                  memo = value;
+                }
+                void relayInCallback(Object value, int left) {
+                  if (left > 0) java.util.List.of(1).forEach(_ -> new Show(key() + "x", 0, 0).relayInCallback(value, left - 1));
+                  memo = value;
+                }
+                @Workflow public static int relayed(int shows, boolean isInCallback) {
+                  String value = "x".repeat(4_000_000);
+                  if (isInCallback) new Show("r", 0, 0).relayInCallback(value, shows);
+                  else new Show("r", 0, 0).relay(value, shows);
+                  return shows;
+                }
+
                 public static class Sweep extends Entity implements Timed {
                   private final int shows;
                   Sweep(String key, int shows) { super(key); this.shows = shows; wakeAt(Request.time()); }
@@ -148,6 +164,18 @@ class OversizedRequestsTest {
     start(2, 0, 0);
 
     SubmissionReply reply = run(0, "all", Call.of("Show", "broadcast", 450, 1, isText));
+
+    assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
+    BatchSimulator other = newCluster(1, Tuning.DEFAULT);
+    log.forEach(batch -> assertThat(other.replay(List.of(batch))).isEqualTo(batch.digest()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void orThatStoresItInEachAsAChainOfCallsReturns(boolean isInCallback) {
+    start(2, 0, 0);
+
+    SubmissionReply reply = run(0, "all", Call.of("Show", "relayed", 50, isInCallback));
 
     assertThat(textOf(reply)).contains("baton.LimitExceeded", "1 MB as stored");
     BatchSimulator other = newCluster(1, Tuning.DEFAULT);

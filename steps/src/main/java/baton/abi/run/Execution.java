@@ -266,6 +266,9 @@ public final class Execution extends Context {
     readOnly.leave(current);
     values.leave(current);
     traversals.requireWithinBudget();
+    if (host.isOutgrown()) {
+      throw meter.limitExceeded("more new state than this worker has room for");
+    }
   }
 
   /** Ends a call into another entity. */

@@ -40,6 +40,11 @@ public final class StepExecutor {
       return isUnderBudget() ? facts.limits().allocatedBytes() : Long.MAX_VALUE;
     }
 
+    /** See {@link Host#isOutgrown}. */
+    default boolean isOutgrown() {
+      return false;
+    }
+
     /** See {@link Host#allowsHeavy}. */
     default boolean allowsHeavy() {
       return true;
@@ -270,6 +275,11 @@ public final class StepExecutor {
     @Override
     public long maxWalkedBytes(Facts facts) {
       return scope.maxWalkedBytes(facts);
+    }
+
+    @Override
+    public boolean isOutgrown() {
+      return scope != null && scope.isOutgrown();
     }
 
     @Override

@@ -118,7 +118,8 @@ final class Rehearsal {
   }
 
   /**
-   * Whether the last miss is still open, because its object was too large to be sent or decoded.
+   * Whether the call in progress cannot go on: the object of its last miss was too large to be sent
+   * or decoded, or it has stored too much.
    */
   boolean lacksWhatItAskedFor() {
     return run != null && run.lacksTarget;
@@ -222,6 +223,7 @@ final class Rehearsal {
     private Growth growth = newGrowth();
     private Outcome.Call waiting;
     private boolean lacksTarget;
+    private boolean isOutgrown;
     private boolean hasReadTime;
     private boolean hasReadPosition;
     private long turns;
@@ -259,6 +261,10 @@ final class Rehearsal {
       spentTurns += Math.max(0, usage.turns() - turns);
       turns = usage.turns();
       walkedBytes += usage.walkedBytes();
+      if (isOutgrown) {
+        lacksTarget = true;
+        return false;
+      }
       if (maxWalkedBytes(facts) < 0) {
         RehearsalResult imposed = RehearsalResult.searchedTooMuch(walkLimitOf(facts));
         finish(imposed.outcome());
@@ -269,8 +275,7 @@ final class Rehearsal {
         waiting = next;
         sizeBytes += usage.allocatedBytes();
         allocatedBytes += usage.allocatedBytes();
-        // If it is here, there was no room for it.
-        lacksTarget = copies.find(next.type(), next.key()) != null || growth.isOverLimit();
+        lacksTarget = copies.find(next.type(), next.key()) != null; // There was no room for it.
         return false;
       }
       if (waiting != null && executor.needsOneStack(outcome)) {
@@ -324,7 +329,7 @@ final class Rehearsal {
 
     @Override
     public ObjectSlot enter(EntityType type, String key, boolean creates) {
-      ObjectSlot copy = growth.isOverLimit() ? null : copies.find(type, key);
+      ObjectSlot copy = copies.find(type, key);
       if (copy != null && copy.lastUser() != number) {
         copy.use(number);
         if (countDecoded() && !makeRoom()) {
@@ -339,6 +344,12 @@ final class Rehearsal {
     @Override
     public void returnedTo(ObjectSlot slot) {
       growth.entered(slot);
+    }
+
+    @Override
+    public boolean isOutgrown() {
+      isOutgrown = growth.isOverLimit();
+      return isOutgrown;
     }
 
     @Override
