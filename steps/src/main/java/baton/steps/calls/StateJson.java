@@ -22,6 +22,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
@@ -58,6 +60,7 @@ public final class StateJson {
 
   private static final int MOST_CHARS = 32 << 20;
   private static final int MOST_SHORT_BITS = 1 << 14;
+  private static final int MOST_LISTED_BITS = 3_000_000;
   private static final JsonFactory FACTORY = new JsonFactory();
   private static final ClassValue<Map<String, Field>> FIELDS =
       new ClassValue<>() {
@@ -176,8 +179,22 @@ public final class StateJson {
       write(entry.getKey(), argumentOf(declared, 0));
       write(entry.getValue(), argumentOf(declared, 1));
       json.writeEndArray();
+    } else if (value instanceof BitSet) {
+      writeBits(value, value.getClass());
     } else {
       json.writeString(value.toString());
+    }
+  }
+
+  /** A list of a dense set's bits takes up to eighty times the memory of the set. */
+  private void writeBits(Object owner, Class<?> base) throws IOException {
+    byte[] bytes = (byte[]) inherited(owner, base, "toByteArray", byte[].class);
+    BitSet bits = BitSet.valueOf(bytes);
+    if (bits.cardinality() <= Math.min(length.mostValues, MOST_LISTED_BITS)) {
+      json.writeString(bits.toString());
+    } else {
+      json.writeString(
+          length == Length.SHORT ? CUT : "base64:" + Base64.getEncoder().encodeToString(bytes));
     }
   }
 
@@ -225,6 +242,8 @@ public final class StateJson {
       Object key = inherited(owner, base, "getKey", Object.class);
       writeElements(
           Arrays.asList(key, inherited(owner, base, "getValue", Object.class)).iterator(), UNKNOWN);
+    } else if (BitSet.class.isAssignableFrom(base)) {
+      writeBits(owner, base);
     } else {
       json.writeString((String) inherited(owner, base, "toString", String.class));
     }
