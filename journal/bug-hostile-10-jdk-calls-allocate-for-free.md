@@ -26,14 +26,18 @@ A second search, with about 130 small workflows, killed or held a worker with th
 - A regular expression with a class of thousands of characters, or thousands of ways to match nothing, did that much work for each character at the price of one (`WeighedRegex`).
 
 All are new charges in compiled code, or refuse sooner what would have aborted anyway, so the jars of 0.2.0 replay as they ran.
+`WeighedRegex` at first aborted ordinary patterns that 0.2.0 ran, such as a row of twelve fields `([^,]*)?,?`. It took them for 4,096 ways to match nothing at every character. But an optional character is read, and so paid for,
+anywhere but at the end of the text, so only repeated reads of the last character pay for those ways now. It also counted a range in a class three times.
 Appending a small formatter was also made cheaper: building one for each of 100,000 rows had aborted.
 
 These were seen and are left to the quarantine: endless lists of patterns, matchers or digests, millions of groups in a collector, and loops that search a megabyte with a pattern that reads nothing,
 compare megabytes with `CASE_INSENSITIVE_ORDER`, or pass a pattern with a literal of 100 KB.
 
+Inspecting, exporting or feeding an entity listed each bit of a dense `BitSet`, which for one of 12 MB is a gigabyte of text on a worker. `inspect` now cuts a set of over 20,000 bits, and the others give one of over three million in Base64 (`PrintedBitsTest`).
+
 No list of such calls can be known to be complete. A request that fills a heap in some other way is stopped by the quarantine.
 
-**Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2), `LateChargesTest` and `PatternPricesTest`.
+**Test.** The corpus case `limits/expansions`, which also has `%S` of a record and of a list (hostile-2), `LateChargesTest`, `PatternPricesTest` and `BackReferencesTest`.
 
 **Cost.** A jar keeps the prices that it was compiled with until it is deployed again.
 

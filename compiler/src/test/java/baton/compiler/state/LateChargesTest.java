@@ -109,6 +109,22 @@ class LateChargesTest {
               return bits;
             }
             @Workflow public static int printedBits() { return ("" + bits()).length(); }
+            @Workflow public static BitSet returnedBits() { return bits(); }
+            @Workflow public static int hugeRegex() {
+              return java.util.regex.Pattern.compile("a?".repeat(100_000)).flags();
+            }
+            @Workflow public static int longDatePattern() {
+              return DateTimeFormatter.ofPattern("[zzzz]".repeat(30_000)).toString().length();
+            }
+            @Workflow public static int rounded(int places) {
+              return String.format("%.2f", new java.math.BigDecimal("1e-" + places)).length();
+            }
+            @Workflow public static int numbersInALongText() {
+              String text = "12".repeat(100_000);
+              int total = 0;
+              for (int i = 0; i < 1_000; i++) total += Integer.parseInt(text, 2 * i, 2 * i + 2, 10);
+              return total;
+            }
             @Workflow public static int formattedTo() {
               var format = new DateTimeFormatterBuilder().appendLiteral(new Label().text).toFormatter(Locale.ROOT);
               var text = new StringBuilder();
@@ -166,12 +182,41 @@ class LateChargesTest {
         "prefixes",
         "windows",
         "printedBits",
+        "hugeRegex",
+        "longDatePattern",
         "formattedTo",
         "indented",
         "currencySymbol"
       })
   void aLongTextIsChargedBeforeItIsMade(String workflow) {
     assertThat(bytesAllocatedBy(workflow)).isLessThan(TOLERATED_BYTES);
+  }
+
+  @Test
+  void aReturnedBitSetIsWrittenOnlyAsFarAsAResultMayGo() {
+    Limits usual = Limits.DEFAULT;
+    OneWorker worker = new OneWorker(TEXTS, Map.of());
+    worker.limits =
+        new Limits(usual.calls(), usual.depth(), usual.loopTurns(), LIMIT_BYTES, 256 << 10);
+
+    assertThat(bytesAllocatedBy("returnedBits", worker)).isLessThan(TOLERATED_BYTES);
+  }
+
+  @Test
+  void roundingADecimalPaysForItsPlaces() {
+    OneWorker worker = new OneWorker(TEXTS, Map.of());
+    worker.limits = Limits.DEFAULT.withLoopTurns(20_000);
+
+    assertThat(worker.run("rounded", "[100]")).isEqualTo("4");
+    assertThat(worker.run("rounded", "[100000]")).contains("loop turns");
+  }
+
+  @Test
+  void aNumberInALongTextPaysOnlyForItsDigits() {
+    OneWorker worker = limitedWorker();
+    worker.limits = worker.limits.withLoopTurns(20_000);
+
+    assertThat(worker.run("numbersInALongText", "[]")).isEqualTo("12000");
   }
 
   @Test
@@ -199,7 +244,10 @@ class LateChargesTest {
   }
 
   private static long bytesAllocatedBy(String workflow) {
-    OneWorker worker = limitedWorker();
+    return bytesAllocatedBy(workflow, limitedWorker());
+  }
+
+  private static long bytesAllocatedBy(String workflow, OneWorker worker) {
     worker.run(workflow, "[]"); // The first run also loads classes.
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

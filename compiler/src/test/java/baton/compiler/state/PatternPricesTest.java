@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,16 +30,65 @@ class PatternPricesTest {
                 default -> text.replaceAll(regex, "").isEmpty();
               };
             }
+            @Workflow public static int rows(String regex, String row, int count) {
+              Pattern pattern = Pattern.compile(regex);
+              int matched = 0;
+              for (int i = 0; i < count; i++) matched += pattern.matcher(row).matches() ? 1 : 0;
+              return matched;
+            }
+            @Workflow public static int tokens(int count) {
+              Pattern token = Pattern.compile("( *)?([+-]?)?([0-9]*)?([.]?[0-9]*)?([eE]?)?([a-z]*)?( *)?(,?)?");
+              String text = "12 ab, ".repeat(count);
+              int found = 0;
+              for (int at = 0; at < text.length(); found++) {
+                var matcher = token.matcher(text).region(at, text.length());
+                at = matcher.lookingAt() ? matcher.end() : text.length();
+              }
+              return found;
+            }
+            @Workflow public static int ranges(int count) {
+              StringBuilder letters = new StringBuilder("[");
+              for (int i = 0; i < count; i++) letters.append("\\\\u%04x-\\\\u%04x".formatted(0x2000 + 8 * i, 0x2003 + 8 * i));
+              return "x".repeat(2_000).replaceAll(letters + "]", "").length();
+            }
           }
           """);
 
   @ParameterizedTest
   @ValueSource(strings = {"find", "reset", "predicate", "matches", "split", "replace"})
   void aLargeClassPaysForItsMembers(String way) {
+    assertThat(run("search", "[\"" + way + "\", 60]")).isEqualTo("false");
+    assertThat(run("search", "[\"" + way + "\", 600]")).contains("loop turns");
+  }
+
+  @Test
+  void aRangeIsOneMember() {
+    assertThat(run("ranges", "[60]")).isEqualTo("2000");
+    assertThat(run("ranges", "[200]")).contains("loop turns");
+  }
+
+  @Test
+  void optionalFieldsCostWhatTheyRead() {
+    String regex = "([^,]*)?,?".repeat(12);
+
+    assertThat(run("rows", "[\"%s\", \"%s\", 100]".formatted(regex, "ab,".repeat(11) + "c")))
+        .isEqualTo("100");
+    assertThat(run("tokens", "[100]")).isEqualTo("201");
+  }
+
+  /** At the end of the text, an optional character is passed over without a read. */
+  @Test
+  void unlessTheyAreTriedAgainAndAgainAtTheEndOfTheText() {
+    String twice = "(a|a)".repeat(7);
+
+    assertThat(run("rows", "[\"%sc\", \"aaaaaaa\", 1]".formatted(twice))).isEqualTo("0");
+    assertThat(run("rows", "[\"%sc\", \"aaaaaaa\", 1]".formatted(twice + "(b*)?".repeat(12))))
+        .contains("loop turns");
+  }
+
+  private static String run(String workflow, String arguments) {
     OneWorker worker = new OneWorker(SEARCHES, Map.of());
     worker.limits = Limits.DEFAULT.withLoopTurns(20_000);
-
-    assertThat(worker.run("search", "[\"" + way + "\", 60]")).isEqualTo("false");
-    assertThat(worker.run("search", "[\"" + way + "\", 600]")).contains("loop turns");
+    return worker.run(workflow, arguments);
   }
 }

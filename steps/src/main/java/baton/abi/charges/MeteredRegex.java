@@ -31,6 +31,9 @@ public final class MeteredRegex {
   private static final int READS_PER_LOOK_AT_STACK = 1024;
   private static final int TICKS_PER_FRAME = 64;
 
+  /** A match that does not backtrack reads the last character about once for each optional part. */
+  private static final int FREE_READS_AT_END = 32;
+
   private MeteredRegex() {}
 
   public static Object input(Object text) {
@@ -149,14 +152,17 @@ public final class MeteredRegex {
   static final class Input implements CharSequence {
     private final CharSequence text;
     private final long ticksPerRead;
+    private final long ticksAtEnd;
     private int reads;
+    private int readsAtEnd;
     private long longestGrapheme;
 
     Input(CharSequence text) {
-      this(text, 0);
+      this(text, 0, 0);
     }
 
-    Input(CharSequence text, long moreTicksPerRead) {
+    Input(CharSequence text, long moreTicksPerRead, long ticksAtEnd) {
+      this.ticksAtEnd = ticksAtEnd;
       this.text = text;
       ticksPerRead = TICKS_PER_READ + moreTicksPerRead;
     }
@@ -165,6 +171,9 @@ public final class MeteredRegex {
     public char charAt(int index) {
       Meter meter = Context.current().meter;
       meter.spendTicks(ticksPerRead);
+      if (ticksAtEnd > 0 && index == text.length() - 1 && ++readsAtEnd > FREE_READS_AT_END) {
+        meter.spendTicks(ticksAtEnd);
+      }
       if (++reads % READS_PER_LOOK_AT_STACK == 0) {
         long frames = framesOfMatching();
         meter.spendTicks(frames * TICKS_PER_FRAME);

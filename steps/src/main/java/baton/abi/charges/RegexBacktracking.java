@@ -3,6 +3,7 @@ package baton.abi.charges;
 import baton.abi.meter.Meter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /**
@@ -78,6 +79,13 @@ final class RegexBacktracking {
   private int flags;
   private int next;
 
+  /**
+   * Whether some text is left. An optional character is then read, even where it is passed over.
+   */
+  private final boolean isWithinText;
+
+  private boolean isAfterCharacter;
+
   /** The parts that read nothing since the last that reads, and the most of those in a row. */
   private int emptyParts;
 
@@ -86,7 +94,8 @@ final class RegexBacktracking {
   /** The most members of any class that the JDK tests one by one. */
   private int mostMembers;
 
-  private RegexBacktracking(String regex, int flags, Meter meter) {
+  private RegexBacktracking(String regex, int flags, boolean isWithinText, Meter meter) {
+    this.isWithinText = isWithinText;
     this.regex = withoutQuotations(regex);
     this.flags = flags;
     this.meter = meter;
@@ -97,32 +106,39 @@ final class RegexBacktracking {
     if ((flags & Pattern.LITERAL) != 0 || (regex.indexOf('(') < 0 && regex.indexOf('{') < 0)) {
       return;
     }
-    if (read(regex, flags, meter).group.endBranch().most > MOST_FREE_STEPS) {
+    if (read(regex, flags, false, meter).group.endBranch().most > MOST_FREE_STEPS) {
       throw meter.limitExceeded("a regular expression with too many ways to match nothing");
     }
   }
 
   /**
    * What a pattern may do beyond an ordinary one: steps that read nothing, at each place that it
-   * tries, and tests of each character that it reads.
+   * tries and at the end of the text, and tests of each character that it reads.
    */
-  record Excess(long steps, long tests) {
-    static final Excess NONE = new Excess(0, 0);
+  record Excess(long steps, long stepsAtEnd, long tests) {
+    static final Excess NONE = new Excess(0, 0, 0);
   }
 
   static Excess excessOf(String regex, int flags, Meter meter) {
     if ((flags & Pattern.LITERAL) != 0) {
       return Excess.NONE;
     }
-    RegexBacktracking reader = read(regex, flags, meter);
-    double paths = Math.min(reader.group.endBranch().most, MOST_FREE_STEPS);
+    RegexBacktracking atEnd = read(regex, flags, false, meter);
+    long stepsAtEnd = atEnd.excessSteps();
     return new Excess(
-        Math.max(0, (long) paths + reader.mostEmptyParts - ORDINARY_STEPS),
-        Math.max(0, reader.mostMembers - ORDINARY_STEPS));
+        stepsAtEnd == 0 ? 0 : read(regex, flags, true, meter).excessSteps(),
+        stepsAtEnd,
+        Math.max(0, atEnd.mostMembers - ORDINARY_STEPS));
   }
 
-  private static RegexBacktracking read(String regex, int flags, Meter meter) {
-    RegexBacktracking reader = new RegexBacktracking(regex, flags, meter);
+  private long excessSteps() {
+    double paths = Math.min(group.endBranch().most, MOST_FREE_STEPS);
+    return Math.max(0, (long) paths + mostEmptyParts - ORDINARY_STEPS);
+  }
+
+  private static RegexBacktracking read(
+      String regex, int flags, boolean isWithinText, Meter meter) {
+    RegexBacktracking reader = new RegexBacktracking(regex, flags, isWithinText, meter);
     while (reader.hasNext()) {
       reader.readOne();
       if (reader.outer.size() > Math.max(meter.limits().depth(), 100)) {
@@ -159,11 +175,13 @@ final class RegexBacktracking {
   }
 
   private void readOne() {
+    boolean followsCharacter = isAfterCharacter;
+    isAfterCharacter = false;
     switch (regex.charAt(next++)) {
       case '(' -> open();
       case ')' -> close();
       case '|' -> group.endBranch();
-      case '?', '*' -> repeat(0);
+      case '?', '*' -> repeat(isWithinText && followsCharacter ? 1 : 0);
       case '+' -> repeat(1);
       case '{' -> repeat(count());
       case '[' -> characterClass();
@@ -174,6 +192,7 @@ final class RegexBacktracking {
   }
 
   private void add(Paths part) {
+    isAfterCharacter = part.empty == 0;
     emptyParts = part.empty == 0 ? 0 : emptyParts + 1;
     mostEmptyParts = Math.max(mostEmptyParts, emptyParts);
     group.add(part);
@@ -213,6 +232,7 @@ final class RegexBacktracking {
       flags = group.flagsOutside;
       group = outer.pop();
       add(whole);
+      isAfterCharacter = false; // A group may fail before it reads.
     }
   }
 
@@ -234,12 +254,23 @@ final class RegexBacktracking {
   private void characterClass() {
     openClass();
     int members = 0;
+    boolean isLastCounted = false;
+    boolean endsRange = false;
     for (int depth = 1; depth > 0 && hasNext(); ) {
       char c = regex.charAt(next++);
-      // Single characters of Latin-1 share one table.
-      members += (c > 0xFF && !Character.isLowSurrogate(c)) || "\\[-&".indexOf(c) >= 0 ? 1 : 0;
+      if (!Character.isLowSurrogate(c)) {
+        // Single characters of Latin-1 share one table, and a range is one member.
+        boolean isCounted = c > 0xFF || "\\[-&".indexOf(c) >= 0;
+        members += isCounted && (c == '[' || !(endsRange || (c == '-' && isLastCounted))) ? 1 : 0;
+        isLastCounted = isCounted && !endsRange;
+        endsRange = c == '-' && !endsRange;
+      }
       switch (c) {
-        case '\\' -> escape();
+        case '\\' -> {
+          int start = next;
+          escape();
+          skipDigitsOfEscapeAt(start);
+        }
         case '[' -> {
           openClass();
           depth++;
@@ -251,6 +282,13 @@ final class RegexBacktracking {
     }
     mostMembers = Math.max(mostMembers, members);
     add(Paths.CHARACTER);
+  }
+
+  private void skipDigitsOfEscapeAt(int start) {
+    int end = start + (regex.startsWith("u", start) ? 5 : regex.startsWith("x", start) ? 3 : 0);
+    while (next < Math.min(end, regex.length()) && HexFormat.isHexDigit(regex.charAt(next))) {
+      next++;
+    }
   }
 
   /** A class cannot be empty, so a bracket that would close it at once is a member. */

@@ -86,7 +86,8 @@ public final class WeighedRegex {
   private static Input input(Excess excess, CharSequence text) {
     long stepTicks = excess.steps() * TICKS_PER_STEP;
     Context.current().meter.spendTicks(LibrarySizes.count(text) * stepTicks);
-    return new Input(text, stepTicks + excess.tests() * TICKS_PER_TEST);
+    return new Input(
+        text, stepTicks + excess.tests() * TICKS_PER_TEST, excess.stepsAtEnd() * TICKS_PER_STEP);
   }
 
   private static Excess excessOf(Object pattern) {
