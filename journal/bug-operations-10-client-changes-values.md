@@ -17,4 +17,5 @@ The client then throws `UnreadableResult` if that class has a subclass in the sa
 and a subclass in another jar is not seen. Also unreadable: a map with a key that is an entity of a subclass, an entity in a `Map.Entry`, and a result whose details would take it past 16 MB.
 
 **More variants.** A result that is declared as a `SortedSet` or `SortedMap` was sorted again in the natural order, whatever order it had, and `-0.0` lost its sign (`ClientJsonTest`).
+The first fix made any order but the natural one and its reverse unreadable, so an ordinary ranking failed though its call had committed. `ReplyOrder` now keeps the order of the reply.
 A `Call` that had ended in doubt and was sent again could be told that it never ran, as after a change of tokens. Its `RequestId` now remembers (`BatonClientTest`).

@@ -24,10 +24,8 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Date;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -176,8 +174,8 @@ final class ResultReader {
       return new LinkedHashSet<>(values);
     }
     Collection<Object> collection =
-        type.isTypeOrSubTypeOf(SortedSet.class) && isJdk(type.getRawClass()) && isDescending(values)
-            ? new TreeSet<>(Collections.reverseOrder())
+        type.isTypeOrSubTypeOf(SortedSet.class) && isJdk(type.getRawClass())
+            ? new TreeSet<>(ReplyOrder.of(values))
             : MAPPER.readValue("[]", type);
     collection.addAll(values);
     return collection;
@@ -200,10 +198,8 @@ final class ResultReader {
           read(new TextNode(entry.getKey()), key(type), NOWHERE),
           readPart(json, entry.getKey(), content(type), place));
     }
-    if (type.isTypeOrSubTypeOf(SortedMap.class)
-        && isJdk(type.getRawClass())
-        && isDescending(List.copyOf(map.keySet()))) {
-      return filled(new TreeMap<>(Collections.reverseOrder()), map);
+    if (type.isTypeOrSubTypeOf(SortedMap.class) && isJdk(type.getRawClass())) {
+      return filled(new TreeMap<>(ReplyOrder.of(new ArrayList<>(map.keySet()))), map);
     }
     return filled(
         MAPPER.readValue(
@@ -216,19 +212,6 @@ final class ResultReader {
       Map<Object, Object> empty, Map<Object, Object> entries) {
     entries.forEach(empty::put);
     return empty;
-  }
-
-  /** A reply has no comparator, so only the natural order and its reverse can be rebuilt. */
-  @SuppressWarnings("unchecked") // Keys that have no natural order throw, as they would later.
-  private static boolean isDescending(List<Object> keys) {
-    Set<Integer> directions = new HashSet<>();
-    for (int i = 1; i < keys.size(); i++) {
-      directions.add(Integer.signum(((Comparable<Object>) keys.get(i)).compareTo(keys.get(i - 1))));
-    }
-    if (directions.size() > 1 || directions.contains(0)) {
-      throw new IllegalArgumentException("it is sorted by a comparator, which a reply cannot hold");
-    }
-    return directions.contains(-1);
   }
 
   /** JSON has only the simple class name, so it is looked for around the declared type. */

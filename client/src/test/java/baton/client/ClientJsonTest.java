@@ -128,14 +128,33 @@ class ClientJsonTest {
   record Ranking(SortedSet<Long> scores, TreeMap<String, Long> names) {}
 
   @Test
-  void aSortedResultKeepsItsOrderOrIsNotRead() throws Exception {
+  void aSortedResultKeepsItsOrder() throws Exception {
     Ranking ranking =
         resultOf("{\"scores\": [3, 2, 1], \"names\": {\"b\": 1, \"a\": 2}}", Ranking.class);
 
     assertThat(ranking.scores()).containsExactly(3L, 2L, 1L);
     assertThat(ranking.names().keySet()).containsExactly("b", "a");
-    assertThatThrownBy(() -> resultOf("{\"scores\": [2, 3, 1]}", Ranking.class))
-        .isInstanceOf(UnreadableResult.class);
+  }
+
+  record Player(String name) {}
+
+  record League(SortedSet<Long> scores, TreeMap<String, Long> names, SortedSet<Player> best) {}
+
+  @Test
+  void aResultThatAComparatorSortedKeepsItsOrderToo() throws Exception {
+    League league =
+        resultOf(
+            """
+            {"scores": [2, 3, 1], "names": {"a": 1, "B": 2, "c": 3}, "best": [{"name": "ann"}]}""",
+            League.class);
+
+    assertThat(league.scores()).containsExactly(2L, 3L, 1L);
+    assertThat(league.scores().headSet(1L)).containsExactly(2L, 3L);
+    assertThat(league.names().keySet()).containsExactly("a", "B", "c");
+    assertThat(league.names().get("B")).isEqualTo(2);
+    assertThat(league.names().get("d")).isNull();
+    assertThat(league.best().contains(new Player("ann"))).isTrue();
+    assertThat(league.best().contains(new Player("bob"))).isFalse();
   }
 
   @Test
