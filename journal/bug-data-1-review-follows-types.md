@@ -12,6 +12,8 @@ A comparator that may turn an enum constant into text counts the names as part o
 
 **Test.** `StoredValuesTest`, and `RandomDeploysTest`, which makes chains of random edits (`-Dbaton.seeds=N` for more). Three cases of `UpgradeTest` accepted a change to a comparator while pretending that it had been stored.
 They now use what their application really stores.
+At be368b6, with its helper `Deploys` adapted to that review, `RandomDeploysTest` fails in each of its 20 seeds: 19 read back another value or a `ClassCastException`, and one cannot be encoded.
+`everyHarmlessEditIsAcceptedWhileASubclassOfACollectionIsStored` makes each kind of harmless edit in turn.
 
 **Cost.** A class that only a dropped field held can be removed, but not changed, since its bytes are still decoded. The logged jar has a new entry, `history`.
 A cluster that 0.2.0 has already stopped in this way is not mended.

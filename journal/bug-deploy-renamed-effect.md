@@ -9,4 +9,6 @@ It waited for another URL, whose receiver need not know that ID. The documents s
 
 **Test.** `StoredValuesTest.aPendingEffectKeepsItsTypeWhenItsClassIsRenamed`.
 
-**Cost.** The name and two bytes for each pending effect. One that the code of 0.2.0 sent has no name, and still follows its class.
+**Cost.** The name and two bytes for each pending effect. The logged jar has one more entry, `old-effect-names`.
+
+**Effects that 0.2.0 sent** have no name, and at first still followed their class. Each deploy now hands on what the classes were called in the last version that 0.2.0 compiled (`OldEffectNames`). The same test shows it.

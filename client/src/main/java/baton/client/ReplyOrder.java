@@ -36,7 +36,9 @@ final class ReplyOrder implements Comparator<Object> {
           && IntStream.range(1, keys.size())
               .allMatch(
                   i -> Integer.signum(compareNaturally(keys.get(i), keys.get(i - 1))) == direction);
-    } catch (RuntimeException incomparable) { // They are of different classes, or need an entity's fields.
+    } catch (
+        RuntimeException
+            incomparable) { // They are of different classes, or need an entity's fields.
       return false;
     }
   }

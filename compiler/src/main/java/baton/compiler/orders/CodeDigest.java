@@ -32,8 +32,15 @@ final class CodeDigest {
   private final Set<String> enums = new TreeSet<>();
   private final Set<Callback> callbacks = new HashSet<>();
 
-  CodeDigest(Application application) {
+  /**
+   * Whether a call of any Comparable, or of a library's function, is a callback too. Otherwise it
+   * counts every class that could be meant, as in the jars of 0.2.0, so adding one changes it.
+   */
+  private final boolean isNarrow;
+
+  CodeDigest(Application application, boolean isNarrow) {
     this.application = application;
+    this.isNarrow = isNarrow;
     hierarchy = application.hierarchy();
   }
 
@@ -178,7 +185,10 @@ final class CodeDigest {
     ClassNode type = application.find(instruction.desc);
     if (type != null && instruction.getOpcode() == NEW) {
       addComparing(type);
-      if (SortOrders.isFunction(hierarchy, type.name) && (type.access & ACC_SYNTHETIC) == 0) {
+      boolean isFunction =
+          SortOrders.isFunction(hierarchy, type.name)
+              || hierarchy.supertypes(type.name).stream().anyMatch(CodeDigest::isLibraryFunction);
+      if (isFunction && (type.access & ACC_SYNTHETIC) == 0) {
         callbacks.add(new Callback(Names.binary(type.name), Callback.APPLY));
       }
     } else if (type == null || instruction.getOpcode() == INSTANCEOF) {
@@ -198,9 +208,18 @@ final class CodeDigest {
     }
   }
 
+  private static boolean isLibraryFunction(String className) {
+    return className.matches("kotlin/jvm/functions/Function[0-9]+|com/google/common/base/Function");
+  }
+
   private void addCall(MethodInsnNode call) {
+    boolean callsBack = isNarrow && isLibraryFunction(call.owner);
+    if (callsBack) {
+      callbacks.add(new Callback("", Callback.APPLY));
+    }
+    boolean isOpen = callsBack || (isNarrow && call.owner.equals("java/lang/Comparable"));
     List<Method> targets =
-        application.contains(call.owner) || call.name.equals("compareTo")
+        !isOpen && (application.contains(call.owner) || call.name.equals("compareTo"))
             ? hierarchy.targets(call)
             : List.of();
     targets.forEach(this::add);

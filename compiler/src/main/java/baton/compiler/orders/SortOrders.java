@@ -16,6 +16,7 @@ import baton.steps.upgrade.SortOrderDigests.Meaning;
 import baton.steps.upgrade.SortOrderDigests.Source;
 import java.util.*;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
@@ -60,15 +61,23 @@ public final class SortOrders {
     if (hierarchy.isSubtype(type.name, COMPARATOR)) {
       addComparator(type);
     } else if (hierarchy.isSubtype(type.name, "java/lang/Comparable")) {
-      meanings.put(
-          Names.binary(type.name), new CodeDigest(application).addComparing(type).finish());
+      addMeaning(Names.binary(type.name), digest -> digest.addComparing(type));
     }
     for (FieldNode field : type.fields) {
       if ((field.access & ACC_STATIC) != 0 && mayCompare(Type.getType(field.desc))) {
         String name = Names.binary(type.name) + "." + field.name;
-        meanings.put(name, new CodeDigest(application).addConstant(type, field.name).finish());
+        addMeaning(name, digest -> digest.addConstant(type, field.name));
         comparators.add(name);
       }
+    }
+  }
+
+  private void addMeaning(String name, UnaryOperator<CodeDigest> code) {
+    Meaning wide = code.apply(new CodeDigest(application, false)).finish();
+    Meaning narrow = code.apply(new CodeDigest(application, true)).finish();
+    meanings.put(name, wide);
+    if (!narrow.equals(wide)) {
+      meanings.put(name + SortOrderDigests.NARROW, narrow);
     }
   }
 
@@ -101,12 +110,12 @@ public final class SortOrders {
     if (hasOne && !application.isDependency(type)) {
       meanings.put(
           new Callback(Names.binary(type.name), method).toString(),
-          new CodeDigest(application).addMethods(type, isWanted).finish());
+          new CodeDigest(application, true).addMethods(type, isWanted).finish());
     }
   }
 
   private void addComparator(ClassNode type) {
-    meanings.put(Names.binary(type.name), new CodeDigest(application).addComparing(type).finish());
+    addMeaning(Names.binary(type.name), digest -> digest.addComparing(type));
     comparators.add(Names.binary(type.name));
   }
 

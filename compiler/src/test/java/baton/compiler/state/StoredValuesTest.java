@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a deploy every stored value is what it was, wherever it lies, or the deploy is refused. */
 class StoredValuesTest {
@@ -188,6 +189,74 @@ class StoredValuesTest {
 
     assertRefused(deploys.deploy(edited(source, edit)), "how it compares");
     assertAccepted(deploys, edited(source, "return 1; => return 2;"));
+
+    Deploys overOldJar = opened(source);
+    overOldJar.forgetCallbacks();
+    assertRefused(overOldJar.deploy(edited(source, edit)), "how it compares");
+    assertAccepted(overOldJar, edited(source, "return 1; => return 2;"));
+  }
+
+  /** Kotlin's {@code compareBy} and Guava's {@code ComparisonChain} are made like this. */
+  @Test
+  void aNewComparableClassChangesNoStoredOrder() {
+    String source =
+        holding(
+            """
+            record K(long n) implements Comparable<K> { public int compareTo(K k) { return (int) (n - k.n); } }
+            static <T extends Comparable<T>> int compare(T a, T b) { return a.compareTo(b); }
+            """,
+            "Set<K>",
+            "new TreeSet<>(Main::compare); held.add(new K(1))",
+            "held");
+    String added =
+        """
+        record N(int n) implements Comparable<N> { public int compareTo(N o) { return n - o.n; } }
+        @Workflow public static int sign() { return new N(1).compareTo(new N(2)); }
+        record K""";
+    Deploys deploys = opened(source);
+    deploys.forgetCallbacks();
+    assertRefused(deploys.deploy(source.replace("record K", added)), "with no edits");
+    assertAccepted(deploys, source);
+
+    assertAccepted(deploys, source.replace("record K", added));
+    assertRefused(deploys.deploy(edited(source, "n - k.n => k.n - n")), "how it compares");
+  }
+
+  @Test
+  void everyHarmlessEditIsAcceptedWhileASubclassOfACollectionIsStored() {
+    String source =
+        """
+        public class Main {
+          @Workflow public static void open() { new Order("a"); }
+          @Workflow public static String show() { return Entity.get(Order.class, "a").show(); }
+        }
+        enum Size { SMALL }
+        record Line(String name, Size size) {}
+        class Lines extends ArrayList<Line> { int limit = 3; int room() { return limit - size(); } }
+        record Charge(Order of) implements Effect<String> {
+          public void onAnswer(String answer) { of.state = answer; }
+        }
+        class Order extends Entity implements Sender {
+          Lines lines = new Lines();
+          String state = "waiting";
+          Order(String key) { super(key); lines.add(new Line("tea", Size.SMALL)); send(new Charge(this)); }
+          String show() { return state + " " + lines.get(0).name() + " " + lines.get(0).size() + " " + lines.room(); }
+        }
+        """;
+    Deploys deploys = opened(source);
+    for (String edit :
+        List.of(
+            "Main { => Main { @Workflow public static void ping() {} && enum => record Note() {} enum",
+            "String state => Note note = new Note(); String state && SMALL } => SMALL, LARGE }",
+            "Lines => Basket && class Basket => @Renamed(\"shop.Lines\") class Basket",
+            "int limit => @Renamed(\"limit\") int most && limit - size() => Math.max(0, most - size())",
+            "send(new Charge(this)); => ")) {
+      source = edited(source, edit);
+      assertAccepted(deploys, source);
+    }
+
+    deploys.answerEffects("Order", "a", "\"paid\"");
+    assertThat(deploys.read("show", "[]")).isEqualTo("paid tea SMALL 2");
   }
 
   @Test
@@ -553,8 +622,9 @@ class StoredValuesTest {
     assertThat(deploys.read("show", "[]")).isEqualTo("paid");
   }
 
-  @Test
-  void aPendingEffectKeepsItsTypeWhenItsClassIsRenamed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPendingEffectKeepsItsTypeWhenItsClassIsRenamed(boolean wasSentWithoutItsName) {
     String source =
         """
         public class Main {
@@ -570,12 +640,17 @@ class StoredValuesTest {
         }
         """;
     Deploys deploys = opened(source);
+    if (wasSentWithoutItsName) {
+      deploys.forgetCallbacks();
+      deploys.forgetEffectName("Order/a", "Charge");
+      assertAccepted(deploys, source);
+    }
     assertAccepted(
         deploys, edited(source, "Charge => Bill && record => @Renamed(\"shop.Charge\") record"));
     deploys.write("show", "[]");
 
     assertThat(deploys.pendingEffects("Order", "a"))
-        .map(effect -> effect.name() + effect.json())
+        .map(effect -> effect.name() + effect.json().strip())
         .containsExactly("Charge{\"of\":\"a\"}");
     deploys.answerEffects("Order", "a", "\"paid\"");
     assertThat(deploys.read("show", "[]")).isEqualTo("paid");

@@ -67,7 +67,8 @@ public final class HiddenState {
     int end = body.indexOf(' ');
     return body.startsWith("@")
         ? new PendingEffect(id, body.substring(1, end), body.substring(end + 1), className)
-        : new PendingEffect(id, className, body);
+        : new PendingEffect(
+            id, OldEffectNames.of(effect.getClass()).orElse(className), body, className);
   }
 
   /** Whether a body has more members of one of those names than its effect would now be given. */

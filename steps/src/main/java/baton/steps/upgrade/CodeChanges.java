@@ -1,6 +1,7 @@
 package baton.steps.upgrade;
 
 import baton.Entity;
+import baton.abi.codec.BuildDigest;
 import baton.abi.codec.CodecTable;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
@@ -15,6 +16,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Decides whether the code that an old object ran is still what it would run. */
@@ -64,6 +67,33 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
       }
     }
     return successors;
+  }
+
+  /** False if 0.2.0 compiled either version. */
+  boolean areBothKnown() {
+    return oldCode.isKnown() && nextCode.isKnown();
+  }
+
+  /** Whether both were compiled from the same class files, by whichever compiler. */
+  boolean isSameBuild() {
+    return buildOf(mapping.old()).isPresent()
+        && buildOf(mapping.old()).equals(buildOf(mapping.next()));
+  }
+
+  private static Optional<Integer> buildOf(CodecTable codecs) {
+    return codecs.classes().stream()
+        .map(type -> type.getAnnotation(BuildDigest.class))
+        .filter(Objects::nonNull)
+        .map(BuildDigest::value)
+        .findFirst();
+  }
+
+  /** Whether a callback, with all that it calls, is the same where a jar has no digest of it. */
+  boolean isSameCallback(Class<?> type, Class<?> successor, String method) {
+    return isSameBuild()
+        || CodeOutline.areSame(
+            CodeOutline.ofCallback(type, method, mapping.old().classes()),
+            CodeOutline.ofCallback(successor, method, mapping.next().classes()));
   }
 
   /** Without the digests, which 0.2.0 did not record, a rename in its code looks like an edit. */

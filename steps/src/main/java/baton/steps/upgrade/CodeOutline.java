@@ -1,6 +1,7 @@
 package baton.steps.upgrade;
 
 import baton.abi.jar.JarLoader;
+import baton.steps.upgrade.SortOrderDigests.Callback;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -37,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -67,14 +69,20 @@ final class CodeOutline {
   /** Where in the words the last exception handler began. */
   private int handlerStart = Integer.MAX_VALUE;
 
-  private CodeOutline(Function<String, byte[]> entries) {
+  /** The classes whose methods and constants are read too, where the code uses them. */
+  private final List<Class<?>> followed;
+
+  private CodeOutline(Function<String, byte[]> entries, List<Class<?>> followed) {
     this.entries = entries;
+    this.followed = followed;
+  }
+
+  static boolean areSame(Class<?> type, Class<?> other) {
+    return areSame(of(type), of(other));
   }
 
   /** Variables are compared only if both jars list which are the author's, as javac -g does. */
-  static boolean areSame(Class<?> type, Class<?> other) {
-    List<String> own = of(type);
-    List<String> others = of(other);
+  static boolean areSame(List<String> own, List<String> others) {
     return own.stream().anyMatch(CodeOutline::isVariable)
             && others.stream().anyMatch(CodeOutline::isVariable)
         ? match(own, others)
@@ -96,9 +104,50 @@ final class CodeOutline {
     if (!(type.getClassLoader() instanceof JarLoader jar)) {
       return List.of();
     }
-    CodeOutline outline = new CodeOutline(jar::entry);
-    outline.addCodeOf(type.getName().replace('.', '/'));
+    CodeOutline outline = new CodeOutline(jar::entry, List.of());
+    outline.addCodeOf(internalNameOf(type));
     return outline.words;
+  }
+
+  /** Of the class's part in a {@link Callback}, with all that it runs of those classes. */
+  static List<String> ofCallback(Class<?> type, String method, List<Class<?>> classes) {
+    if (!(type.getClassLoader() instanceof JarLoader jar)) {
+      return List.of();
+    }
+    CodeOutline outline = new CodeOutline(jar::entry, classes);
+    outline.addInherited(internalNameOf(type), name -> Callback.nameOf(name).equals(method));
+    return outline.words;
+  }
+
+  private static String internalNameOf(Class<?> type) {
+    return type.getName().replace('.', '/');
+  }
+
+  /** Adds the methods of those names that the class declares or inherits. */
+  private void addInherited(String className, Predicate<String> isWanted) {
+    if (find(className) instanceof ClassModel type) {
+      for (MethodModel method : type.methods()) {
+        String name = method.methodName().stringValue();
+        if (isWanted.test(name)) {
+          addCodeOf(type, name, method.methodType().stringValue());
+        }
+      }
+      Stream.concat(type.superclass().stream(), type.interfaces().stream())
+          .forEach(supertype -> addInherited(supertype.asInternalName(), isWanted));
+    }
+  }
+
+  /** Adds whatever a call of that class's method may run. */
+  private void follow(String className, String method) {
+    if (!followed.isEmpty() && seen.add(className + "#" + method)) {
+      addInherited(className, method::equals);
+      followed.stream()
+          .filter(owner -> internalNameOf(owner).equals(className) && !method.startsWith("<"))
+          .flatMap(owner -> followed.stream().filter(owner::isAssignableFrom))
+          .map(CodeOutline::internalNameOf)
+          .sorted()
+          .forEach(subtype -> addInherited(subtype, method::equals));
+    }
   }
 
   private static boolean isVariable(String word) {
@@ -269,10 +318,19 @@ final class CodeOutline {
       if (!name.startsWith("baton")) {
         addMember(
             access.opcode() + " " + name, access.owner(), access.opcode() == Opcode.GETSTATIC);
+        if (!followed.isEmpty() && mayBeOfConstant(access)) {
+          follow(access.owner().asInternalName(), "<clinit>");
+        }
       }
     } else if (name.equals("depth") && dropLast(Opcode.ISUB.name())) {
       dropLast(CONSTANT);
     }
+  }
+
+  private boolean mayBeOfConstant(FieldInstruction access) {
+    return access.opcode() == Opcode.GETSTATIC
+        || (find(access.owner().asInternalName()) instanceof ClassModel owner
+            && owner.flags().has(AccessFlag.ENUM));
   }
 
   private void addCall(InvokeInstruction call) {
@@ -301,6 +359,7 @@ final class CodeOutline {
       words.add(Opcode.PUTFIELD + " " + name.substring("baton$set$".length()));
     } else if (!BOOKKEEPING.matcher(owner).matches() && !name.startsWith("baton")) {
       addMember(name, call.owner(), call.opcode() == Opcode.INVOKESTATIC);
+      follow(owner, name);
     }
   }
 

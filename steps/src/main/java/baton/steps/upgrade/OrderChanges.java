@@ -1,5 +1,6 @@
 package baton.steps.upgrade;
 
+import baton.abi.LoweredLambda;
 import baton.abi.codec.StoredClasses;
 import baton.abi.codec.StoredTypes;
 import baton.abi.util.PriorityQueue;
@@ -23,13 +24,16 @@ import java.util.stream.Stream;
  * Finds what a new version would compare differently in the sorted collections of the old one.
  *
  * @param successors of the classes of all stored values
+ * @param isPresent false if the old version was replaced before, and reviewed then
  */
 record OrderChanges(
     ClassMapping mapping,
+    CodeChanges codeChanges,
     SortOrderDigests oldOrders,
     SortOrderDigests nextOrders,
     StoredTypes stored,
-    Map<Class<?>, Class<?>> successors) {
+    Map<Class<?>, Class<?>> successors,
+    boolean isPresent) {
 
   /** A view or a copy of each may have the type of any after it. */
   static final List<Class<?>> SORTED = List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
@@ -62,12 +66,51 @@ record OrderChanges(
         && declared.isAssignableFrom(SequencedCollection.class);
   }
 
+  /** What the next version must hand on to the reviews of later ones. */
+  SortOrderDigests ordersToHandOn() {
+    SortOrderDigests orders = nextOrders.with(sourcesToHandOn());
+    Map<String, Meaning> meanings = new java.util.TreeMap<>(orders.meanings());
+    // Later reviews compare the wide digests with those of any version that 0.2.0 compiled.
+    oldOrders
+        .meanings()
+        .forEach(
+            (name, was) -> {
+              String newName = successorOf(name);
+              if (!Callback.isOne(name)
+                  && meanings.get(newName) instanceof Meaning now
+                  && now.digest() != was.digest()
+                  && isSame(name, newName)) {
+                meanings.putIfAbsent(newName + SortOrderDigests.NARROW, now);
+                meanings.put(newName, new Meaning(was.digest(), now.enums()));
+              }
+            });
+    return new SortOrderDigests(orders.sources(), meanings);
+  }
+
+  private boolean isSame(String name, String newName) {
+    Meaning now = meaningIn(nextOrders, newName);
+    return (now != null && now.digest() == meaningIn(oldOrders, name).digest())
+        || (!codeChanges.areBothKnown() && codeChanges.isSameBuild());
+  }
+
+  private Meaning meaningIn(SortOrderDigests orders, String name) {
+    return codeChanges.areBothKnown() ? orders.narrowMeaningOf(name) : orders.meanings().get(name);
+  }
+
+  /** A jar of 0.2.0 lists none, but the same code has the same ones in the next jar. */
+  boolean borrowsCallbacks() {
+    return isPresent
+        && !codeChanges.oldCode().isKnown()
+        && codeChanges.nextCode().isKnown()
+        && !codeChanges.isSameBuild();
+  }
+
   /**
    * The next version may fill a collection that only the old one made, with keys of classes that
    * the old one never stored. So it takes over each natural order that it does not make itself,
    * unless the only field that held it is gone.
    */
-  List<Source> sourcesToHandOn() {
+  private List<Source> sourcesToHandOn() {
     return oldOrders.sources().stream()
         .filter(Source::mayBeNatural)
         .filter(source -> source.field().isEmpty() || successorOfField(source.field()) != null)
@@ -79,8 +122,11 @@ record OrderChanges(
   }
 
   private boolean covers(Source own, Source old) {
-    return own.mayBeNatural()
-        && own.className().equals(successorOf(old.className()))
+    return own.mayBeNatural() && hasPlaceOf(own, old);
+  }
+
+  private boolean hasPlaceOf(Source own, Source old) {
+    return own.className().equals(successorOf(old.className()))
         && (own.field().isEmpty()
             || (!old.field().isEmpty() && own.field().equals(successorOfField(old.field()))));
   }
@@ -104,6 +150,9 @@ record OrderChanges(
         .filter(part -> !Callback.isOne(part))
         .forEach(part -> comparison.add(part, successorOf(part)));
     Callback.among(source.parts()).forEach(comparison::add);
+    if (borrowsCallbacks()) {
+      comparison.addBorrowedCallbacks(source);
+    }
     if (source.mayBeNatural()) {
       comparison.addNaturalOrders(key);
     }
@@ -119,6 +168,19 @@ record OrderChanges(
         : part;
   }
 
+  /** Of an enum or a callback of the next version. None if its class is new. */
+  private Stream<String> oldNamesOf(String name) {
+    String className = name.replaceFirst("#.*", "");
+    return className.isEmpty()
+        ? Stream.of(name)
+        : mapping.old().classes().stream()
+            .filter(
+                type ->
+                    mapping.successor(type) instanceof Class<?> successor
+                        && successor.getName().equals(className))
+            .map(type -> type.getName() + name.substring(className.length()));
+  }
+
   /** Follows all that the comparisons of one collection may run. */
   private final class Comparison {
     private final Class<?> key;
@@ -130,28 +192,88 @@ record OrderChanges(
     }
 
     void add(String name, String newName) {
-      Meaning was = oldOrders.meanings().get(name);
-      Meaning now = nextOrders.meanings().get(newName);
+      Meaning was = meaningIn(oldOrders, name);
       if (was == null || !seen.add(name)) {
         return;
-      } else if (now == null || now.digest() != was.digest()) {
+      } else if (!isSame(name, newName)) {
         changed.add(name.split("#")[0]);
         return;
       }
-      was.enums().stream()
+      addUses(was.enums());
+      if (nextOrders.narrowMeaningOf(newName) instanceof Meaning now) {
+        addUsesInNext(now);
+      }
+    }
+
+    /** Those are enums and callbacks, by their old names. */
+    private void addUses(List<String> names) {
+      names.stream()
           .filter(each -> !each.equals(Meaning.ANY_ENUM_BY_NAME) && !Callback.isOne(each))
           .filter(OrderChanges.this::isReordered)
           .forEach(changed::add);
+      Callback.among(names).forEach(this::add);
+    }
+
+    private void addUsesInNext(Meaning now) {
       if (now.enums().contains(Meaning.ANY_ENUM_BY_NAME)) {
         renamedEnums().forEach(changed::add);
       }
-      Callback.among(was.enums()).forEach(this::add);
+      if (borrowsCallbacks()) {
+        addUses(now.enums().stream().flatMap(OrderChanges.this::oldNamesOf).toList());
+      }
+    }
+
+    /** If the next version no longer makes such a collection, any function may be its key's. */
+    void addBorrowedCallbacks(Source source) {
+      List<String> parts = source.parts().stream().map(OrderChanges.this::successorOf).toList();
+      List<Source> alike =
+          nextOrders.sources().stream()
+              .filter(own -> hasPlaceOf(own, source) && own.parts().containsAll(parts))
+              .toList();
+      alike.stream()
+          .flatMap(own -> Callback.among(own.parts()))
+          .forEach(callback -> add(new Callback("", callback.method())));
+      if (alike.isEmpty()) {
+        successors.forEach(
+            (type, successor) -> {
+              String callback = new Callback(successor.getName(), Callback.APPLY).toString();
+              if (nextOrders.meanings().containsKey(callback)
+                  && !oldOrders.meanings().containsKey(type.getName())) {
+                changed.add(type.getName());
+              }
+            });
+      }
+    }
+
+    private void addCallback(Class<?> type, Class<?> successor, String method) {
+      String name = new Callback(type.getName(), method).toString();
+      String newName = new Callback(successor.getName(), method).toString();
+      Meaning was = oldOrders.meanings().get(name);
+      Meaning now = nextOrders.meanings().get(newName);
+      if (codeChanges.areBothKnown()) {
+        add(name, newName);
+      } else if (oldOrders.meanings().containsKey(type.getName())
+          && LoweredLambda.class.isAssignableFrom(type)) {
+        add(type.getName(), successor.getName()); // Even 0.2.0 has a digest of all of it.
+      } else if ((was != null || now != null) && seen.add(name)) {
+        if (!codeChanges.isSameCallback(type, successor, method)) {
+          changed.add(type.getName());
+        } else if (now != null) {
+          addUsesInNext(now);
+        } else {
+          addUses(was.enums());
+        }
+      }
     }
 
     void add(Callback callback) {
-      String suffix = "#" + callback.method();
       if (!callback.className().isEmpty()) {
-        add(callback.toString(), successorOf(callback.className()) + suffix);
+        Class<?> type = mapping.old().classNamed(callback.className());
+        if (mapping.isOld(type) && mapping.successor(type) instanceof Class<?> successor) {
+          addCallback(type, successor, callback.method());
+        } else {
+          add(callback.toString(), callback.toString());
+        }
       } else if (callback.method().equals(Callback.COMPARE_TO)) {
         addNaturalOrders(Object.class);
       } else if (callback.method().equals(Callback.CLASS_NAME)) {
@@ -161,8 +283,7 @@ record OrderChanges(
       } else {
         // Every object has these two, and most never meet a comparator.
         Class<?> bound = callback.method().matches("toString|hashCode") ? key : Object.class;
-        storedOf(bound)
-            .forEach(type -> add(type.getName() + suffix, successors.get(type).getName() + suffix));
+        storedOf(bound).forEach(type -> addCallback(type, successors.get(type), callback.method()));
       }
     }
 

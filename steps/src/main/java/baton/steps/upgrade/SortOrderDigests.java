@@ -18,6 +18,12 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
   public static final String RESOURCE = "META-INF/baton/orders";
 
   /**
+   * Ends the name of a second meaning, where that differs. The first is computed as 0.2.0 did, and
+   * changes with every Comparable or function that a library's comparator could be given.
+   */
+  public static final String NARROW = "#narrow";
+
+  /**
    * A place that makes a sorted collection which may be stored.
    *
    * @param field the class and name of the field that alone holds it, or else empty
@@ -48,9 +54,9 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
     /** No class has a method for this. It changes with a rename. */
     public static final String CLASS_NAME = "getClass";
 
-    /** All the forms of {@code apply} count as one. */
+    /** All the forms of {@code apply} count as one, and so does Kotlin's {@code invoke}. */
     public static String nameOf(String method) {
-      return method.startsWith("applyAs") ? APPLY : method;
+      return method.startsWith("applyAs") || method.equals("invoke") ? APPLY : method;
     }
 
     static boolean isOne(String name) {
@@ -68,6 +74,11 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
     public String toString() {
       return className + "#" + method;
     }
+  }
+
+  /** Null if there is none of that name. */
+  Meaning narrowMeaningOf(String name) {
+    return meanings.getOrDefault(name + NARROW, meanings.get(name));
   }
 
   /** The same, with more sources. */
