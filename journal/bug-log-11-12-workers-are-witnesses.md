@@ -39,6 +39,7 @@ An emptied log and a new one are alike in the same way, unless the worker is tol
 A witness that comes after the new history has been acknowledged refuses to join it, and keeps its disk. It does not stop the others, since both histories now have requests that the other lacks, and only an operator can choose.
 
 A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If the log has lost only a deploy, it stops but leaves no note.
+On real log nodes we could not get as far as the ranking of a note. Old copies that have run have their own history of the controller's log, at the same epochs, and both crashed on the records of a whole folder that returned. So [empty them and trust that one](../docs/operations.md#when-two-log-disks-are-lost).
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 
 **Test.** `WitnessTest`, `KnownEndsTest`, `SetAsideTest` and `OneHistoryTest`.
