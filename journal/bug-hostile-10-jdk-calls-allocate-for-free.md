@@ -32,6 +32,8 @@ Appending a small formatter was also made cheaper: building one for each of 100,
 
 These were seen and are left to the quarantine: endless lists of patterns, matchers or digests, millions of groups in a collector, and loops that search a megabyte with a pattern that reads nothing,
 compare megabytes with `CASE_INSENSITIVE_ORDER`, or pass a pattern with a literal of 100 KB.
+So is a request that keeps the copies which calls between entities make. A chain of 300 calls with an argument of 12 MB kills a worker with a heap of 1.2 GB, as it did in 0.2.0.
+A copy pays only in turns. Most are garbage at once, so to count them as allocated would abort ordinary loops. `LateChargesTest.knownIssue...` shows three ways to fill the heap.
 
 Inspecting, exporting or feeding an entity listed each bit of a dense `BitSet`, which for one of 12 MB is a gigabyte of text on a worker. `inspect` now cuts a set of over 20,000 bits, and the others give one of over three million in Base64 (`PrintedBitsTest`).
 

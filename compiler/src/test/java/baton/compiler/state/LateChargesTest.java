@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -125,6 +126,25 @@ class LateChargesTest {
               for (int i = 0; i < 1_000; i++) total += Integer.parseInt(text, 2 * i, 2 * i + 2, 10);
               return total;
             }
+            @Workflow public static int keptMatchers() {
+              var pattern = java.util.regex.Pattern.compile("(a)".repeat(100));
+              List<Object> kept = new ArrayList<>();
+              for (int i = 0; i < 10_000; i++) kept.add(pattern.matcher("a"));
+              return kept.size();
+            }
+            @Workflow public static int keptGroups() {
+              var inner = java.util.stream.Collectors.groupingBy((Integer i) -> i, java.util.stream.Collectors.toSet());
+              return java.util.stream.IntStream.range(0, 15_000).boxed()
+                  .collect(java.util.stream.Collectors.groupingBy(i -> i, inner)).size();
+            }
+            static class Link extends Entity {
+              Link(String key) { super(key); }
+              static Link at(int place) { return find(Link.class, "" + place).orElseGet(() -> new Link("" + place)); }
+              int pass(long[] values, int left) {
+                return (left == 0 ? 0 : at(left).pass(values, left - 1)) + values.length;
+              }
+            }
+            @Workflow public static int keptCopies() { return Link.at(0).pass(new long[20_000], 50); }
             @Workflow public static int formattedTo() {
               var format = new DateTimeFormatterBuilder().appendLiteral(new Label().text).toFormatter(Locale.ROOT);
               var text = new StringBuilder();
@@ -217,6 +237,16 @@ class LateChargesTest {
     worker.limits = worker.limits.withLoopTurns(20_000);
 
     assertThat(worker.run("numbersInALongText", "[]")).isEqualTo("12000");
+  }
+
+  /** In the README's known issues. Under the default limits, each can fill a heap of a gigabyte. */
+  @ParameterizedTest
+  @ValueSource(strings = {"keptMatchers", "keptGroups", "keptCopies"})
+  void knownIssueSomeObjectsAreKeptForFarLessThanTheirSize(String workflow) {
+    long bytes = bytesAllocatedBy(workflow);
+
+    assertThatThrownBy(() -> assertThat(bytes).isLessThan(TOLERATED_BYTES))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
