@@ -10,3 +10,16 @@
 **Test.** `ControlLogTest.aGapInAReadIsNeverBelieved`, and `UntrustedBrokerTest.recordsThatADamagedIndexSkipsAreRead` on real nodes.
 
 **Cost.** A read that no node can answer may take 4 s to fail, and not 2 s.
+
+## A wrong base offset
+
+A batch's checksum leaves out its base offset. With the lowest bit of that flipped in the leader's file, a read of the control stream from offset 1 gave record 0 in its place, and no gap showed:
+Kafka's consumer skips the true record as one that it has already given. Other streams are read by references that hold checksums, so such a read of them failed.
+
+`BaseOffsets` now sees each answer before the consumer does. It believes the first batch if the next one begins where that ends, and cuts the answer where the chain breaks. Otherwise the other replicas are asked.
+A batch that comes alone is believed if it ends its file and is a single record, or if it ends just where the stream does. Any other needs a second replica to agree, or none to differ.
+
+By reasoning, two coincidences still pass, until the node's own check finds the damage: a file's last batch of several records, shifted so that it ends exactly where the stream does, and a lone batch that no other replica can give.
+Asking a second replica for every read of the stream's end would close the first, but would stop a worker that can reach only the leader.
+
+`UntrustedBrokerTest.aWrongBaseOffsetPassesNoRecordOffAsAnother` on real nodes, and `BaseOffsetsTest`. The guard reaches into the consumer by reflection, so an override of `group.protocol` no longer applies.

@@ -1,5 +1,6 @@
 package baton.lognode;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +77,46 @@ class UntrustedBrokerTest {
     assertThat(read.stream().mapToLong(Log.Entry::offset).toArray()).startsWith(all);
     assertThat(patiently(() -> log.read(STREAM, new long[] {30})).getFirst())
         .isEqualTo(read.get(30).bytes());
+  }
+
+  /** Kafka's checksum leaves it out. The batches are so small that the index skips none. */
+  @Test
+  void aWrongBaseOffsetPassesNoRecordOffAsAnother() throws Exception {
+    for (int count : new int[] {1, 1, 6, 1, 1, 6}) {
+      List<byte[]> records =
+          IntStream.range(0, count)
+              .mapToObj(_ -> ("" + random.nextLong()).getBytes(UTF_8))
+              .toList();
+      patiently(() -> log.append(STREAM, records));
+    }
+    nodes.awaitEqualCopies();
+    List<String> truth = texts(patiently(() -> log.readFrom(STREAM, 0)));
+    Path replica = folder.resolve("log-" + leader()).resolve("baton-" + STREAM);
+    Path segment = replica.resolve("0".repeat(20) + ".log");
+    try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+      for (long position = 0; position < file.length(); ) {
+        file.seek(position);
+        long baseOffset = file.readLong();
+        int length = file.readInt();
+        file.seek(position);
+        file.writeLong(baseOffset ^ 1);
+        for (int offset = 0; offset < truth.size(); offset++) {
+          if (offset >= baseOffset - 1 && offset <= baseOffset + 2) {
+            long from = offset;
+            assertThat(texts(patiently(() -> log.readFrom(STREAM, from))))
+                .as("from %d, with the batch at %d damaged", from, baseOffset)
+                .isEqualTo(truth.subList(offset, truth.size()));
+          }
+        }
+        file.seek(position);
+        file.writeLong(baseOffset);
+        position += Long.BYTES + Integer.BYTES + length;
+      }
+    }
+  }
+
+  private static List<String> texts(List<Log.Entry> entries) {
+    return entries.stream().map(entry -> new String(entry.bytes(), UTF_8)).toList();
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -45,7 +44,7 @@ final class KafkaReader implements AutoCloseable {
   }
 
   private final FetchTimeout timeout;
-  private final Consumer<byte[], byte[]> consumer;
+  private final KafkaConsumer<byte[], byte[]> consumer;
   private final List<TopicPartition> partitions;
   private final ReplicaClient replicas;
   private final Runnable late;
@@ -57,6 +56,7 @@ final class KafkaReader implements AutoCloseable {
     this.late = late;
     var bytes = new ByteArrayDeserializer();
     consumer = new KafkaConsumer<>(settings.forConsumer(timeout.requestMillis), bytes, bytes);
+    BaseOffsets.guard(consumer, KafkaSettings.FETCH_BYTES);
     partitions =
         IntStream.range(0, Streams.COUNT)
             .mapToObj(stream -> new TopicPartition(settings.topic(), stream))
@@ -134,7 +134,10 @@ final class KafkaReader implements AutoCloseable {
     } catch (OffsetOutOfRangeException | WakeupException | InterruptException notDamage) {
       throw notDamage;
     } catch (KafkaException damaged) {
-      LOG.warn("Cannot read {} from its leader: {}", partition, damaged.getMessage());
+      LOG.warn(
+          "Cannot read {} from its leader, or not for certain: {}",
+          partition,
+          damaged.getMessage());
     }
     return entries.isEmpty() ? replicas.fetch(partition.partition(), offset) : entries;
   }

@@ -2,6 +2,8 @@ package baton.server.kafka;
 
 import baton.engine.cluster.port.Log.Entry;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.server.kafka.BaseOffsets.Verdict;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,12 +87,16 @@ final class ReplicaClient implements AutoCloseable {
         });
   }
 
-  /** The committed records from that offset on, at least one, from any replica that has them. */
+  /**
+   * The committed records from that offset on, at least one, from any replica that has them. If its
+   * answer cannot be checked, another must agree, or else none may differ.
+   */
   List<Entry> fetch(int stream, long offset) {
     return inTurn(
         () -> {
           PartitionMetadata view = latestView(stream);
           List<Answer> answers = new ArrayList<>();
+          List<List<Entry>> unchecked = new ArrayList<>();
           List<Integer> unasked = new ArrayList<>(view.replicaIds);
           unasked.retainAll(brokers.keySet());
           while (!unasked.isEmpty() || !answers.isEmpty()) {
@@ -101,17 +107,38 @@ final class ReplicaClient implements AutoCloseable {
                         .orElseGet(() -> client.connectionFailed(brokers.get(replica))));
             poll("no log node gives record " + offset + " of stream " + stream);
             for (Answer answer : answers) {
-              if (answer.response instanceof FetchResponse response) {
-                List<Entry> entries = wholeRecords(response, offset);
-                if (!entries.isEmpty()) {
+              for (FetchResponseData.PartitionData fetched : fetchedIn(answer)) {
+                Verdict verdict = BaseOffsets.check(fetched, FETCH_BYTES);
+                List<Entry> entries = wholeRecords(fetched, offset);
+                if (entries.isEmpty() || verdict == Verdict.CONTRADICTED) {
+                  continue;
+                }
+                if (verdict == Verdict.BELIEVED
+                    || unchecked.stream()
+                        .map(ReplicaClient::bytesOf)
+                        .anyMatch(bytesOf(entries)::equals)) {
                   return entries;
                 }
+                unchecked.add(entries);
               }
             }
             answers.removeIf(answer -> answer.isOver);
           }
+          if (unchecked.size() == 1) {
+            return unchecked.getFirst();
+          }
           throw new LogUnavailable("no log node has record " + offset + " of stream " + stream);
         });
+  }
+
+  private static List<FetchResponseData.PartitionData> fetchedIn(Answer answer) {
+    return answer.response instanceof FetchResponse response
+        ? response.data().responses().stream().flatMap(each -> each.partitions().stream()).toList()
+        : List.of();
+  }
+
+  private static List<ByteBuffer> bytesOf(List<Entry> entries) {
+    return entries.stream().map(entry -> ByteBuffer.wrap(entry.bytes())).toList();
   }
 
   private PartitionMetadata latestView(int stream) {
@@ -249,17 +276,14 @@ final class ReplicaClient implements AutoCloseable {
   }
 
   /** Those from that offset up to the first gap or damage. */
-  private static List<Entry> wholeRecords(FetchResponse response, long offset) {
+  private static List<Entry> wholeRecords(FetchResponseData.PartitionData fetched, long offset) {
     List<Entry> entries = new ArrayList<>();
     try {
-      for (FetchResponseData.FetchableTopicResponse topic : response.data().responses()) {
-        for (RecordBatch batch :
-            FetchResponse.recordsOrFail(topic.partitions().getFirst()).batches()) {
-          batch.ensureValid();
-          for (Record record : batch) {
-            if (record.offset() == offset + entries.size()) {
-              entries.add(new Entry(record.offset(), Utils.toArray(record.value())));
-            }
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+        batch.ensureValid();
+        for (Record record : batch) {
+          if (record.offset() == offset + entries.size()) {
+            entries.add(new Entry(record.offset(), Utils.toArray(record.value())));
           }
         }
       }
