@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 final class FileLogIndex {
   private static final int BOUNDS = Streams.COUNT;
 
-  record Place(long segment, int position, int length) {}
+  record Place(long segment, int position, int length, int checksum) {}
 
   private final List<NavigableMap<Long, Place>> places = new ArrayList<>();
   private final long[] firsts = new long[Streams.COUNT];
@@ -61,7 +61,9 @@ final class FileLogIndex {
     }
     while (body.hasMore()) {
       int length = body.readCount();
-      places.get(stream).put(ends[stream]++, new Place(segment, shift + body.skip(length), length));
+      int start = body.skip(length);
+      int checksum = RecordFraming.checksum(body.array(), start, length);
+      places.get(stream).put(ends[stream]++, new Place(segment, shift + start, length, checksum));
     }
   }
 

@@ -95,7 +95,7 @@ final class RecordFraming {
     return checksum(fields.array(), 0, fields.limit());
   }
 
-  private static int checksum(byte[] bytes, int offset, int length) {
+  static int checksum(byte[] bytes, int offset, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, offset, length);
     return (int) crc.getValue();

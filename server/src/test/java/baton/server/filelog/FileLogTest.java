@@ -29,7 +29,7 @@ class FileLogTest {
   void aTornLastRecordIsDroppedWhereverItEnds() throws IOException {
     int soundBytes = writeTwoRecords();
     Path file = segments().getFirst();
-    // A record that was never synced has no seal.
+    // A record that was never synced has no seal, and the note ends before it.
     byte[] whole =
         Arrays.copyOf(
             Files.readAllBytes(file), (int) Files.size(file) - RecordFraming.HEADER_BYTES);
@@ -37,6 +37,7 @@ class FileLogTest {
       byte[] cut = Arrays.copyOf(whole, end);
       for (byte[] torn : List.of(cut, Arrays.copyOf(cut, whole.length))) {
         Files.write(file, torn);
+        Files.write(folder.resolve(EndNote.FILE_NAME), new EndNote(0, soundBytes).bytes().array());
         try (FileLog log = new FileLog(folder)) {
           assertThat(texts(log, 0)).containsExactly("one", "two");
           assertThat(texts(log, 3)).isEmpty();
@@ -59,6 +60,50 @@ class FileLogTest {
           .isInstanceOf(FatalException.class)
           .hasMessageContainingAll("damaged", file.toString());
       assertThat(file).hasBinaryContent(damaged);
+    }
+  }
+
+  @Test
+  void soDoesAnEndThatIsCutOffOrBlankedWithItsSeal() throws IOException {
+    writeTwoRecords();
+    Path file = segments().getFirst();
+    byte[] whole = Files.readAllBytes(file);
+    for (int end = 0; end < whole.length - RecordFraming.HEADER_BYTES; end++) {
+      byte[] cut = Arrays.copyOf(whole, end);
+      for (byte[] damaged : List.of(cut, Arrays.copyOf(cut, whole.length))) {
+        Files.write(file, damaged);
+        assertThatThrownBy(() -> new FileLog(folder)).hasMessageContaining("damaged in " + file);
+        assertThat(file).hasBinaryContent(damaged);
+      }
+    }
+    Files.delete(file);
+    assertThatThrownBy(() -> new FileLog(folder)).hasMessageContaining("damaged in " + file);
+  }
+
+  @Test
+  void aDamagedNoteOfTheEndStopsNothing() throws IOException {
+    writeTwoRecords();
+    Path file = folder.resolve(EndNote.FILE_NAME);
+    byte[] whole = Files.readAllBytes(file);
+    for (int at = 0; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x10;
+      Files.write(file, damaged);
+      try (FileLog log = new FileLog(folder)) {
+        assertThat(texts(log, 3)).containsExactly("three", "four");
+      }
+    }
+  }
+
+  @Test
+  void aRecordThatIsDamagedWhileTheLogIsOpenIsNotGivenOut() throws IOException {
+    try (FileLog log = new FileLog(folder)) {
+      log.append(0, bytes("one"));
+      Path file = segments().getFirst();
+      byte[] damaged = Files.readAllBytes(file);
+      damaged[damaged.length - RecordFraming.HEADER_BYTES - 1] ^= 1;
+      Files.write(file, damaged);
+      assertThatThrownBy(() -> texts(log, 0)).hasMessageContaining("damaged in " + file);
     }
   }
 
@@ -170,7 +215,7 @@ class FileLogTest {
 
   private List<Path> segments() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.sorted().toList();
+      return files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
     }
   }
 
