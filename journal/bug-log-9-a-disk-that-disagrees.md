@@ -24,7 +24,7 @@ The two win only if the odd log was not founded later, and was last written befo
 The other two wait for a node that answers them, wherever it may have something that they lack. Three variants made that wait endless, each seen on real nodes after a blackout.
 
 - **A wrong bit in `node.id` or `directory.id`,** on the node with the longest controller's log. Kafka refused the folder, or ran without its vote. A node now keeps a checksummed copy of
-  `meta.properties` (`baton-identity`), and restores the file from it. A folder of 0.2.0 gains the copy at its first start. Until then such a bit can still keep all three waiting, until that folder is mended or emptied.
+  `meta.properties` (`baton-identity`), and restores the file from it. A folder of 0.2.0 gains the copy at its first start. Until then, one wrong character in either is mended from the list of voters in its controller's log (`Voters`). A copy that names another node is ignored.
 - **A stray disk beside an unacknowledged record.** The node with that record had been dropped from the eligible replicas, and the other was behind it. That left the stray node, which had never
   said that it was behind, so the stream had no leader. A node that stays out now says so of every stream.
 - **A copy of another node's folder** now stays out in the same way, and counts as a disk without a vote.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,15 +15,39 @@ import java.util.zip.CRC32C;
  * there, Kafka does not start, or starts without its vote. The other nodes may need that vote, and
  * cannot tell that it will never come.
  */
-public record IdentityCopy(KafkaFolder folder) {
+public record IdentityCopy(KafkaFolder folder, int node) {
   /** Before Kafka starts. Returns true if its file was missing or differed from the copy. */
   public boolean restore() throws IOException {
+    String found = textOf(folder.identityFile());
     Optional<String> kept = kept();
-    if (kept.isEmpty() || kept.get().equals(textOf(folder.identityFile()))) {
+    String right = kept.isPresent() ? kept.get() : mendedByTheVoters(found);
+    if (right.equals(found)) {
       return false;
     }
-    DurableFiles.replace(folder.identityFile(), kept.get());
+    DurableFiles.replace(folder.identityFile(), right);
     return true;
+  }
+
+  /**
+   * For a folder of 0.2.0, which has no copy yet. Its controller's log names this node and its
+   * directory. One wrong character in the two is damage, since any other disk differs in more.
+   */
+  private String mendedByTheVoters(String found) throws IOException {
+    Optional<String> directory = new Voters(folder).directoryOf(node);
+    if (directory.isEmpty()) {
+      return found;
+    }
+    String right =
+        found
+            .replaceFirst("(?md)^node\\.id=.*", "node.id=" + node)
+            .replaceFirst("(?md)^directory\\.id=.*", "directory.id=" + directory.get());
+    boolean isOneCharacterOff =
+        right.length() == found.length()
+            && IntStream.range(0, right.length())
+                    .filter(at -> right.charAt(at) != found.charAt(at))
+                    .count()
+                == 1;
+    return isOneCharacterOff ? right : found;
   }
 
   /** Call it once Kafka has accepted its file, which it never changes from then on. */
@@ -32,10 +57,11 @@ public record IdentityCopy(KafkaFolder folder) {
     }
   }
 
+  /** Empty too if the copy is damaged, or is another node's. */
   private Optional<String> kept() throws IOException {
     String text = textOf(copy());
     String identity = text.substring(text.indexOf('\n') + 1);
-    return !identity.isEmpty() && text.equals(sealed(identity))
+    return identity.lines().anyMatch(("node.id=" + node)::equals) && text.equals(sealed(identity))
         ? Optional.of(identity)
         : Optional.empty();
   }

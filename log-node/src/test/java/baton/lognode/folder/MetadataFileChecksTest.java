@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.LeaderChangeMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.raft.DynamicVoters;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,7 +92,7 @@ class MetadataFileChecksTest {
 
   @Test
   void anIdentityThatStillParsesIsRestoredFromItsCopy() throws IOException {
-    IdentityCopy copy = new IdentityCopy(folder);
+    IdentityCopy copy = new IdentityCopy(folder, 0);
     assertThat(copy.restore()).isFalse();
     copy.keep();
     assertThat(copy.restore()).isFalse();
@@ -108,13 +109,46 @@ class MetadataFileChecksTest {
 
   @Test
   void aDamagedCopyOfTheIdentityIsNotBelievedAndIsMadeAgain() throws IOException {
-    IdentityCopy copy = new IdentityCopy(folder);
+    IdentityCopy copy = new IdentityCopy(folder, 0);
     copy.keep();
     spoil("baton-identity", "node.id=0", "node.id=1");
     assertThat(copy.restore()).isFalse();
     copy.keep();
     spoil("meta.properties", "node.id=0", "node.id=1");
     assertThat(copy.restore()).isTrue();
+  }
+
+  /** As in a folder of 0.2.0. The first nodes' directories differ in one character only. */
+  @Test
+  void withoutACopyOneWrongCharacterIsMendedFromTheListOfVoters() throws IOException {
+    String list = "0@a:1:AAC6cCTK80EAAAAAAAAAAg,1@a:2:AAC6cCTK80EAAAAAAAAAAw";
+    var voters = DynamicVoters.parse(list).toVoterSet("CONTROLLER").toVotersRecord((short) 0);
+    ByteBuffer batch =
+        MemoryRecords.withVotersRecord(0, 1, 3, ByteBuffer.allocate(512), voters).buffer();
+    Files.write(
+        folder.controllerLog().resolve("%020d.log".formatted(0)),
+        Arrays.copyOf(batch.array(), batch.limit()));
+    IdentityCopy copy = new IdentityCopy(folder, 0);
+    assertThat(copy.restore()).isFalse();
+    assertThat(new IdentityCopy(folder, 1).restore()).as("on another's folder").isFalse();
+
+    spoil("meta.properties", "node.id=0", "node.id=1");
+    assertThat(copy.restore()).isTrue();
+    spoil("meta.properties", "AAAAg", "AAABg");
+    assertThat(copy.restore()).isTrue();
+    assertThat(folder.identityFile()).hasContent(FILES.get("meta.properties"));
+
+    spoil("meta.properties", "AAAAg", "wipeg");
+    assertThat(copy.restore()).as("on a disk that has no vote yet").isFalse();
+  }
+
+  @Test
+  void anotherNodesCopyDoesNotReplaceTheIdentity() throws IOException {
+    spoil("meta.properties", "node.id=0", "node.id=1");
+    new IdentityCopy(folder, 1).keep();
+    spoil("meta.properties", "node.id=1", "node.id=0");
+    assertThat(new IdentityCopy(folder, 0).restore()).isFalse();
+    assertThat(folder.identityFile()).hasContent(FILES.get("meta.properties"));
   }
 
   /** A node that could not read it would answer nobody, and the others would wait for it. */
