@@ -163,7 +163,7 @@ final class Admission {
   private String whyNoVote() {
     return RejoinCheck.hasLostItsMajority(nodes)
         ? LostMajority.ADVICE
-        : "This disk is behind; waiting until the other log nodes agree before voting";
+        : "This disk is behind; waiting until the other log nodes agree before voting. If two disks are from before their nodes last started on empty folders, they never will: those two count as lost.";
   }
 
   /**

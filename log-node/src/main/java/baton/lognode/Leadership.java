@@ -38,7 +38,8 @@ record Leadership(
 
   /**
    * If the leader alone is in sync: what Kafka would do if it fenced that leader, which is to elect
-   * an eligible replica whose broker runs. Nothing was acknowledged since that one fell behind.
+   * an eligible replica whose broker runs. Nothing was acknowledged since that one fell behind. The
+   * old leader goes to the end of the list, so that each gets its turn.
    */
   Optional<Leadership> handedOver(Set<Integer> active) {
     if (!inSync.equals(List.of(leader))) {
@@ -53,7 +54,9 @@ record Leadership(
                     replicas,
                     heir,
                     List.of(heir),
-                    eligible.stream().map(node -> node.equals(heir) ? leader : node).toList(),
+                    Stream.concat(
+                            eligible.stream().filter(node -> !node.equals(heir)), Stream.of(leader))
+                        .toList(),
                     List.of()));
   }
 

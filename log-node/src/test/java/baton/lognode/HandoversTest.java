@@ -2,6 +2,7 @@ package baton.lognode;
 
 import static baton.lognode.Handovers.FIRST_WAIT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.StreamId;
 import java.util.List;
@@ -44,6 +45,22 @@ class HandoversTest {
     assertThat(due(stream(0, List.of(0, 2), List.of()), ALL, 4 * FIRST_WAIT_MILLIS)).isEmpty();
     assertThat(due(first, ALL, 9 * FIRST_WAIT_MILLIS)).isEmpty();
     assertThat(due(first, ALL, 10 * FIRST_WAIT_MILLIS)).contains(second);
+  }
+
+  /** Two of the three may be nodes that nobody can call. */
+  @Test
+  void eachEligibleReplicaGetsItsTurn() {
+    Leadership second = stream(0, List.of(0), List.of(1, 2)).handedOver(ALL).orElseThrow();
+    assertThat(second.handedOver(ALL)).contains(stream(2, List.of(2), List.of(0, 1)));
+  }
+
+  /** 2 cannot call the controller, which is 0 and cannot call 1. But 0 could copy from 2. */
+  @Test
+  void knownIssueInARingOfCutsTheOnlyEligibleReplicaIsFencedAndNobodyTakesOver() {
+    Leadership stuck = stream(1, List.of(1), List.of(2));
+    assertThat(due(stuck, Set.of(0, 1), 0)).isEmpty();
+    assertThatThrownBy(() -> assertThat(due(stuck, Set.of(0, 1), 60_000)).isPresent())
+        .isInstanceOf(AssertionError.class);
   }
 
   private Optional<Leadership> due(Leadership stream, Set<Integer> active, long nowMillis) {

@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.NodeStatus;
@@ -60,6 +61,14 @@ class RejoinCheckTest {
     List<NodeStatus> later = List.of(waiting(3, 80), waiting(3, 70), running(3, 80));
     assertThat(check.admits(later)).isFalse();
     assertThat(check.loweredTo(later).admits(later)).isTrue();
+  }
+
+  /** The first two are from before their nodes were wiped, and believe that they still vote. */
+  @Test
+  void knownIssueTwoDisksWhoseVotesWereReplacedAreNotSeenToBeLost() {
+    List<NodeStatus> nodes = List.of(waiting(1, 20), running(2, 50), running(4, 90));
+    assertThatThrownBy(() -> assertThat(RejoinCheck.hasLostItsMajority(nodes)).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
