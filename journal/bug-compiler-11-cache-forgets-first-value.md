@@ -22,6 +22,13 @@ The first version followed only the user's own fields, and took any clearing for
 **A bug of the fix.** At first a cache counted as stale if anything between a change and the clearing *might* throw beneath some handler. So `lines.add(line); lines.sort(null); total = null;`
 made every read of a copy abort, if any workflow had a `catch` around it. Of 27 ordinary setters that 0.2.0 answered rightly, 20 aborted. Now none does.
 
+**Its second bug.** The count also aborted requests that left no cache stale: a loop that checks each line and then adds it, and fails at the first; a method that clears first and shares a private method with one that clears afterwards;
+and a handler that rethrows only after too many errors. Now a stretch counts only once its call has made a change, and the count is put back in the other two cases.
+
+The abort stays where a change was made and its method did not clear, even if the cache is cleared later or no copy was ever read, which 0.2.0 answered rightly. It also stays if the change is in a lambda that fails before making it.
+A read leaves no trace in the original, so its owner cannot tell a cache that was never filled from one that a copy filled. Without the abort the second gives a wrong answer, which is worse.
+A record of the objects that the request has cleared would not do either: an object in a frame loses its identity when the frame travels, so the outcome would depend on placement.
+
 **What was tried.** Applying that rule to Guava as it stands found `ImmutableMap.entrySet` stale, through calls that cannot happen. So a library's cached collection that is made from another of its collections is taken for a view.
 Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
@@ -29,6 +36,6 @@ Counting reads at run time does not work either, since sorted maps and arrays ha
 Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, an exception between the two in a method that catches and clears for another,
 a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
-**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
 
 **Cost.** Such a request aborts even if the input would never have changed afterwards. One that catches an unforeseen exception between a change and the clearing aborts even if no copy was ever read. An application with Guava takes about a second longer to compile.

@@ -153,6 +153,33 @@ class LibrariesTest {
     assertThatThrownBy(() -> requireFirstValueKept("rate")).isInstanceOf(AssertionError.class);
   }
 
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueAnExceptionBeforeAClearingAbortsThoughNoCopyWasRead(@TempDir Path folder)
+      throws IOException {
+    Path source =
+        Files.writeString(
+            folder.resolve("Main.java"),
+            """
+        public class Main {
+          private int count;
+          private transient String text;
+          String text() { if (text == null) text = "" + count; return text; }
+          void add(String price) { count++; Long.parseLong(price); text = null; }
+          @baton.Workflow public static String run() {
+            Main order = new Main();
+            try { order.add("dear"); } catch (RuntimeException e) { /* The count has risen. */ }
+            return order.text();
+          }
+        }
+        """);
+    Testkit testkit =
+        new CompiledTestkit(Testkit.compile(ApplicationReader.read(source)), Mode.LOCAL);
+    boolean hasCommitted = testkit.run(Call.parse("Main.run []")).committed();
+
+    assertThatThrownBy(() -> assertThat(hasCommitted).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   private static void requireFirstValueKept(String change) {
     compare(
         read("UsesLibrary.java", library),

@@ -1,5 +1,6 @@
 package baton.compiler.values;
 
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
@@ -109,6 +110,7 @@ final class CacheClearing {
     AbstractInsnNode first = method.node().instructions.getFirst();
     // Only a handler is not reached from the start at all.
     if (reaches(first, at::equals, _ -> false) && !reaches(first, at::equals, clears)) {
+      gaps.addClearedFirst(site);
       return true;
     } else if (reaches(at, CacheClearing::isExit, clears.or(clearsOnOneBranch))
         && !(isBooleanUsed && reaches(at, clears, _ -> false))) {
@@ -131,12 +133,15 @@ final class CacheClearing {
     for (AbstractInsnNode each : after(site.at, clears)) {
       if (reaches(each, clears, _ -> false)) {
         gaps.add(method, each, goesOnToClear);
+        noteClearingsAfterHandlers(site, each, clears);
         if (expects(method, each, catches.thrownBy(method, each), goesOnToClear)) {
           return false;
         }
       }
     }
+    gaps.addChange(site);
     gaps.addHandlers(method, site.at, goesOnToClear);
+    noteClearingsAfterHandlers(site, site.at, clears);
     Set<String> thrown = new HashSet<>();
     for (Site inner = site.inCallee; inner != null; inner = inner.inCallee) {
       for (AbstractInsnNode each : after(inner.at, _ -> false)) {
@@ -148,6 +153,19 @@ final class CacheClearing {
       }
     }
     return !expects(method, site.at, thrown, goesOnToClear);
+  }
+
+  /**
+   * A handler may go on to clear on only some of its paths. Unless the object is the receiver, the
+   * clearing might be that of the next one in a loop.
+   */
+  private void noteClearingsAfterHandlers(
+      Site site, AbstractInsnNode thrower, Predicate<AbstractInsnNode> clears) {
+    if (!site.method.is(ACC_STATIC) && site.object.equals(sourcesOf(site.method).self())) {
+      for (TryCatchBlockNode block : Catches.handlersOf(site.method, thrower)) {
+        after(block.handler, _ -> false).stream().filter(clears).forEach(gaps::addClearing);
+      }
+    }
   }
 
   /** Whether a handler that does not clear names one of the classes that the instruction throws. */
