@@ -24,6 +24,7 @@ made every read of a copy abort, if any workflow had a `catch` around it. Of 27 
 
 **Its second bug.** The count also aborted requests that left no cache stale: a loop that checks each line and then adds it, and fails at the first; a method that clears first and shares a private method with one that clears afterwards;
 and a handler that rethrows only after too many errors. Now a stretch counts only once its call has made a change, and the count is put back in the other two cases.
+It also missed a callee's own `throw` after its change, which gave a wrong answer. That now counts, unless it follows a call whose result is used, or a second change that looks like an undoing.
 
 The abort stays where a change was made and its method did not clear, even if the cache is cleared later or no copy was ever read, which 0.2.0 answered rightly. It also stays if the change is in a lambda that fails before making it.
 A read leaves no trace in the original, so its owner cannot tell a cache that was never filled from one that a copy filled. Without the abort the second gives a wrong answer, which is worse.
@@ -33,7 +34,7 @@ A record of the objects that the request has cleared would not do either: an obj
 Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
 **Still open.** It is not a proof. If the input is a field of another class, as an order's total has its lines, it cannot tell which objects hold the one that is changed, so clearing any one's cache passes.
-Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, an exception between the two in a method that catches and clears for another,
+Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, an exception between the two in a method that catches and clears for another, a callee's `throw` that is wrongly excused,
 a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
 **Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.

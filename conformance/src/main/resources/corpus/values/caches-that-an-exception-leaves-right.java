@@ -54,6 +54,32 @@ public class Main extends Boxes {
       return 0;
     }
 
+    void amend(String how) {
+      switch (how) {
+        case "keep" -> addThenRefuse();
+        case "undo" -> addThenUndo();
+        default -> removeOrRefuse();
+      }
+      text = null;
+    }
+
+    private void addThenRefuse() {
+      lines.add(7L);
+      if (!lines.isEmpty()) throw new IllegalStateException("too many");
+    }
+
+    private void addThenUndo() {
+      lines.add(7L);
+      if (!lines.isEmpty()) {
+        lines.removeLast();
+        throw new IllegalStateException("too many");
+      }
+    }
+
+    private void removeOrRefuse() {
+      if (!lines.remove((Long) 7L)) throw new IllegalStateException("no such line");
+    }
+
     void addEach(List<String> more) {
       for (String line : more) {
         long price = Long.parseLong(line);
@@ -90,6 +116,7 @@ public class Main extends Boxes {
         case "each" -> order.addEach(lines);
         case "turn" -> order.clearAndTurn(lines);
         case "other turn" -> order.turnAndClear(lines);
+        case "keep", "undo", "remove" -> order.amend(how);
         default -> order.addMost(lines);
       }
     }
@@ -127,6 +154,9 @@ public class Main extends Boxes {
   // > Main.read ["s"]
   // > Main.attempt ["s", "most", ["4", "dear", "5"]]
   // > Main.read ["s"]
+  // > Main.attempt ["s", "undo", []]
+  // > Main.attempt ["s", "remove", []]
+  // > shares Main.attempt ["s", "keep", []]
   // > shares Main.attempt ["s", "all", ["6", "dear"]]
   // > shares Main.attempt ["s", "all", ["6", "far"]]
   // > shares Main.attempt ["s", "each", ["6", "-1"]]

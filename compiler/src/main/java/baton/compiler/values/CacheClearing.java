@@ -143,12 +143,12 @@ final class CacheClearing {
     gaps.addHandlers(method, site.at, goesOnToClear);
     noteClearingsAfterHandlers(site, site.at, clears);
     Set<String> thrown = new HashSet<>();
+    Predicate<AbstractInsnNode> goesOn =
+        handler -> !reaches(handler, at -> at.getOpcode() == ATHROW, _ -> false);
     for (Site inner = site.inCallee; inner != null; inner = inner.inCallee) {
+      gaps.addHandlers(inner.method, inner.at, goesOn);
       for (AbstractInsnNode each : after(inner.at, _ -> false)) {
-        gaps.add(
-            inner.method,
-            each,
-            handler -> !reaches(handler, at -> at.getOpcode() == ATHROW, _ -> false));
+        gaps.add(inner.method, each, goesOn);
         thrown.addAll(catches.thrownBy(inner.method, each));
       }
     }

@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.IDIV;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.LREM;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
@@ -103,8 +104,12 @@ public final class CacheGaps {
   public void insertCounts() {
     clearedFirst.stream().filter(CacheGaps::isInPlace).forEach(CacheGaps::restoreIfItThrows);
     for (Method method : methods) {
+      List<AbstractInsnNode> throwsInGaps = throwsAfterChanges(method);
       restoreWhereCleared(method.node());
-      countRuns(method.node().instructions, flagChanges(method));
+      InsnList code = method.node().instructions;
+      int flag = flagChanges(method);
+      countRuns(code, flag);
+      throwsInGaps.forEach(at -> code.insertBefore(at, count("enterGap", flag)));
     }
   }
 
@@ -131,6 +136,41 @@ public final class CacheGaps {
   /** An earlier pass may have replaced the instruction. */
   private static boolean isInPlace(Site site) {
     return Stream.of(site.method().node().instructions.toArray()).anyMatch(site.at()::equals);
+  }
+
+  /**
+   * The throws by which a callee leaves its change uncleared. A call whose result is used may have
+   * made none, as in {@code if (!lines.remove(line)) throw ...}.
+   */
+  private List<AbstractInsnNode> throwsAfterChanges(Method method) {
+    List<AbstractInsnNode> made =
+        changes.stream()
+            .filter(change -> change.method().equals(method) && isInPlace(change))
+            .map(Site::at)
+            .filter(at -> !isResultUsed(at))
+            .toList();
+    return Stream.of(method.node().instructions.toArray())
+        .filter(at -> at.getOpcode() == ATHROW && instructions.contains(at))
+        .filter(at -> made.stream().anyMatch(change -> leadsTo(change, at)))
+        .filter(
+            at -> made.stream().noneMatch(change -> leadsTo(change, at) && undoes(change, made)))
+        .toList();
+  }
+
+  /** A second change, after which the method can only throw, is taken to undo the first. */
+  private static boolean undoes(AbstractInsnNode change, List<AbstractInsnNode> all) {
+    return !CacheClearing.reaches(change, Instructions::isReturn, _ -> false)
+        && all.stream().anyMatch(first -> first != change && leadsTo(first, change));
+  }
+
+  private static boolean leadsTo(AbstractInsnNode from, AbstractInsnNode to) {
+    return CacheClearing.reaches(from, to::equals, _ -> false);
+  }
+
+  private static boolean isResultUsed(AbstractInsnNode at) {
+    return at instanceof MethodInsnNode call
+        && !call.desc.endsWith(")V")
+        && at.getNext().getOpcode() != POP;
   }
 
   private static void restoreIfItThrows(Site call) {
