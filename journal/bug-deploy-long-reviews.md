@@ -11,5 +11,7 @@ The route waits for the verdict, and the command waits while its worker answers 
 
 **Test.** `StateSearchTest`, `HttpConnectionTest.aLongDeployIsAnsweredWhenItEnds` and `AdminClientTest`.
 
-**Cost.** Each round of catching up logs the jar once more. Deploys still get slower with each earlier version. A search does not keep the log from being trimmed,
-so one that outlasts two new bases is given up, unless `keepFeedSeconds` covers it.
+**Cost.** Each round of catching up logs the jar once more. Deploys still get slower with each earlier version.
+
+**A search does not keep the log from being trimmed.** One that met two new bases, which a single purge writes, asked for trimmed records for a minute and was given up. It now begins again at the latest snapshot
+(`StateSearchTest.aSearchBeginsAgainIfTheLogIsTrimmedPastIt`). The third time, the deploy is refused and names `keepFeedSeconds`, so that no review goes on for ever.

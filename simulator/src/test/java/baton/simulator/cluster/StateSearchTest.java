@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.LimitExceeded;
 import baton.engine.cluster.code.DeployRequest;
+import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import baton.steps.program.Program;
 import java.lang.reflect.InvocationHandler;
@@ -15,6 +17,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deploy that removes the class of a dropped field searches the state for it. */
 class StateSearchTest extends ClusterFixture {
@@ -174,6 +178,41 @@ class StateSearchTest extends ClusterFixture {
 
     assertThatEveryDeployIsAccepted(1);
     assertThat(searchedAfterReview[0]).isZero();
+  }
+
+  /** An earlier version holds the review up before its search. Otherwise that happens after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchBeginsAgainIfTheLogIsTrimmedPastIt(boolean hasEarlierVersion) {
+    cluster.settings = cluster.settings.with("trimMillis", 100);
+    form(1);
+    if (hasEarlierVersion) {
+      deploy(0, SimulatedReleases.codeOf(1));
+      assertThatEveryDeployIsAccepted(1);
+      verdicts.clear();
+    }
+    serveFor(2 * SECOND);
+    cluster.log.takeDown(Streams.CODE, 12 * SECOND);
+    deploy(0, SimulatedReleases.droppingAKind(1));
+
+    for (int count = 0; count < 4; count++) {
+      eventLoop.runFor(2 * SECOND);
+      writeNewBase();
+    }
+
+    assertThatEveryDeployIsAccepted(1);
+  }
+
+  /** As a purge does. */
+  private void writeNewBase() {
+    Log log = cluster.log.connect(() -> false, () -> {});
+    long[] ends = new long[Streams.COUNT];
+    for (int stream = 0; stream < Streams.COUNT; stream++) {
+      if (stream != Streams.CODE) {
+        ends[stream] = log.append(stream, List.of(new ControlRecord.LeaderProbe().toBytes()))[0];
+      }
+    }
+    machineOf(0).process().orElseThrow().post(worker -> worker.renewLog(ends, true));
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -68,7 +69,7 @@ final class Deployment {
   private boolean isCatchingUp;
 
   /** What tries the review again after the log has failed, or null. */
-  private Runnable retry;
+  private Consumer<Snapshot> retry;
 
   private long retryAt;
 
@@ -76,6 +77,7 @@ final class Deployment {
   private long giveUpAt;
 
   private int missedSwitchCount;
+  private int trimmedSearchCount;
   private boolean done;
 
   Deployment(
@@ -130,7 +132,10 @@ final class Deployment {
       long settledPosition,
       long reminderMillis) {
     if (retry != null && clock.now() >= retryAt) {
-      retry.run();
+      retry.accept(latest);
+    }
+    if (done) {
+      return;
     }
     DeployedCode present = roster.code();
     askedAtPosition = Math.min(askedAtPosition, settledPosition);
@@ -179,22 +184,41 @@ final class Deployment {
     askedIn = null;
     replaced = present.blobRef();
     accepted = null;
-    attempt(() -> reviewer.review(present, presentBytes, latest), clock.now());
+    attempt(snapshot -> reviewer.review(present, presentBytes, snapshot), latest, clock.now());
   }
 
-  private void attempt(Supplier<Reviewer.Verdict> review, long startedAt) {
+  private void attempt(
+      Function<Snapshot, Reviewer.Verdict> review, Snapshot reviewed, long startedAt) {
     long deadline = giveUpAt;
     long stepCount = reviewer.stepCount();
     retry = null;
     giveUpAt = WorkerClock.NEVER;
     jobs.attempt(
-        review,
+        () -> review.apply(reviewed),
         verdict -> reviewed(verdict, clock.now() - startedAt),
         () -> {
           giveUpAt = reviewer.stepCount() > stepCount ? clock.now() + TIMEOUT_MILLIS : deadline;
-          retry = () -> attempt(review, startedAt);
+          retry = latest -> attemptAgain(review, reviewed, latest, startedAt);
           retryAt = clock.now() + RETRY_MILLIS;
         });
+  }
+
+  private void attemptAgain(
+      Function<Snapshot, Reviewer.Verdict> review,
+      Snapshot reviewed,
+      Snapshot latest,
+      long startedAt) {
+    if (reviewed.base().number() >= latest.oldestKeptNumber()) {
+      attempt(review, reviewed, startedAt);
+    } else if (++trimmedSearchCount < MAX_SEARCHES) {
+      reviewer.abandonSearch();
+      attempt(review, latest, startedAt);
+    } else {
+      finish(
+          DeployResult.refused(
+              "The log was trimmed %d times before this deploy had read it. Set keepFeedSeconds to as long as that takes, or deploy at a quieter time."
+                  .formatted(MAX_SEARCHES)));
+    }
   }
 
   private void reviewed(Reviewer.Verdict verdict, long millis) {

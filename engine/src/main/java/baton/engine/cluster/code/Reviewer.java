@@ -55,6 +55,11 @@ final class Reviewer {
     return stepCount;
   }
 
+  /** The next review may then be of a later snapshot. */
+  void abandonSearch() {
+    pass = null;
+  }
+
   /** If the log fails, the next call must have the same arguments. */
   Verdict review(DeployedCode present, byte[] presentBytes, Snapshot latest) {
     BitSet storedKinds = latest.storedKinds().toBitSet();
@@ -126,6 +131,7 @@ final class Reviewer {
       StateSearch search = new StateSearch(log, programLoader.load(review.code()));
       pass =
           review.dropped().names().equals(searchedKinds)
+                  && searchedThrough >= latest.oldestKeptNumber()
               ? search.between(searchedThrough, latest)
               : search.through(latest);
     }
