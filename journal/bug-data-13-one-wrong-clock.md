@@ -17,3 +17,7 @@ and the time then stood still, so that no timer woke.
 
 **Cost.** One clock cannot tell a long outage from its own error. So a worker that starts alone over 10 minutes after the last batch serves with a time that is behind, and wakes timers late,
 until a second joins. It says so. An error of under 10 minutes still gets through at such a start.
+
+**The feed's history went by the leader's own clock.** A leader that jumped ahead was outvoted for batches, but had the log trimmed of what `keepFeedSeconds` promised. It also left a checkpoint dated in the future,
+so that nothing more was trimmed until that date, and the disks would fill. Checkpoints now go by the cluster's clock, and run on at the monotonic rate if that goes back.
+The tests are `ClockTest.aLeaderWhoseClockJumpsDoesNotCutTheFeedsHistoryShort` and `aClockThatWasAheadDoesNotKeepTheLogFromBeingTrimmed`.

@@ -13,3 +13,6 @@ Once it has seen a horizon in the future, there or in a 410, it dates new IDs pa
 **Test.** `ContractTest.anIdThatTheServerMakesIsNotOlderThanTheLog`, `ExactInputTest.aNewIdIsNotDatedBeforeTheHorizon`, and two in `BatonClientTest`.
 
 **Cost.** One more request in `baton call` without `--id` and for each `BatonClient`, and the gauge `baton_log_time_millis`.
+
+**A purge failed in the same way,** with `EXPIRED`, if it had a dropped field to remove: its own calls were dated by the clock alone. By the code, the periodic purge also wrote no base while the last one was dated in the future.
+`PurgeScheduleTest.aPurgeGoesOnWhileTheLogsTimeIsAheadOfThisClock` has both.

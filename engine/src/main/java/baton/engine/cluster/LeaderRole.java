@@ -85,6 +85,7 @@ final class LeaderRole {
             services.settings().proposed(),
             Timeouts.snapshotPeriodMillis(settings, channel.roster().size()),
             clock,
+            clusterClock,
             telemetry,
             services.ports().log(),
             jobs,

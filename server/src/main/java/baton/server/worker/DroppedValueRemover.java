@@ -126,7 +126,9 @@ final class DroppedValueRemover {
   /** Empties the list. A rewrite may run twice, so each try has a new ID. */
   private void runAll(List<InternalCall> calls) {
     while (!calls.isEmpty()) {
-      List<Submission> submissions = calls.stream().map(DroppedValueRemover::withId).toList();
+      long logMillis = engine.logTimeMillis();
+      List<Submission> submissions =
+          calls.stream().<Submission>map(call -> withId(call, logMillis)).toList();
       CompletableFuture<SubmissionReply[]> answer = new CompletableFuture<>();
       engine.post(worker -> worker.submit(0, submissions, answer::complete));
       SubmissionReply[] replies = answer.join();
@@ -141,8 +143,9 @@ final class DroppedValueRemover {
     }
   }
 
-  private static Submission withId(InternalCall call) {
-    String id = DatedIds.of(System.currentTimeMillis(), UUID.randomUUID());
+  /** An ID would have expired if it were dated by a clock that is far behind the log's time. */
+  static Submission.Call withId(InternalCall call, long logMillis) {
+    String id = DatedIds.of(Math.max(System.currentTimeMillis(), logMillis), UUID.randomUUID());
     return new Submission.Call(id, call.toBytes());
   }
 

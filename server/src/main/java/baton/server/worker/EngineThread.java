@@ -94,6 +94,13 @@ final class EngineThread {
     return status;
   }
 
+  /** The time of the latest batch that this worker knows of, or zero. */
+  long logTimeMillis() {
+    return status() instanceof WorkerStatus now
+        ? now.gauges().getOrDefault(WorkerStatus.LOG_TIME, 0L)
+        : 0;
+  }
+
   List<ClusterMember> members() {
     return status() instanceof WorkerStatus now ? now.members() : List.of();
   }

@@ -98,7 +98,12 @@ final class PurgeSchedule implements Runnable {
     nextRenewalNanos = System.nanoTime() + period.toNanos();
     // A busy cluster writes bases by itself, and so may the leader before this one have done.
     long baseAgeMillis = System.currentTimeMillis() - reader.timeMillisOf(base);
-    purger.renewLog(baseAgeMillis >= period.toMillis() / 2);
+    purger.renewLog(needsBase(baseAgeMillis, period));
+  }
+
+  /** A base that seems to lie in the future was dated by another clock, and may be of any age. */
+  static boolean needsBase(long baseAgeMillis, Duration period) {
+    return Math.abs(baseAgeMillis) >= period.toMillis() / 2;
   }
 
   /** On the engine's thread, which takes over the settings of each leader. */

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.control.Checkpoint;
+import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -84,6 +87,42 @@ class ClockTest extends ClusterFixture {
     cluster.machines.forEach(SimulatedMachine::start);
 
     assertThat(timeOfCall(1)).isCloseTo(cluster.machines.getFirst().wallMillis(), within(30_000L));
+  }
+
+  @Test
+  void aLeaderWhoseClockJumpsDoesNotCutTheFeedsHistoryShort() {
+    cluster.settings = cluster.settings.with("keepFeedSeconds", 600);
+    form(3);
+    clients.sendOver(20 * SECOND);
+    eventLoop.runFor(4 * SECOND);
+    Checkpoint oldest = checkpoints().getFirst();
+
+    machineOf(0).wallSkewMillis = HOUR_MILLIS;
+    eventLoop.runFor(4 * SECOND);
+    machineOf(0).wallSkewMillis = 2 * HOUR_MILLIS;
+    eventLoop.runFor(4 * SECOND);
+
+    assertThat(checkpoints()).startsWith(oldest);
+  }
+
+  @Test
+  void aClockThatWasAheadDoesNotKeepTheLogFromBeingTrimmed() {
+    cluster.settings = cluster.settings.with("keepFeedSeconds", 2);
+    form(1);
+    clients.sendOver(20 * SECOND);
+    machineOf(0).wallSkewMillis = HOUR_MILLIS;
+    eventLoop.runFor(4 * SECOND);
+    long newest = checkpoints().getLast().number();
+
+    machineOf(0).wallSkewMillis = 0;
+    eventLoop.runFor(10 * SECOND);
+
+    assertThat(checkpoints().getFirst().number()).isGreaterThan(newest);
+  }
+
+  private List<Checkpoint> checkpoints() {
+    Log log = cluster.log.connect(() -> false, () -> {});
+    return ControlLogState.read(log).snapshot().orElseThrow().checkpoints();
   }
 
   /** Sends it as soon as any worker takes calls. */

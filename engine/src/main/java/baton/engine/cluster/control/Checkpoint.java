@@ -7,7 +7,7 @@ import java.util.List;
  * A past snapshot after which the log keeps every delta and all input, for the feed and for
  * backups. Each snapshot carries a few, so that a new leader knows how far it may trim.
  *
- * @param wallMillis by the leader's clock, and no earlier than that snapshot
+ * @param wallMillis by the cluster's clock, kept from going back, and no earlier than that snapshot
  */
 public record Checkpoint(long number, long wallMillis, List<Long> marks) {
   /**

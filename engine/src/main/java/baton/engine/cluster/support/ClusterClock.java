@@ -31,6 +31,7 @@ public final class ClusterClock {
   private final Map<Integer, Long> offsetsByWorker = new HashMap<>();
   private OptionalLong agreedOffset = OptionalLong.empty();
   private long knownOffset;
+  private long steadyOffset = Long.MIN_VALUE;
 
   private long maxAheadOfKnownMillis = Long.MAX_VALUE;
   private boolean isAlone;
@@ -90,6 +91,16 @@ public final class ClusterClock {
     Arrays.sort(clocks);
     long median = clocks[count / 2];
     return Math.abs(ownMillis - median) <= TOLERANCE_MILLIS ? ownMillis : median;
+  }
+
+  /**
+   * A time to measure ages by. It is the cluster's, unless that is earlier than {@code atLeast} or
+   * than it has been. Then it runs on from there, where the log's time would stand still.
+   */
+  public long steadyMillis(long atLeast) {
+    long realMillis = clock.realMillis();
+    steadyOffset = Math.max(steadyOffset, Math.max(millis(), atLeast) - realMillis);
+    return realMillis + steadyOffset;
   }
 
   private long unconfirmed(long ownMillis, long knownMillis) {
