@@ -25,3 +25,6 @@ A log node's folder remembers `--peer-cert` in the same way as a worker's: `OwnF
 Each line now has a checksum. Whole lines are still demanded, a damaged one demands only that there is some protection, and the file is written again. `ProtectionsTest` flips each bit in turn.
 
 So a damaged line was forgotten by a start that lacked that protection but had another. Each kind is now also the name of a file, `baton-protected-by.*`, which no damage to contents can change. The same test shows it.
+
+**More variants,** in `KeptSettingsTest`. With `cluster.json` deleted, a `--log` was accepted and kept for a folder that had log nodes of its own, which no later command then started.
+`baton dev` on a cluster's folder served an empty state beside its data, and by the code so did `cluster up` on a folder of `dev`. All three are now refused. A folder that already has both kinds of data starts as before.

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A cluster's folder: {@code cluster.json}, and each node's data and output. */
 public record ClusterFolder(Path path) {
@@ -28,6 +29,38 @@ public record ClusterFolder(Path path) {
   static ClusterFolder create(Path path) throws IOException {
     Files.createDirectories(PrivateFolders.create(path).resolve("output"));
     return new ClusterFolder(path.toRealPath());
+  }
+
+  /** For {@code cluster up}, which would serve an empty cluster beside the other's data. */
+  static void requireNoDevData(Path path) throws IOException {
+    if (hasDevLog(path) && !hasCluster(path)) {
+      throw new UsageException(
+          path
+              + " has the data of `baton dev`, which a cluster cannot read. Give another --dir; `baton backup` and `baton restore` can copy the data.");
+    }
+  }
+
+  /** The same for {@code baton dev}. */
+  public static void requireNoCluster(Path path) throws IOException {
+    if (hasCluster(path) && !hasDevLog(path)) {
+      throw new UsageException(
+          path
+              + " has the data of a cluster, which `baton cluster up` serves. Give another --dir.");
+    }
+  }
+
+  private static boolean hasCluster(Path path) {
+    return Files.exists(path.resolve("cluster.json"))
+        || Files.exists(path.resolve(KeptSettings.FILE));
+  }
+
+  private static boolean hasDevLog(Path path) throws IOException {
+    if (!Files.isDirectory(path.resolve("log"))) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(path.resolve("log"))) {
+      return files.anyMatch(file -> file.getFileName().toString().matches("\\d{12}\\.log"));
+    }
   }
 
   static ClusterFolder existing(Path path) throws IOException {

@@ -99,6 +99,11 @@ final class KeptSettings {
             throw new UsageException("Cannot read " + value + ", which " + flag + " names.");
           }
         });
+    if (log != null && remoteLog().isEmpty() && Files.isDirectory(folder.dataOf("log-0"))) {
+      throw new UsageException(
+          "The log in %s cannot move: it has log nodes of its own, so give no --log."
+              .formatted(folder.path()));
+    }
     boolean isOtherLog =
         log != null
             && remoteLog().isPresent()

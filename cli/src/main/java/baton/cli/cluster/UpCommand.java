@@ -109,6 +109,7 @@ final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkFlags();
+    ClusterFolder.requireNoDevData(path);
     ClusterFolder folder = ClusterFolder.create(path);
     NodeProcesses processes = new NodeProcesses(folder);
     List<NodeEntry> nodes;

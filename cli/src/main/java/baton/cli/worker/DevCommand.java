@@ -1,5 +1,6 @@
 package baton.cli.worker;
 
+import baton.cli.cluster.ClusterFolder;
 import baton.cli.compile.CompiledApplication;
 import baton.cli.worker.Reloader.Reload;
 import baton.command.Flags;
@@ -61,6 +62,7 @@ public final class DevCommand implements Callable<Integer> {
     Address address = HttpOptions.addressOf(httpSettings);
     Flags.requireFreePorts(address, 1);
     CompiledApplication.fingerprint(application); // A wrong path should leave no folder behind.
+    ClusterFolder.requireNoCluster(folder);
     try (Closeable _ = WorkerFolder.take(folder)) {
       effects.addTo(http.protections()).keepIn(folder);
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.

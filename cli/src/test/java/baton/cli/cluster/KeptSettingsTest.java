@@ -53,6 +53,29 @@ class KeptSettingsTest {
   }
 
   @Test
+  void aFolderKeepsItsOwnLogNodesThoughItsListingIsDeleted() throws IOException {
+    up(null, Map.of());
+    Files.createDirectories(folder.dataOf("log-0"));
+
+    assertThatThrownBy(() -> up("a:1", Map.of())).hasMessageContaining("cannot move");
+    assertThat(up(null, Map.of()).remoteLog()).isEmpty();
+  }
+
+  @Test
+  void aClusterAndDevDoNotStartEmptyInEachOthersFolder() throws IOException {
+    up(null, Map.of());
+    Path dev = path.resolve("dev");
+    Files.createFile(Files.createDirectories(dev.resolve("log")).resolve("000000000003.log"));
+    // It would not compile, so nothing is started if a folder is taken.
+    Path app = Files.writeString(path.resolve("Main.java"), "class");
+
+    assertThat(errorsOf("dev", "" + app, "--dir=" + folder.path(), "--port=" + FreePorts.run(1)))
+        .contains("the data of a cluster");
+    assertThat(errorsOf("cluster", "up", "" + app, "--dir=" + dev))
+        .contains("the data of `baton dev`");
+  }
+
+  @Test
   void havingServedIsRememberedOnlyForThatLog() throws IOException {
     KeptSettings first = up("a:1,b:1", Map.of());
     first.noteServed();
