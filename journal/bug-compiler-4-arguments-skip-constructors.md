@@ -27,7 +27,7 @@ Five more ordinary shapes were refused, and now work: a factory in Kotlin's comp
 under other names than the fields have; a setter named `setxCoord`, or `setId` for `_id` or `mId`; and a computed field that is sent back as it came, if its class has no `equals`.
 
 That refused two others: `setName` was taken for the setter of a derived `_name`, and a parameter was matched to a field of type `T` ahead of one of its own type. Both work again, and so does a `Set` parameter for a list.
-A `List<Long>` parameter could also be handed the strings of a field that has its name. The elements' classes are now checked.
+A `List<Long>` parameter could also be handed the strings of a field that has its name. The elements' classes are now checked, and whole numbers are converted as single ones are.
 
 **Test.** `PlainArgumentsTest` and `ValueClassesTest`, which run plain and compiled.
 

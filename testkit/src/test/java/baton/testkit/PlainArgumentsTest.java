@@ -276,6 +276,11 @@ class PlainArgumentsTest {
           private final List<Long> numbers;
           Codes(List<Long> codes) { numbers = codes; this.codes = new String[] {"a"}; }
         }
+        static final class Seats {
+          private final int[] rows;
+          Seats(List<Long> rows) { this.rows = rows.stream().mapToInt(Math::toIntExact).toArray(); }
+        }
+        @Workflow public static Seats seats(Seats it) { return it; }
         @Workflow public static Login login(Login it) { return it; }
         @Workflow public static Page<String> page(Page<String> it) { return it; }
         @Workflow public static Topics topics(Topics it) { return it; }
@@ -374,6 +379,7 @@ class PlainArgumentsTest {
           Shop.topics [{"names": ["b", "a"]}]                 | {"names":["b","a"]}
           Shop.topics [{"names": ["a", "a"]}]                 | Topics.names cannot be given
           Shop.codes [{"codes": ["a"]}]                       | does not fit
+          Shop.seats [{"rows": [3, 1]}]                       | {"rows":[3,1]}
           Shop.serial [{"value": 7}]                          | {"value":7}
           Shop.serial [{"value": -7}]                         | not positive
           Shop.name [{"first": "a", "last": "b"}]             | {"last":"b","first":"a"}

@@ -5,6 +5,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,11 @@ final class Conversions {
     if (converted instanceof Collection<?> elements
         && elementClassOf(parameter) instanceof Class<?> element
         && !elements.stream().allMatch(each -> each == null || element.isInstance(each))) {
-      throw misfit(name);
+      List<Object> fitting = new ArrayList<>();
+      for (Object each : elements) {
+        fitting.add(convert(name, each, element));
+      }
+      return convert(name, elementsOf(fitting), parameter.getType());
     }
     return converted;
   }
