@@ -19,6 +19,9 @@ Kafka's consumer skips the true record as one that it has already given. Other s
 `BaseOffsets` now sees each answer before the consumer does. It believes the first batch if the next one begins where that ends, and cuts the answer where the chain breaks. Otherwise the other replicas are asked.
 A batch that comes alone is believed if it ends its file and is a single record, or if it ends just where the stream does. Any other needs a second replica to agree, or none to differ.
 
+At first the consumer kept an answer that was not believed, and failed every later read of that stream by it. So after one large record in a healthy control stream, those reads all went to the replicas,
+and one from a trimmed offset failed. Such an answer is now emptied, which makes the consumer drop it (`UntrustedBrokerTest.anAnswerThatCannotBeCheckedSpoilsNoLaterRead`).
+
 By reasoning, two coincidences still pass, until the node's own check finds the damage: a file's last batch of several records, shifted so that it ends exactly where the stream does, and a lone batch that no other replica can give.
 Asking a second replica for every read of the stream's end would close the first, but would stop a worker that can reach only the leader.
 

@@ -115,6 +115,26 @@ class UntrustedBrokerTest {
     }
   }
 
+  /** A batch that fills an answer has no neighbour there, so the other replicas are asked. */
+  @Test
+  @Timeout(60)
+  void anAnswerThatCannotBeCheckedSpoilsNoLaterRead() throws Exception {
+    byte[] large = new byte[300_000];
+    random.nextBytes(large);
+    byte[] small = {1};
+    // All in one try, since a read that fails gets a new consumer.
+    List<Log.Entry> afterTrim =
+        patiently(
+            () -> {
+              long[] offsets = log.append(STREAM, List.of(large));
+              long last = log.append(STREAM, List.of(small))[0];
+              assertThat(log.read(STREAM, offsets)).containsExactly(large);
+              log.trim(STREAM, last);
+              return log.readFrom(STREAM, offsets[0]);
+            });
+    assertThat(afterTrim.getFirst().bytes()).isEqualTo(small);
+  }
+
   private static List<String> texts(List<Log.Entry> entries) {
     return entries.stream().map(entry -> new String(entry.bytes(), UTF_8)).toList();
   }

@@ -120,7 +120,8 @@ final class BaseOffsets {
       for (var topic : fetched.data().responses()) {
         for (PartitionData answer : topic.partitions()) {
           if (check(answer, fetchBytes) != Verdict.BELIEVED) {
-            answer.setErrorCode(Errors.CORRUPT_MESSAGE.code());
+            // The consumer keeps a failed answer that has records, and fails each later read by it.
+            answer.setErrorCode(Errors.CORRUPT_MESSAGE.code()).setRecords(MemoryRecords.EMPTY);
           }
         }
       }
