@@ -23,7 +23,6 @@ import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
-import baton.compiler.code.OriginInterpreter;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

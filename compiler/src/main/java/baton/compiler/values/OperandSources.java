@@ -17,8 +17,8 @@ import static org.objectweb.asm.Opcodes.PUTSTATIC;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
 import baton.compiler.application.Method;
+import baton.compiler.application.OriginInterpreter;
 import baton.compiler.code.Instructions;
-import baton.compiler.code.OriginInterpreter;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package baton.compiler.code;
+package baton.compiler.application;
 
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
