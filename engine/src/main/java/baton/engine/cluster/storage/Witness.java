@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Checks the log against a worker's disk. The disk is only a cache while the log is whole. If the
@@ -50,8 +49,11 @@ public final class Witness {
   private final Log log;
   private final Disk disk;
 
+  /** Not this object's own lock, which is held while the disk writes. */
+  private final Object deployLock = new Object();
+
   /** The latest that this process has heard of, or null. */
-  private final AtomicReference<DeployStamp> deploy = new AtomicReference<>();
+  private volatile DeployStamp deploy;
 
   /** What the disk says of that, or null until this process has written or compared it. */
   private volatile DeployStamp keptDeploy;
@@ -95,16 +97,20 @@ public final class Witness {
   /** Does not block. Call it with the code of each generation. */
   void heardOf(long clusterId, DeployedCode code) {
     DeployStamp heard = DeployStamp.of(clusterId, code);
-    deploy.updateAndGet(old -> old != null && old.number() > heard.number() ? old : heard);
+    synchronized (deployLock) {
+      if (deploy == null || deploy.number() <= heard.number()) {
+        deploy = heard;
+      }
+    }
   }
 
   /** Does not block. A founder's disk holds nothing until its first stamp, which keeps this too. */
   boolean hasUnkeptDeploy() {
-    return keptDeploy != null && !keptDeploy.equals(deploy.get());
+    return keptDeploy != null && !keptDeploy.equals(deploy);
   }
 
   synchronized void keepDeploy() {
-    DeployStamp latest = deploy.get();
+    DeployStamp latest = deploy;
     if (latest != null && !lastDeploy().equals(Optional.of(latest))) {
       disk.writeLasting(new Change(DEPLOY_KEY, DeployStamp.CODEC.encode(latest)));
     }
