@@ -65,7 +65,7 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
   /** Whether the overrides may keep somebody from Kafka who can reach the status server. */
   boolean mayRestrictAccess() {
     return overrides.stringPropertyNames().stream()
-        .anyMatch(name -> name.contains("listener") || name.contains("authorizer"));
+        .anyMatch(name -> name.matches(".*(listener|authorizer|per\\.ip).*"));
   }
 
   /** TLS by itself admits every client. */

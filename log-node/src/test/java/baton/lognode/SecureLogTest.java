@@ -1,5 +1,7 @@
 package baton.lognode;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +12,7 @@ import baton.server.archive.LogReader;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.Topic;
 import baton.server.kafka.status.BatchRequest;
+import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.LogNodeHealth;
 import baton.server.kafka.status.LogNodePorts;
 import baton.server.kafka.status.NodeStatus;
@@ -21,6 +24,10 @@ import baton.server.net.Address;
 import baton.server.net.PeerTls;
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -31,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -137,6 +146,62 @@ class SecureLogTest {
       }
       assertThat(nodes.status(0).clusterId()).as("the log that it founded").isEmpty();
     }
+  }
+
+  /** Whoever could change it would have another stream's records put into the damaged file. */
+  @Test
+  void aRequestForRecordsTravelsOnlyOverTls() throws Exception {
+    makeKeyStore();
+    Optional<PeerTls> tls =
+        Optional.of(
+            CommandLine.populateCommand(new PeerFiles(), peerFlags().toArray(String[]::new))
+                .load());
+    NodeStatus status =
+        new NodeStatus(
+            "",
+            RaftPosition.NONE,
+            Election.NONE,
+            false,
+            false,
+            false,
+            LogNodeHealth.ABSENT,
+            new Holdings(Map.of(), Set.of()));
+    int port = LogNodes.freePorts(1);
+    StatusServer.serve(
+        Address.loopback(port),
+        tls,
+        () -> status,
+        asked -> asked.stream().topicId().getBytes(UTF_8));
+    try (ServerSocket tap = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      FutureTask<String> overheard = new FutureTask<>(() -> relay(tap, port));
+      Thread.ofPlatform().daemon().start(overheard);
+      BatchRequest request = new BatchRequest(new StreamId("the-topic", 3), 0);
+      assertThat(
+              StatusServer.askForBatches(
+                  Address.loopback(tap.getLocalPort()), tls, request, 10_000))
+          .asString(UTF_8)
+          .isEqualTo("the-topic");
+      assertThat(overheard.get()).doesNotContain("the-topic");
+    }
+  }
+
+  /** Passes one connection on to that port, and returns what the caller sent. */
+  private static String relay(ServerSocket tap, int port) throws IOException {
+    StringBuilder sent = new StringBuilder();
+    try (Socket caller = tap.accept();
+        Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      Thread.ofVirtual()
+          .start(
+              new FutureTask<>(() -> callee.getInputStream().transferTo(caller.getOutputStream())));
+      byte[] buffer = new byte[1 << 14];
+      for (int count; (count = caller.getInputStream().read(buffer)) >= 0; ) {
+        sent.append(new String(buffer, 0, count, ISO_8859_1));
+        callee.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (SocketException hungUp) {
+      // Either end may close first.
+    }
+    return sent.toString();
   }
 
   /** Asks as a node does that mends a file. */

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * second time. That one comes from a log node, and not from whoever has taken its port.
  *
  * <p>A caller that sends a {@link BatchRequest} as it connects gets records after the first status,
- * and with certificates only over TLS.
+ * and with certificates both go only over TLS. A batch does not name its stream, so whoever could
+ * change the request could have another stream's records put into a file.
  */
 public final class StatusServer {
   private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
@@ -127,7 +128,7 @@ public final class StatusServer {
     try (Socket socket = new Socket()) {
       socket.setTcpNoDelay(true);
       socket.connect(address.resolve(), timeoutMillis);
-      socket.getOutputStream().write(encoded);
+      socket.getOutputStream().write(encoded, 0, tls.isEmpty() ? encoded.length : 1);
       socket.setSoTimeout(timeoutMillis);
       InputStream plain = new BufferedInputStream(socket.getInputStream());
       var _ = StatusCodec.read(plain);
@@ -136,6 +137,7 @@ public final class StatusServer {
       }
       try (Socket secure =
           sockets(tls.get().caller()).createSocket(socket, address.host(), address.port(), true)) {
+        secure.getOutputStream().write(encoded, 1, encoded.length - 1);
         return BatchRequest.readAnswer(secure.getInputStream());
       }
     }
@@ -182,8 +184,8 @@ public final class StatusServer {
       socket.setTcpNoDelay(true);
       int first = socket.getInputStream().read();
       if (first == BatchRequest.FIRST_BYTE) {
-        BatchRequest request = BatchRequest.read(socket.getInputStream());
         try (Socket peer = tls.isEmpty() ? socket : certify(socket, tls.get(), new byte[0])) {
+          BatchRequest request = BatchRequest.read(peer.getInputStream());
           BatchRequest.writeAnswer(batches.answer(request), peer.getOutputStream());
         }
       } else if (first >= 0 && tls.isPresent()) {
