@@ -31,6 +31,13 @@ The other two wait for a node that answers them, wherever it may have something 
 
 `MetadataFileChecksTest`, `AdmissionTest.aNodeOnTheWrongDisk...`, and a round of `LostDiskTest`.
 
+## A wrong bit in every file of one disk
+
+After a blackout that stopped all three real nodes: the disk named a topic that the others did not know, and so might have been a later log's.
+
+- A node that starts afresh keeps its replicas, and did so even if their topic IDs were damaged too. Those are now looked at first (`MetadataFileChecksTest.aNodeWhoseTopicIds...`).
+- If the same bit is wrong in each, the replicas agree with each other. An ID that differs in one character from that of most nodes is now mended, since IDs are drawn at random (`AdmissionTest.aTopicIdThat...`).
+
 ## A wrong epoch or vote
 
 By reasoning only. Too high an epoch forces an election, as any candidate may. Too low a one, or a wrong vote, is what an old disk has too: the node might vote twice in one epoch. It [abstains](bug-log-10-answers-of-different-rounds.md) in every epoch that a peer knows, unless its file already names a vote or a leader there. A wrong vote matters only if

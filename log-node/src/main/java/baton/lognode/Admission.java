@@ -4,6 +4,7 @@ import baton.command.UsageException;
 import baton.lognode.folder.CommittedOffsets;
 import baton.lognode.folder.KafkaFolder;
 import baton.lognode.folder.Mender;
+import baton.lognode.folder.MetadataFileChecks;
 import baton.lognode.folder.Scrubber;
 import baton.server.files.DurableFiles;
 import baton.server.kafka.status.Holdings;
@@ -274,6 +275,9 @@ final class Admission {
   /** False if the nodes must be heard again. */
   private boolean hearOnce(boolean isTimeToRemind) throws Exception {
     List<NodeStatus> answers = answers();
+    if (mendTopicIds(answers)) {
+      return false;
+    }
     try {
       if (!gapped.isEmpty()) {
         mendGaps(answers);
@@ -285,6 +289,20 @@ final class Admission {
       LOG.warn("{}", failure.getMessage());
       return false;
     }
+  }
+
+  /** False if none was wrong. */
+  private boolean mendTopicIds(List<NodeStatus> answers) throws IOException {
+    Map<String, String> corrected = new IdentityCheck(answers).correctedTopicIds(settings.self());
+    for (Map.Entry<String, String> id : corrected.entrySet()) {
+      LOG.error(
+          "The topic ID {} is damaged; by what the others say it is {}",
+          id.getKey(),
+          id.getValue());
+      new MetadataFileChecks(folder).replaceTopicId(id.getKey(), id.getValue());
+      survey();
+    }
+    return !corrected.isEmpty();
   }
 
   /** Streams have random IDs, so a disk of another log has no records to give. */

@@ -6,7 +6,9 @@ import baton.server.kafka.status.RaftPosition;
 import baton.server.kafka.status.StreamId;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -46,6 +48,28 @@ record IdentityCheck(List<NodeStatus> nodes) {
       }
     }
     return Verdict.AGREES;
+  }
+
+  /**
+   * The right ID for each of that node's topics that differs in one character from a topic of most
+   * nodes. IDs are drawn at random, so only damage makes two so alike.
+   */
+  Map<String, String> correctedTopicIds(int node) {
+    Map<String, String> corrected = new HashMap<>();
+    for (String own : topics(nodes.get(node))) {
+      nodes.stream()
+          .flatMap(other -> topics(other).stream())
+          .filter(id -> differInOneCharacter(own, id))
+          .filter(id -> isMajority(each -> topics(each).contains(id)))
+          .forEach(id -> corrected.put(own, id));
+    }
+    return corrected;
+  }
+
+  private static boolean differInOneCharacter(String one, String other) {
+    return one.length() == other.length()
+        && IntStream.range(0, one.length()).filter(at -> one.charAt(at) != other.charAt(at)).count()
+            == 1;
   }
 
   /** The nodes, where one whose identity is outvoted has neither a vote nor a controller's log. */

@@ -319,6 +319,30 @@ class AdmissionTest {
     vote.cancel(true);
   }
 
+  /** As when the same bit is wrong in every file. It must not look like a disk of a later log. */
+  @Test
+  void aTopicIdThatIsNearlyTheOthersIsMended() throws Exception {
+    StreamId stream = new StreamId("wikvLFoMRRObpWh0UtaApA", 0);
+    Holdings holdings = new Holdings(Map.of(stream, Replica.NONE), Set.of());
+    for (int node : settings.others()) {
+      StatusServer.serve(
+          settings.statusServer(node), Optional.empty(), () -> starting("cluster", holdings));
+    }
+    KafkaFolder folder = new KafkaFolder(root);
+    Files.writeString(folder.identityFile(), "cluster.id=cluster\n");
+    Files.writeString(
+        Files.createDirectory(root.resolve("baton-0")).resolve("partition.metadata"),
+        "version: 0\ntopic_id: vikvLFoMRRObpWh0UtaApA");
+    Peers peers =
+        new Peers(settings, Optional.empty(), () -> starting("cluster", admission.holdings()));
+    admission =
+        new Admission(
+            settings, folder, peers, new Pledges(peers, new RaftFilter(), Optional::empty));
+    admission.survey();
+    admission.awaitVote();
+    assertThat(folder.replicasByStream()).containsOnlyKeys(stream);
+  }
+
   private static NodeStatus starting(String clusterId, Holdings holdings) {
     return new NodeStatus(
         clusterId,

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,15 @@ public record MetadataFileChecks(KafkaFolder folder) {
     return mended;
   }
 
+  /** For an ID that is wrong in every replica, so that only the other nodes can tell. */
+  public void replaceTopicId(String wrong, String right) throws IOException {
+    for (Path replica : folder.replicas()) {
+      if (new ReplicaFolder(replica).topicId().equals(Optional.of(wrong))) {
+        new ReplicaFolder(replica).writeTopicId(right);
+      }
+    }
+  }
+
   /** A damaged one among those that say who the node is, how it voted and what its records are. */
   public Optional<Path> damagedEssential() throws IOException {
     Map<Path, Check> checks = new TreeMap<>();
@@ -115,7 +125,13 @@ public record MetadataFileChecks(KafkaFolder folder) {
     if (!controllerLog.isEmpty()) {
       checks.put(controllerLog.getFirst().file(), this::followsASnapshot);
     }
-    return checks.keySet().stream().filter(file -> fails(file, checks.get(file))).findFirst();
+    // A replica's file comes first, since the replicas are kept if another one is given up.
+    return checks.keySet().stream()
+        .filter(file -> fails(file, checks.get(file)))
+        .min(
+            Comparator.comparing(
+                file ->
+                    file.startsWith(folder.controllerLog()) || file.equals(folder.identityFile())));
   }
 
   /** If not, a snapshot or the file before this one is missing, and Kafka fails at every start. */

@@ -90,6 +90,15 @@ class MetadataFileChecksTest {
     assertThat(root.resolve("baton-1/00000000000000000000.log")).hasContent("records");
   }
 
+  /** Or it would keep its replicas, and tell the others of a topic that they do not know. */
+  @Test
+  void aNodeWhoseTopicIdsAreDamagedTooGivesUpItsReplicas() throws IOException {
+    spoil("__cluster_metadata-0/quorum-state", "10", "1p");
+    spoil("baton-0/partition.metadata", "version", "wersion");
+    folder.salvage().giveUp(files.damagedEssential().orElseThrow());
+    assertThat(files.damagedEssential()).isEmpty();
+  }
+
   @Test
   void anIdentityThatStillParsesIsRestoredFromItsCopy() throws IOException {
     IdentityCopy copy = new IdentityCopy(folder, 0);
