@@ -36,8 +36,27 @@ So it may if a power loss leaves other bytes than whole sectors of zeros at the 
 
 Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `ReplicaCheckTest`, and on real nodes `LostDiskTest.recordsBehindDamageAreSaved...` and `aNodeTellsOfItsCut...`.
 
-Nothing is mended if the list of epochs is lost too, if every peer that is heard lacks the damaged part or has trimmed it, or if Kafka has listeners of the operator's own and there is no `--peer-cert`, since records must not take a less guarded way.
-The replica is then cut off as before, and the limit below holds for the records behind the damage too.
+## What a third pass found
+
+1. **A wrong digit in the list of epochs let a deposed leader's records replace whole ones.** The list made sound batches look damaged, and vouched for the peer's. A batch whose checksum and offset are right now gives way to no other.
+2. **Nothing was mended once that list was lost.** The first whole batch behind the gap now stands in for it: up to there the replica was the log of that batch's leader, so a peer's batches of the same epoch are the ones that it had.
+3. **Garbage after the last record of an older file** had all later files set aside. It is now cut off alone.
+4. **Under TLS the request for records travelled in the clear,** and a batch does not name its stream. Whoever could change the request could have chosen another stream. It now goes inside TLS. A list of hosts in `max.connections.per.ip` also closes that port to records.
+5. **One disk stopped the log, with a damaged file, a damaged `baton-committed` and too high a digit in Kafka's checkpoint** (seen on real nodes). That checkpoint is no longer believed beyond the end of the file's records.
+   It still is where damage hides that end, as zeros do, since a replica that has lost committed records looks the same.
+6. **One wrong digit stopped the unused streams of a cluster that came from 0.2.0** (seen on real nodes), as no folder had `baton-was-in-sync`. A folder whose broker ran under 0.2.0 now gets it at its first start.
+   That is wrong only for a disk that was replaced and had not caught up when 0.2.0 stopped. It then counts as a laggard, as an old disk does.
+7. **Kafka could still cut segments that the node had not checked.** After any damage the broker is distrusted, and reads from a recovery point that may be a minute old. A start that finds damage now checks every segment, which takes as long as reading the log.
+
+Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `SecureLogTest.aRequestForRecords...` and `LogNodeTest.aWrongDigit...`.
+
+## What is not mended
+
+The replica is then cut off as before. The records behind the damage stay in `damaged-*`, and the limit in the next section holds for them too.
+
+- **Every peer that is heard lacks the damaged part,** or has damage of its own before it in the same file. Records cannot follow a hole.
+- **The list of epochs is lost, and the gap is not of the epoch behind it.** A peer's batches of an earlier epoch may be a deposed leader's, and nothing is left to tell by (`MenderTest.knownIssue...`).
+- **Kafka has listeners of the operator's own, and there is no `--peer-cert`.** The nodes cannot tell each other from strangers before Kafka runs, and records must not take a less guarded way (`DonorsTest.knownIssue...`). That flag can be added to such listeners.
 
 ## What cannot be seen
 

@@ -226,6 +226,16 @@ class LogNodeTest {
     Files.writeString(folder.resolve("log-1/replication-offset-checkpoint"), "0\n1\nunused 0 8\n");
     nodes.startAll();
     writers.assertNothingLost();
+
+    nodes.kill(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      for (String since020 : List.of("was-in-sync", "identity", "committed")) {
+        Files.deleteIfExists(folder.resolve("log-" + node + "/baton-" + since020));
+      }
+    }
+    Files.writeString(folder.resolve("log-1/replication-offset-checkpoint"), "0\n1\nunused 0 8\n");
+    nodes.startAll();
+    writers.assertNothingLost();
   }
 
   private void refusesAnUnsafeTopic() throws Exception {

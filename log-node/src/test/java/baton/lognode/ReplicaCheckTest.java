@@ -98,6 +98,17 @@ class ReplicaCheckTest {
     assertThatThrownBy(() -> assertThat(leaders).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
+  /**
+   * In the README's known issues. The leader of epoch 3 died with a record 80 that nobody copied.
+   * That of epoch 4 wrote nothing, but let readers see an older, unacknowledged record 80.
+   */
+  @Test
+  void knownIssueARecordThatWasReadButNeverAcknowledgedGivesWayToOneOfALaterEpoch() {
+    List<Integer> leaders = check(whole(2, 81), whole(3, 81), whole(2, 81)).longest(STREAM);
+    assertThatThrownBy(() -> assertThat(leaders).containsExactly(0, 2))
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** Kafka's checkpoint on the damaged disk said 80, as our own note does, and now says 180. */
   @Test
   void theOthersLeadIfADamagedCopysCheckpointIsAlsoTooHigh() {

@@ -1,6 +1,7 @@
 package baton.lognode.folder;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,14 @@ public final class CommittedOffsets {
       note.forEach((replica, offset) -> offsets.merge(folder.resolve(replica), offset, Math::max));
     }
     return offsets;
+  }
+
+  boolean exist() {
+    return Files.exists(ours.file());
+  }
+
+  void create() throws IOException {
+    ours.writeSealed(Map.of());
   }
 
   /** Empty if our note is damaged, or the folder is one of 0.2.0. */

@@ -67,7 +67,7 @@ public record IdentityCopy(KafkaFolder folder, int node) {
   }
 
   private Path copy() {
-    return folder.resolve("baton-identity");
+    return folder.identityCopy();
   }
 
   private static String sealed(String identity) {

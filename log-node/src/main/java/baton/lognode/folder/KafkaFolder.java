@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
@@ -71,6 +72,10 @@ public final class KafkaFolder {
 
   public Path identityFile() {
     return folder.resolve("meta.properties");
+  }
+
+  Path identityCopy() {
+    return folder.resolve("baton-identity");
   }
 
   public Path controllerLog() {
@@ -130,6 +135,22 @@ public final class KafkaFolder {
 
   public void markInSync() throws IOException {
     DurableFiles.replace(inSync, "");
+  }
+
+  /**
+   * Call it before any repair. 0.2.0 did not note whether a disk has been in sync, so a folder
+   * whose broker ran under it counts as one that has. Otherwise the copies of an unused stream
+   * would look like lost ones, and one wrong digit on one disk could keep that stream without a
+   * leader.
+   */
+  public void markInSyncIfUpgraded() throws IOException {
+    CommittedOffsets committed = new CommittedOffsets(this);
+    if (trustedBrokerEpoch().isPresent()
+        && !committed.exist()
+        && !Files.exists(identityCopy())) {
+      markInSync();
+      committed.create(); // So that this happens only once.
+    }
   }
 
   /** Call it before an empty replica takes the place of one that may have had records. */
@@ -209,8 +230,8 @@ public final class KafkaFolder {
    * has the only copy. An old disk is no exception, since it is barred stream by stream.
    */
   public void vouchForBroker() throws Exception {
-    String epoch = Files.exists(brokerEpoch) ? Files.readString(brokerEpoch, ISO_8859_1) : "";
-    if (!epoch.matches("\\d{1,18}")) {
+    OptionalLong epoch = trustedBrokerEpoch();
+    if (epoch.isEmpty()) {
       return;
     }
     // A clean broker checks only segments that lack an index, and the last may have a torn end.
@@ -221,7 +242,15 @@ public final class KafkaFolder {
         DurableFiles.sync(replica);
       }
     }
-    new CleanShutdownFileHandler(folder.toString()).write(Long.parseLong(epoch));
+    new CleanShutdownFileHandler(folder.toString()).write(epoch.getAsLong());
+  }
+
+  /** Empty once the broker is distrusted. */
+  OptionalLong trustedBrokerEpoch() throws IOException {
+    String epoch = Files.exists(brokerEpoch) ? Files.readString(brokerEpoch, ISO_8859_1) : "";
+    return epoch.matches("\\d{1,18}")
+        ? OptionalLong.of(Long.parseLong(epoch))
+        : OptionalLong.empty();
   }
 
   /** True if the broker has replicas, and nobody has said that they lack nothing. */
@@ -319,10 +348,11 @@ public final class KafkaFolder {
 
   /**
    * True for those at which Kafka may cut the log off as it starts, and for all segments if the
-   * scrubber found damage in the last run.
+   * scrubber found damage in the last run. A broker that is distrusted may read any of them.
    */
-  boolean needsCheck(Segment segment, int newerSegments) {
+  boolean needsCheck(Segment segment, int newerSegments) throws IOException {
     return newerSegments < RECOVERED_SEGMENTS
+        || trustedBrokerEpoch().isEmpty()
         || !Files.exists(segment.index())
         || !Files.exists(recoveryPoints())
         || Files.exists(suspicion);

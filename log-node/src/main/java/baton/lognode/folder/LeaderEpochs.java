@@ -45,6 +45,10 @@ final class LeaderEpochs {
     return (int) epoch;
   }
 
+  boolean isEmpty() {
+    return byFirstOffset.isEmpty();
+  }
+
   /**
    * Whether {@link #allow} tells this replica's records from others in a copy that ends in that
    * epoch. Those that are no longer listed were trimmed, and so committed before the first that is.

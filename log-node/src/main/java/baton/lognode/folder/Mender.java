@@ -43,8 +43,7 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
             .filter(first -> first < limitOffset)
             .max()
             .orElse(limitOffset);
-    Segment missing = new Segment(replica.resolve("%020d.log".formatted(offset)));
-    return offset < limitOffset && mend(missing, limitOffset, limitOffset);
+    return offset < limitOffset && mend(segmentAt(offset), limitOffset, limitOffset);
   }
 
   /**
@@ -54,7 +53,9 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
    */
   boolean mend(Segment segment, long limitOffset) throws IOException {
     long offset = segment.check().endOffset();
-    return mend(segment, offset + 1, limitOffset) || discardWrongEpochs(segment, offset);
+    // Garbage after the file's last record leaves nothing to fetch.
+    long leastOffset = offset == limitOffset ? offset : offset + 1;
+    return mend(segment, leastOffset, limitOffset) || discardWrongEpochs(segment, offset);
   }
 
   /** If a donor has the very batch that looks damaged, it is the list of epochs that is. */
@@ -98,7 +99,7 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
     try (FileChannel file = FileChannel.open(draft.file(), WRITE)) {
       while ((isLast ? whole.damaged() : whole.endOffset() < limitOffset)
           && whole.goodBytes() < MAX_SEGMENT_BYTES) {
-        Optional<Piece> piece = fetch(draft, whole.endOffset(), limitOffset);
+        Optional<Piece> piece = fetch(draft, whole, limitOffset);
         if (piece.isEmpty()) {
           break;
         }
@@ -120,12 +121,15 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
 
   private record Piece(ByteBuffer bytes, long endOffset) {}
 
-  private Optional<Piece> fetch(Segment draft, long offset, long limitOffset) throws IOException {
-    LeaderEpochs epochs = new LeaderEpochs(replica);
+  private Optional<Piece> fetch(Segment draft, Segment.Verdict whole, long limitOffset)
+      throws IOException {
+    LeaderEpochs listed = new LeaderEpochs(replica);
+    Segment.Epochs epochs =
+        listed.isEmpty() ? epochBehind(draft, whole, limitOffset) : listed::allow;
     for (Donor donor : donors) {
-      if (epochs.canJudgeCopyOf(donor.epoch())) {
-        byte[] batches = donor.batches().from(offset);
-        Segment.Verdict fit = draft.checkReplacement(batches, offset, limitOffset);
+      if (listed.isEmpty() || listed.canJudgeCopyOf(donor.epoch())) {
+        byte[] batches = donor.batches().from(whole.endOffset());
+        Segment.Verdict fit = draft.checkReplacement(batches, whole, limitOffset, epochs);
         if (fit.goodBytes() > 0) {
           return Optional.of(
               new Piece(ByteBuffer.wrap(batches, 0, (int) fit.goodBytes()), fit.endOffset()));
@@ -133,5 +137,24 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Stands in for a list that is lost. Up to the first whole batch behind the gap, this replica was
+   * the log of that batch's leader, and so had every earlier batch that the same leader wrote.
+   */
+  private Segment.Epochs epochBehind(Segment draft, Segment.Verdict whole, long limitOffset)
+      throws IOException {
+    Optional<Segment.Start> behind =
+        draft.firstWholeBatchFrom(Math.min(whole.goodBytes() + 1, Files.size(draft.file())));
+    if (behind.isEmpty() && limitOffset != Long.MAX_VALUE) {
+      behind = segmentAt(limitOffset).firstWholeBatchFrom(0);
+    }
+    Segment.Start start = behind.orElse(new Segment.Start(0, 0));
+    return (offset, epoch) -> offset < start.offset() && epoch == start.epoch();
+  }
+
+  private Segment segmentAt(long baseOffset) {
+    return new Segment(replica.resolve("%020d.log".formatted(baseOffset)));
   }
 }

@@ -70,6 +70,7 @@ public final class Scrubber {
    * #repair}.
    */
   public Set<Path> repairAllButGaps() throws Exception {
+    boolean wasTrusted = folder.trustedBrokerEpoch().isPresent();
     Set<Path> replicas = committed.byEitherNote().keySet();
     Map<Segment, Future<Segment.Verdict>> verdicts = checkAtOnce(replicas);
     Set<Path> gapped = new TreeSet<>();
@@ -82,7 +83,8 @@ public final class Scrubber {
         cutOff(replica, finding);
       }
     }
-    return gapped;
+    // Kafka will now read older segments too, and would delete whatever follows damage there.
+    return wasTrusted && folder.trustedBrokerEpoch().isEmpty() ? repairAllButGaps() : gapped;
   }
 
   /** Mends the replica's gaps from the donors, and cuts it off at the first that none can fill. */
@@ -134,9 +136,12 @@ public final class Scrubber {
     long notedOffset = committed.byEitherNote().getOrDefault(replica, 0L);
     if (!finding.rest().isEmpty()) {
       distrust(finding.describe());
-      long heldOffset = Math.max(notedOffset, finding.rest().getLast().heldOffset());
+      Segment last = finding.rest().getLast();
+      long heldOffset = Math.max(notedOffset, last.heldOffset());
+      // Kafka's note has no checksum, so it is not believed beyond the end of the records.
+      long likelyOffset = Math.min(notedOffset, last.mostOffset());
       folder.rememberCut(
-          replica, endOffset, committed.sure(replica).orElse(notedOffset), heldOffset);
+          replica, endOffset, committed.sure(replica).orElse(likelyOffset), heldOffset);
       folder.salvage().cutOff(finding.rest(), finding.verdict().goodBytes());
     } else if (endOffset < notedOffset) {
       distrust(replica + " has lost records before offset " + notedOffset);

@@ -81,9 +81,21 @@ public record Segment(Path file) {
    * loss explains it, because such an append was never acknowledged.
    */
   long heldOffset() throws IOException {
+    return extent().heldOffset();
+  }
+
+  /** The file's records went no further. It is boundless if damage hides where the file ended. */
+  long mostOffset() throws IOException {
+    return extent().mostOffset();
+  }
+
+  private record Extent(long heldOffset, long mostOffset) {}
+
+  private Extent extent() throws IOException {
     Verdict verdict = check();
     if (!verdict.damaged()) {
-      return verdict.endOffset();
+      boolean isWhole = verdict.goodBytes() == Files.size(file);
+      return new Extent(verdict.endOffset(), isWhole ? verdict.endOffset() : Long.MAX_VALUE);
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     long offset = verdict.endOffset();
@@ -99,7 +111,17 @@ public record Segment(Path file) {
         position++;
       }
     }
-    return rest == bytes.limit() || hasUnwrittenSector(bytes, rest) ? offset : offset + 1;
+    if (rest == bytes.limit()) {
+      return new Extent(offset, offset);
+    }
+    boolean isOneBatch =
+        rest + HEADER_BYTES <= bytes.limit()
+            && bytes.getInt(rest + LENGTH_AT) == bytes.limit() - rest - LENGTH_COUNTS_FROM;
+    return new Extent(
+        hasUnwrittenSector(bytes, rest) ? offset : offset + 1,
+        isOneBatch
+            ? offset + 1 + Math.max(0, bytes.getInt(rest + LAST_OFFSET_DELTA_AT))
+            : Long.MAX_VALUE);
   }
 
   private static boolean isWholeBatch(ByteBuffer bytes, int position) {
@@ -180,24 +202,59 @@ public record Segment(Path file) {
         : Optional.empty();
   }
 
+  /** A batch's first offset and leader epoch. */
+  record Start(long offset, int epoch) {}
+
+  /** The first batch from that position on whose checksum is right. */
+  Optional<Start> firstWholeBatchFrom(long position) throws IOException {
+    ByteBuffer bytes = bytesFrom(position);
+    return IntStream.rangeClosed(0, bytes.limit() - HEADER_BYTES)
+        .filter(at -> isWholeBatch(bytes, at))
+        .mapToObj(at -> new Start(bytes.getLong(at), bytes.getInt(at + EPOCH_AT)))
+        .findFirst();
+  }
+
+  interface Epochs {
+    /** Whether this replica's batch at that offset was of that epoch. */
+    boolean allow(long offset, int epoch) throws IOException;
+  }
+
   /**
-   * Checks a peer's batches as far as they can stand in this file: they follow each other from
-   * {@code offset}, begin below {@code limitOffset}, and are of the epochs that this replica had.
+   * Checks a peer's batches as far as they can stand in this file: they follow its whole part and
+   * each other, begin below {@code limitOffset}, and are of the epochs that this replica had. The
+   * list of those has no checksum, so on its word no whole batch gives way to other records.
+   *
+   * @return where they end, and how many of their bytes fit
    */
-  Verdict checkReplacement(byte[] batches, long offset, long limitOffset) throws IOException {
-    LeaderEpochs epochs = new LeaderEpochs(file.getParent());
+  Verdict checkReplacement(byte[] batches, Verdict whole, long limitOffset, Epochs epochs)
+      throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(batches);
+    ByteBuffer own = bytesFrom(whole.goodBytes());
     int position = 0;
-    long next = offset;
+    long next = whole.endOffset();
     while (next < limitOffset
-        && position + HEADER_BYTES <= bytes.limit()
-        && isWholeBatch(bytes, position)
-        && bytes.getLong(position) == next
-        && epochs.allow(next, bytes.getInt(position + EPOCH_AT))) {
+        && beginsAt(bytes, position, next)
+        && epochs.allow(next, bytes.getInt(position + EPOCH_AT))
+        && (!beginsAt(own, position, next)
+            || own.getInt(position + CHECKSUM_AT) == bytes.getInt(position + CHECKSUM_AT))) {
       next += bytes.getInt(position + LAST_OFFSET_DELTA_AT) + 1L;
       position += bytes.getInt(position + LENGTH_AT) + LENGTH_COUNTS_FROM;
     }
     return new Verdict(next, position, false);
+  }
+
+  /** Whether a whole batch with that first offset is at that position. */
+  private static boolean beginsAt(ByteBuffer bytes, int position, long offset) {
+    return position + HEADER_BYTES <= bytes.limit()
+        && bytes.getLong(position) == offset
+        && isWholeBatch(bytes, position);
+  }
+
+  private ByteBuffer bytesFrom(long position) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(position);
+      return ByteBuffer.wrap(in.readAllBytes());
+    }
   }
 
   /** The checksum leaves out the length, and a damaged length looks like an unfinished append. */

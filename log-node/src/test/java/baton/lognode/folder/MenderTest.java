@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -103,6 +104,47 @@ class MenderTest {
     Files.delete(LeaderEpochs.fileOf(replica));
     flip(4, 20);
     assertThat(repair(donor(6, 9)).endOffset()).isEqualTo(4);
+  }
+
+  /** Both copies begin with the log of that epoch's leader. */
+  @Test
+  void withoutAListThoseOfTheEpochBehindTheGapAreTaken() throws Exception {
+    Files.delete(LeaderEpochs.fileOf(replica));
+    flip(0, 8);
+    Files.write(file(4), Arrays.copyOf(batches(5, 4, 8), 100));
+    flip(8, 20);
+    assertThat(repair(donor(4, 9), donor(5, 9))).isEqualTo(WHOLE);
+    assertThat(file(0)).hasBinaryContent(batches(5, 0, 4));
+    assertThat(file(4)).hasBinaryContent(batches(5, 4, 8));
+    assertThat(file(8)).hasBinaryContent(batches(5, 8, 12));
+  }
+
+  /** The list says that epoch 5 began at 6, and a deposed leader has records up to there. */
+  @Test
+  void aWrongDigitInTheListLetsNoOtherRecordReplaceAWholeOne() throws Exception {
+    Files.write(file(0), batches(4, 0, 4));
+    Files.writeString(LeaderEpochs.fileOf(replica), "0\n2\n4 0\n5 6\n");
+    assertThat(repair(donor(4, 6), donor(5, 9))).isEqualTo(WHOLE);
+    assertThat(file(4)).hasBinaryContent(batches(5, 4, 8));
+  }
+
+  @Test
+  void garbageAfterAnOlderFilesLastBatchCostsNoRecord() throws Exception {
+    Files.write(file(4), new byte[100], StandardOpenOption.APPEND);
+    assertThat(repair()).isEqualTo(WHOLE);
+    assertThat(file(4)).hasBinaryContent(batches(5, 4, 8));
+  }
+
+  /**
+   * In the README's known issues. Beside an old disk and a laggard, the log goes on without them.
+   */
+  @Test
+  void knownIssueRecordsBehindAGapAreGivenUpIfNothingSaysInWhichEpochItWas() throws Exception {
+    Files.delete(LeaderEpochs.fileOf(replica));
+    Files.write(file(0), Arrays.copyOf(batches(4, 0, 4), 100));
+    Replica repaired = repair(donor(4, 4));
+    assertThatThrownBy(() -> assertThat(repaired).isEqualTo(WHOLE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

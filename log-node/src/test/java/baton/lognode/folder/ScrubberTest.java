@@ -1,6 +1,7 @@
 package baton.lognode.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ScrubberTest {
@@ -204,6 +207,20 @@ class ScrubberTest {
     assertThat(new Scrubber(folder).repairAllButGaps()).containsExactly(replica);
   }
 
+  /** A distrusted broker reads from a recovery point that may be a minute old, or not there. */
+  @Test
+  void soItIsOnceAnyDamageIsFound() throws Exception {
+    for (int base = 0; base < 20; base += 4) {
+      write(base, twoBatchesFrom(base));
+    }
+    write(4, Arrays.copyOf(twoBatchesFrom(4), 100));
+    assertThat(new Scrubber(folder).repairAllButGaps()).as("a start reads the last two").isEmpty();
+    byte[] last = twoBatchesFrom(16);
+    last[last.length - 1] ^= 1;
+    write(16, last);
+    assertThat(new Scrubber(folder).repairAllButGaps()).containsExactly(replica);
+  }
+
   @Test
   void bothOfKafkasCheckpointsMayBeDamagedAtOnce() throws Exception {
     Files.writeString(root.resolve("replication-offset-checkpoint"), "garbage");
@@ -232,6 +249,31 @@ class ScrubberTest {
     repairAlone();
     assertThat(folder.survey().values())
         .containsExactly(new Replica(0, 0, 5, 2, new Cut(4, 5, 14)));
+  }
+
+  /** As in a folder of 0.2.0, or on a disk that has damaged our note too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesOneBeyondTheEndOfTheFileWithoutANoteOfOurOwn(int damagedBatch) throws Exception {
+    byte[] bytes = twoBatchesFrom(0);
+    bytes[bytes.length / 2 * damagedBatch + CHECKSUM_AT] ^= 1;
+    write(0, bytes);
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 14\n");
+    repairAlone();
+    assertThat(folder.survey().values()).map(Replica::cut).containsExactly(new Cut(4, 5, 14));
+  }
+
+  /** In the README's known issues. Committed records that were zeroed look the same. */
+  @Test
+  void knownIssueAWrongDigitIsBelievedIfOurNoteIsLostAndDamageHidesTheEnd() throws Exception {
+    write(0, Arrays.copyOf(twoBatchesFrom(0), 4096));
+    new ReplicaFolder(replica).writeTopicId("wikvLFoMRRObpWh0UtaApA");
+    Files.writeString(root.resolve("replication-offset-checkpoint"), "0\n1\nbaton 3 14\n");
+    repairAlone();
+    Cut cut = folder.survey().values().iterator().next().cut();
+    assertThatThrownBy(() -> assertThat(cut.committedOffset()).isLessThanOrEqualTo(4))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -267,6 +309,15 @@ class ScrubberTest {
     new CommittedOffsets(folder).copy(Map.of("baton-3", 10L));
     folder.salvage().setAside(replica);
     assertThat(folder.survey().values()).containsExactly(Replica.NONE.with(new Cut(10, 5, 12)));
+  }
+
+  @Test
+  void aFolderOf020CountsAsInSyncOnlyAtItsFirstStart() throws IOException {
+    folder.markInSyncIfUpgraded();
+    assertThat(folder.wasInSync()).isTrue();
+    folder.forgetInSync();
+    folder.markInSyncIfUpgraded();
+    assertThat(folder.wasInSync()).isFalse();
   }
 
   /** With no peer to mend from. */
