@@ -41,6 +41,9 @@ public final class SoleVoter {
     if (verdict.endOffset() != end.endOffset()) {
       throw new IOException(last.file() + " does not end where the controller's log does.");
     }
+    // If it stood in its last epoch and lost, Kafka would stand again, and be a second leader of
+    // it.
+    folder.abstainThrough(Math.max(folder.election().epoch(), end.epoch()) + 1);
     ByteBuffer batch =
         MemoryRecords.withVotersRecord(
                 end.endOffset(),
