@@ -145,9 +145,7 @@ public final class KafkaFolder {
    */
   public void markInSyncIfUpgraded() throws IOException {
     CommittedOffsets committed = new CommittedOffsets(this);
-    if (trustedBrokerEpoch().isPresent()
-        && !committed.exist()
-        && !Files.exists(identityCopy())) {
+    if (trustedBrokerEpoch().isPresent() && !committed.exist() && !Files.exists(identityCopy())) {
       markInSync();
       committed.create(); // So that this happens only once.
     }
