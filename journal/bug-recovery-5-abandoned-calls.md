@@ -16,3 +16,14 @@ quarters of that time against a single call, and single calls likewise against a
 **Test.** `AdmissionQueueTest`.
 
 **Cost.** Under overload, patient clients also get 503s where they used to wait for up to 8 s.
+
+## Long reads
+
+This is open. On four cores, 300 clients each sent one read of 6 million turns, and sent it again after 2 s. None was answered in 50 s. With 4 s, 33 were at the start, and none in the next 30 s.
+As writes, 285 of the same calls were answered in 50 s, since a retry finds the stored reply.
+
+A long call leaves the admission queue at once, and waits for its rehearsal. Nothing is dropped from that second queue, so each attempt makes it longer.
+`LongRequestsTest.knownIssueALaneThatIsBehindEndsNoRehearsalBeforeItsClientGivesUp` shows that.
+
+We tried handing back reads whose clients had gone, beginning every other job with the newest rehearsal, and shorter jobs. That passed such a test, but on real processes it answered only 16 and 27.
+We did not find out why, and have left it out.

@@ -11,3 +11,19 @@ by the largest that it has seen of their class (`OwnedObjects.loadAll`). The res
 **Test.** `LargeEntitiesTest.aBatchReadsNoMoreOfThemFromTheStoreThanItHasRoomFor`, and `ReplayMemoryTest.theFirstRunCountsThemAsDecodedToo`.
 
 **Cost.** After one large entity, the small ones of its class are read in smaller groups for the rest of the generation.
+
+## Entities of megabytes
+
+**How it showed.** One post that made 150 entities of 2 MB killed three or all of four such workers, in two runs of two, some of them during the replay. Four workers of 1,024 MB made 600.
+
+**Cause.** A batch could change a whole budget of state on each worker, which there is an eighth of a heap of 108 MB. That state is then held as objects, as stored, and in the changes of two or three batches that the store does not have yet.
+
+**Fix, in part.** An allocation of 64 kB or more, and such an entity that is read from the store, counts three times in a batch's budget (`OwnedObjects.withRoomToStore`). That defers requests, and aborts none.
+The post, and one that changed each entity, then ended in the one run that we made. With allocations alone counted so, the post had ended in two runs of three.
+
+**Test.** `CachedEntitiesTest.aBatchLeavesRoomToStoreWhatItAdds` and `andToStoreTheLargeEntitiesThatItReads`.
+
+**Cost.** Batches of such requests are a third as large. We did not measure what that costs in speed.
+
+**What is left.** Four clients whose calls each changed two of those entities then killed a worker. Its heap had 75 MB of large arrays: 19 MB of unstored changes, and the rest in a dozen places, among them both stages of the batch and buffers that keep their largest size.
+Each stage has a budget of its own, and cached or borrowed entities still count once (`knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges`). Counting those three times is untried, and would slow every busy large entity.

@@ -2,6 +2,7 @@ package baton.conformance.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.schedule.Tuning;
@@ -127,6 +128,47 @@ class CachedEntitiesTest {
     }
 
     assertThat(encoded).hasSizeGreaterThanOrEqualTo(PAGES_IN_A_BUDGET);
+  }
+
+  /** One worker runs them in its huddle, and with two they stand. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aBatchLeavesRoomToStoreWhatItAdds(int workerCount) {
+    start(PAGES.program(), new Placement(workerCount, _ -> 0), SMALL);
+    for (int number = 0; number < PAGES_IN_A_BUDGET; number++) {
+      cluster.submit(0, PAGES.submission("id" + number, Call.of("Page", "open", number, 100_000)));
+    }
+
+    int addedBytes = 100_000 * cluster.runBatch(0).answers().size();
+
+    assertThat(addedBytes).isBetween(100_000, BUDGET_BYTES / 2);
+  }
+
+  @Test
+  void andToStoreTheLargeEntitiesThatItReads() {
+    assertThat(bytesChangedByABatch(SMALL.with("cacheBytes", 0)))
+        .isBetween(100_000, BUDGET_BYTES / 2);
+  }
+
+  /** Expected to fail: this is in the README's known issues. */
+  @Test
+  void knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges() {
+    int changedBytes = bytesChangedByABatch(SMALL);
+
+    assertThatThrownBy(() -> assertThat(changedBytes).isLessThan(BUDGET_BYTES / 2))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private int bytesChangedByABatch(Tuning tuning) {
+    start(PAGES.program(), Placement.even(1), tuning);
+    for (int number = 0; number < PAGES_IN_A_BUDGET; number++) {
+      run(Call.of("Page", "open", number, 100_000));
+      run(Call.of("Page", "write", number, 1));
+    }
+    for (int number = 0; number < PAGES_IN_A_BUDGET; number++) {
+      cluster.submit(0, PAGES.submission("w" + number, Call.of("Page", "write", number, 1)));
+    }
+    return 100_000 * cluster.runBatch(0).answers().size();
   }
 
   private long lentCount() {

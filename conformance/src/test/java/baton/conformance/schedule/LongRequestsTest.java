@@ -17,10 +17,13 @@ import baton.simulator.batch.InterceptedProgram;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import baton.testkit.Call;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -205,6 +208,53 @@ class LongRequestsTest {
     assertThat(jobs).isNotEmpty();
     jobs.forEach(job -> job.get().run());
     assertThat(runnerCalls).doesNotContain("start");
+  }
+
+  /**
+   * Expected to fail: this is in the README's known issues. Two arrive for each that it can run,
+   * and most give up once five others have run.
+   */
+  @Test
+  void knownIssueALaneThatIsBehindEndsNoRehearsalBeforeItsClientGivesUp() {
+    ArrayDeque<Supplier<Runnable>> jobs = new ArrayDeque<>();
+    RehearsalRunner lane =
+        new RehearsalRunner(
+            RehearsalRunner.Lane.PLAIN,
+            PAYROLLS.program(),
+            CrashMarker.NONE,
+            null,
+            (_, job) -> jobs.add(job),
+            1 << 20,
+            1);
+    List<Submission.Call> stamp = List.of(PAYROLLS.submission("id", Call.of("Payroll", "stamp")));
+    AtomicInteger now = new AtomicInteger();
+    List<Integer> answered = new ArrayList<>();
+    for (int number = 0; number < 120; number++) {
+      int own = number;
+      // One client in ten is patient.
+      BooleanSupplier hasGone = () -> own % 10 != 0 && now.get() - own / 2 > 5;
+      lane.rehearse(
+          stamp,
+          SerialRun.FIRST_BATCH,
+          true,
+          results -> {
+            if (!results.isEmpty() && !hasGone.getAsBoolean()) {
+              answered.add(own);
+            }
+          });
+      if (number % 2 == 1) {
+        now.incrementAndGet();
+        jobs.remove().get().run();
+      }
+    }
+
+    assertThat(answered).contains(1, 50);
+    assertThatThrownBy(
+            () ->
+                assertThat(answered)
+                    .filteredOn(own -> own > 40 && own % 10 != 0)
+                    .hasSizeGreaterThan(10))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Each walk finds its 30 keys one by one, among entities that change in every batch. */

@@ -406,7 +406,7 @@ final class Huddle implements StepExecutor.Scope {
         executor.runOnce(
             this, batch.factsAt(batch.firstPosition() + transaction, limits), call.call);
     Runner.Usage usage = executor.usage();
-    budget.hold(usage.allocatedBytes() + owned.takeLoadedBytes());
+    budget.hold(OwnedObjects.withRoomToStore(usage.allocatedBytes()) + owned.takeLoadedBytes());
     boolean isOverBudget = (usage.exceededLimit() && isUnderBudget) || isOversized();
     if (hasMissed || isOverBudget) {
       byte[] found = footprint(writes.subList(writeCount, writes.size()));

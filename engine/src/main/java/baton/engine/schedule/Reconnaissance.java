@@ -470,7 +470,7 @@ final class Reconnaissance implements StepExecutor.Scope {
     outbox.sendEarlyIfDue();
     keepParked(tag, parking);
     Runner.Usage usage = executor.usage();
-    budget.hold(usage.allocatedBytes());
+    budget.hold(OwnedObjects.withRoomToStore(usage.allocatedBytes()));
     if (usage.exceededLimit() && isUnderBudget) {
       dropouts.add(new Dropout(tag, Strike.OVER_BUDGET));
       return;

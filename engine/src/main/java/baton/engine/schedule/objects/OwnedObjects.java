@@ -34,6 +34,9 @@ public final class OwnedObjects {
 
   private static final int CUTS_FOR_A_COSTLY_ENTITY = 4;
 
+  /** Changed state is held as objects, as stored, and once more on its way to the log. */
+  private static final int COPIES_OF_A_CHANGE = 3;
+
   private static final int HOTTEST_KEY_COUNT = 5;
 
   private final Overlay overlay;
@@ -72,6 +75,14 @@ public final class OwnedObjects {
     this.runAhead = runAhead;
     this.maxCachedBytes = maxCachedBytes;
     this.budgetBytes = budgetBytes;
+  }
+
+  /**
+   * What a batch must budget for an object that it reads, or for what one run allocates, since it
+   * may have to store all that. For small ones the number of requests in a batch is bound enough.
+   */
+  public static long withRoomToStore(long bytes) {
+    return bytes < COSTLY_BYTES ? bytes : COPIES_OF_A_CHANGE * bytes;
   }
 
   public PendingIndex pending() {
@@ -344,7 +355,7 @@ public final class OwnedObjects {
 
   private void load(ObjectSlot slot, byte[] storedOrNull) {
     slot.load(orAbsent(storedOrNull));
-    loadedBytes += slot.memoryBytes();
+    loadedBytes += withRoomToStore(slot.memoryBytes());
     if (storedOrNull != null && storedOrNull.length > largestBytes.get(slot.type.number())) {
       largestBytes.put(slot.type.number(), storedOrNull.length);
     }
