@@ -18,10 +18,11 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [An empty, old or damaged replica led, and the good ones were cut to match](bug-log-1-short-replica-leads.md)
 - [The successor of a killed controller halted](bug-log-3-successor-halts.md)
 - [log-4, log-20, log-21 and promises-2: a deposed broker's end was taken for the present](bug-log-4-deposed-leader.md)
+- [A leader that its followers could not call kept its streams](bug-log-4-leader-that-nobody-can-call.md)
 - [log-5: one bit in an index made a worker skip records](bug-log-5-gap-in-a-read.md)
 - [Damage that no checksum shows](bug-log-6-damage-without-a-checksum.md)
 - [One disk that disagreed about the log stopped the other two](bug-log-9-a-disk-that-disagrees.md)
-- [Open: a starting log node trusts an answer from a peer that has since gone](bug-log-10-answers-of-different-rounds.md)
+- [A starting log node trusted answers that were out of date, and could vote twice](bug-log-10-answers-of-different-rounds.md)
 - [log-11 and log-12: a worker erased the last copy, or mixed two histories](bug-log-11-12-workers-are-witnesses.md)
 - [A log node that restarted while another was down waited for it](bug-log-13-restart-while-another-is-down.md)
 - [log-14: with one log node down, a slow disk answered nothing](bug-log-14-slow-disk.md)
@@ -92,19 +93,31 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [K47: a leader's `allocatedBytes` was checked against its own heap only](bug-K47-leaders-limit-exceeds-a-heap.md)
 - [K50, K52, K48: two silences on large clusters, and keys with one hash](bug-K50-K52-K48-silences-and-one-hash.md)
 - [K51: batches shrank although their time did not depend on their size](bug-K51-batches-shrink-for-nothing.md)
+- [Cached entities filled the heap, with no fault and one client](bug-cache-fills-the-heap.md)
 - [A cache that was slightly too small kept almost nothing](bug-cache-thrashes.md)
 - [A claim gave up while Kafka was still failing over](bug-claim-gives-up-too-soon.md)
 - [A log node stayed out of sync after its clock had jumped](bug-controller-clock-jump.md)
+- [A deploy could change the order of a stored sorted collection through a callback](bug-deploy-indirect-orders.md)
+- [A deploy with a long review could never pass](bug-deploy-long-reviews.md)
+- [A rename changed the type of pending effects](bug-deploy-renamed-effect.md)
 - [K43: a full log node ended with a `ClassCastException`](bug-full-log-disk.md)
 - [Small collections took several times the heap that the cache counted](bug-heap-estimate-of-collections.md)
+- [A request that stored one value in many entities filled the heap](bug-hostile-one-value-in-many-entities.md)
 - [`==` was true of a string and a new one that equals it](bug-identity-of-strings.md)
+- [Two reversals of one comparator were not equal](bug-java-reversed-comparators.md)
 - [K42: the log nodes' disks filled](bug-k42-log-disks-fill.md)
 - [Open: a post of calls that each allocate much can cost a failover](bug-large-allocations-pause-a-worker.md)
 - [Opening a store took one large record on each core](bug-large-records-at-a-start.md)
 - [The last log node took five minutes to stop](bug-last-log-node-does-not-stop.md)
+- [An even number of log nodes could wait for ever after a blackout](bug-log-even-number-of-nodes.md)
+- [A blackout can drop a record that was read but never acknowledged](bug-log-read-but-never-acknowledged.md)
+- [The last voter could lead an epoch that had had a leader](bug-log-sole-voter-leads-an-epoch-again.md)
 - [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)
 - [P11, P13: long waits on a cold cluster under heavy conflict](bug-overload-long-waits.md)
-- [Open: a standby is still being built when the simulator audits the disks](bug-standby-is-late-for-the-audit.md)
+- [A backup with many batches after its last snapshot could not be restored](bug-restore-of-many-batches.md)
+- [The simulator audited the disks while a standby was still being built](bug-standby-is-late-for-the-audit.md)
+- [A store kept what an unfinished restore had written, through every purge](bug-store-keeps-an-unfinished-restore.md)
+- [`Testkit.plain` kept what the application's code did during an undo](bug-testkit-undo-runs-application-code.md)
 - [Workers went on appending after the topic's settings had become unsafe](bug-topic-settings-change.md)
 - [The way back from an upgrade ended in a log that 0.2.0 could not read](bug-upgrade-way-back.md)
 - [Smaller bugs in values, with no ID](bug-values-smaller-things.md)
