@@ -17,6 +17,8 @@ class ScheduleCampaignTest {
   private static final List<SchedulerCounter> RARE_PATHS =
       Stream.of(SchedulerCounter.values())
           .filter(counter -> counter != SchedulerCounter.OVERSIZED_REQUESTS)
+          // That one counts a bug, and a seed fails if it rises.
+          .filter(counter -> counter != SchedulerCounter.REPLAYS_OVER_BUDGET)
           .toList();
 
   @Test
