@@ -70,13 +70,10 @@ final class BaseOffsets {
           ? Verdict.BELIEVED
           : Verdict.CONTRADICTED;
     }
-    // With room for more, it is the last committed batch in the file that has the wanted offset.
-    // A single record there is the wanted one, or the broker would have met that first.
+    // With room for more, it is its file's last committed batch, and the stream's end can check it.
+    // That the broker chose it shows nothing, since the broker searches by base offsets.
     boolean isLastInItsFile = firstBytes + Long.BYTES <= fetchBytes;
-    boolean isKnown =
-        isLastInItsFile
-            && (first.baseOffset() == first.lastOffset()
-                || first.nextOffset() == answer.highWatermark());
+    boolean isKnown = isLastInItsFile && first.nextOffset() == answer.highWatermark();
     // Records of the other streams are read by references that hold their checksums.
     return isKnown || answer.partitionIndex() != Streams.CONTROL
         ? Verdict.BELIEVED
