@@ -284,6 +284,16 @@ class LibrariesTest {
             request("UsesGuava.sell [\"a\", \"b\", 2]", Expectation.COMMITS)));
   }
 
+  @Test
+  void soIsAFilteredMapBesideTheMapBeneathIt() throws URISyntaxException {
+    compare(
+        read("FilteredMap.java", jarOf(ImmutableList.class)),
+        List.of(
+            request("FilteredMap.open []", Expectation.COMMITS),
+            request("FilteredMap/m.fail []", Expectation.ABORTS),
+            request("FilteredMap/m.show []", Expectation.COMMITS)));
+  }
+
   @ParameterizedTest
   @EnumSource
   void linesTravelWithTheirTransactionAndAreBounded(Mode mode) throws URISyntaxException {
