@@ -21,3 +21,9 @@ until a second joins. It says so. An error of under 10 minutes still gets throug
 **The feed's history went by the leader's own clock.** A leader that jumped ahead was outvoted for batches, but had the log trimmed of what `keepFeedSeconds` promised. It also left a checkpoint dated in the future,
 so that nothing more was trimmed until that date, and the disks would fill. Checkpoints now go by the cluster's clock, and run on at the monotonic rate if that goes back.
 The tests are `ClockTest.aLeaderWhoseClockJumpsDoesNotCutTheFeedsHistoryShort` and `aClockThatWasAheadDoesNotKeepTheLogFromBeingTrimmed`.
+
+## What cannot be seen
+
+All workers stop. In one history, a worker starts five minutes later with a right clock. In the other it starts at once, with a clock that is five minutes ahead.
+Its clock, its disk and the log are the same in both, and it must serve, since one worker is enough for progress. So whatever time it gives is five minutes off in one of the two.
+The bound of 10 minutes only chooses which error is made. `ClockTest.knownIssueAWorkerThatStartsAloneBelievesAClockThatIsMinutesAhead` shows it.

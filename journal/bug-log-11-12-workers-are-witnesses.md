@@ -38,7 +38,8 @@ Until a worker that kept its disk has started, every byte that any running node 
 An emptied log and a new one are alike in the same way, unless the worker is told which to expect: `--set resumeOnly=true`, or no `--app`.
 A witness that comes after the new history has been acknowledged refuses to join it, and keeps its disk. It does not stop the others, since both histories now have requests that the other lacks, and only an operator can choose.
 
-A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. If the log has lost only a deploy, it stops but leaves no note.
+A witness also misses requests since its last snapshot, which is at most about 0.7 s of them. Its disk holds only snapshots, so it is the same as if they had never come (`WitnessTest.knownIssueItMissesTheLossOfRequestsSinceItsLastSnapshot`).
+A synced note on each worker before each reply would show such a loss, but not mend it, and would put every worker's disk in the way of every batch. If the log has lost only a deploy, it stops but leaves no note.
 On real log nodes we could not get as far as the ranking of a note. Old copies that have run have their own history of the controller's log, at the same epochs, and both crashed on the records of a whole folder that returned. So [empty them and trust that one](../docs/operations.md#when-two-log-disks-are-lost).
 A disk that 0.2.0 wrote has no stamp until its first snapshot, so only its cluster and number are compared.
 

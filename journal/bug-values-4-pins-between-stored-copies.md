@@ -12,6 +12,7 @@ An object stays frozen only if two entities hold it at the commit. So a copy tha
 same entity, as after `best = judge.pick(offers)`. `Pins` counts the holders of copies, then asks each owner whether it still has the original, and then goes back to
 thaw the rest. Where an entity may have one object twice, or a hash table goes by the frozen name, its state is encoded and decoded instead. The owner holds a map's entry if it holds the map.
 If a map has passed too, its holder is unknown, so the copy of an entry stays frozen. So does whatever lies beneath that, or beneath a cache that was computed on a copy.
+That is still open, and costs an abort, not a wrong answer. `StoredEntriesTest.knownIssueAnEntryStaysFrozenForItsOnlyHolderIfItsMapHasPassedToo` shows it.
 
 That decoding could fail in reconnaissance, and with it the worker: two attempts with one request ID give the same names to different objects. It now aborts that
 run, which had a conflict and would not have stood.

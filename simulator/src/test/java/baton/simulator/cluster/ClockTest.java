@@ -2,6 +2,7 @@ package baton.simulator.cluster;
 
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import baton.engine.batch.Submission;
@@ -76,6 +77,23 @@ class ClockTest extends ClusterFixture {
     cluster.machines.stream().filter(machine -> machine != first).forEach(SimulatedMachine::start);
     eventLoop.runFor(15 * SECOND);
     assertThat(oracle.timeMillis()).isCloseTo(first.wallMillis(), within(3_000L));
+  }
+
+  /** In the README's known issues. All that it can see is as after an outage of that length. */
+  @Test
+  void knownIssueAWorkerThatStartsAloneBelievesAClockThatIsMinutesAhead() {
+    form(3);
+    timeOfCall(0);
+    SimulatedMachine right = machineOf(0);
+    SimulatedMachine wrong = machineOf(2);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    wrong.wallSkewMillis = HOUR_MILLIS / 12;
+
+    wrong.start();
+    long timeMillis = timeOfCall(1);
+
+    assertThatThrownBy(() -> assertThat(timeMillis).isLessThan(right.wallMillis() + 30_000))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

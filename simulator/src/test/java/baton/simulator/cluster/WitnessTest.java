@@ -256,6 +256,24 @@ class WitnessTest {
     assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
   }
 
+  /** In the README's known issues. Its disk is the same as if that request had never come. */
+  @Test
+  void knownIssueItMissesTheLossOfRequestsSinceItsLastSnapshot() {
+    witness.start();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
+    Runnable loseTheRequest = cluster.log.copy();
+    cluster.log.takeDown(Streams.CATALOG, SECOND); // So that no snapshot follows.
+    send(witness);
+    assertThat(eventLoop.runUntil(() -> !logState().manifests().isEmpty(), SECOND)).isTrue();
+    witness.stop();
+    loseTheRequest.run();
+    assertThat(logState().manifests()).isEmpty();
+
+    witness.start();
+    boolean serves = eventLoop.runUntil(cluster::isWhole, 20 * SECOND);
+    assertThatThrownBy(() -> assertThat(serves).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
   /** Nothing tells it whether the restore was meant for it. */
   @Test
   void itSetsItsStateAsideForAStagingCopyAndReturnsToItsOwnLog() {
