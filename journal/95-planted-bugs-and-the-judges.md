@@ -6,20 +6,23 @@ A review of 0.2.0 planted thirteen bugs, and the build passed with eight of them
 
 ## Planted bugs
 
-Each was planted alone, and the test was seen to fail. P7, P8 and P13 are bugs of the log's nodes and its producer, and were not tried for this page.
+Each was planted alone, and the test was seen to fail. At 7e621950 all thirteen were planted again, and each failed the first JUnit test in its row, or for P9 and P10 that of P11.
 
 | | the edit | fails |
 | --- | --- | --- |
 | P1 | Seven admin routes of `HttpRouter` are open to anyone | `SecurityTest.everyRouteOfTheRouterAsksForItsToken` |
-| P2 | `FileLog.write` does not sync | `FileLogTest.anAppendIsSyncedBeforeItReturns`, and `run.py dev-power`, where 68,898 retries got another reply |
+| P2 | `FileLog.write` does not sync its record | `FileLogTest.soIsItsSeal`. The seal has since got a sync of its own. With neither, `anAppendIsSyncedBeforeItReturns` fails too. With no sync at all, `run.py dev-power` had 68,898 retries get another reply |
 | P3 | `Segments.sync` does not sync | `HashDiskTest.aFileIsSyncedBeforeTheNextBegins` |
 | P4 | A backup's files are not synced | `BackupHistoryTest.everyFileIsSyncedBeforeTheListingNamesIt`, and `run.py dev-power`, whose backup had an empty file |
 | P5 | `Sequencer` keeps one bit of each half of the seed | `SecretSeedTest`, which is new. `DevTest.twoNewClustersDrawDifferentNumbersForOneRequest` catches a constant in `JvmPlatform` |
 | P6 | `MemberRole` does not call `checkNotBeyond` | `WitnessTest.aSurvivorDoesNotServeFromADiskThatIsAheadOfTheLog` |
+| P7 | `LogNode` does not call `lowerToOurCopy` | `LogNodeTest.aNodeChecksItsSmallFilesBeforeKafkaReadsThem`, a long test |
+| P8 | `LogNode` does not call `repairSmallParts` | the same |
 | P9 | `BatchQueue` takes a batch for durable once it has run | `FaultCampaignTest`, with reads, with races and with pending work |
 | P10 | `ControlLogWriter` trusts any append that is acknowledged | the same three |
 | P11 | `Overlay.delete` writes nothing | `FaultCampaignTest.everyTimerWakesAndEveryEffectIsAnsweredUnderEveryFault` |
 | P12 | Effects are posted before their batch is durable | the same |
+| P13 | `KafkaSettings` has an append wait for one replica | `KafkaSettingsTest` |
 
 The build's only loss of power used to be followed by emptying every worker's disk. Now `brief` has a second, after which workers start on their stores.
 `dev-power` cuts the power of `baton dev`, of a backup that has just been made, and of the log that has just been restored from it.

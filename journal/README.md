@@ -209,6 +209,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 | 94 | [An independent check of 0.2.0](94-independent-check-0.2.0.md) |
 | 95 | [Planted bugs and the judges](95-planted-bugs-and-the-judges.md) |
 | 96 | [Verdicts on what 0.2.0 admitted](96-verdicts-on-old-admissions.md) |
+| 97 | [Attempts to break the fixes of 0.2.1](97-attempts-to-break-the-fixes.md) |
 
 ## The ways in
 

@@ -9,6 +9,6 @@ never be changed again. A request that aborted froze it too, but only in memory,
 **Fix.** If a part of a borrowed original has thawed, its cache is stored as usual, which ends its borrow too. Otherwise all that the method can reach is frozen, so
 what is not must be new. The exception is a map's entry, which is now borrowed. If `freezeNew` still meets a part of a state, it aborts.
 
-**Test.** `values/caches` in the construct suite.
+**Test.** `values/caches` in the construct suite, which `DifferentialTest` runs.
 
 **Cost.** After a request has changed something that it passed, filling a cache in another object that it passed walks that object, and pays 1/64 turn a byte.

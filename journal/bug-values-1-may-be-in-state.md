@@ -14,7 +14,7 @@ guard of reads search the state. `Pins` pins only what an entity holds at the co
 Whether a mark is a guess depends on where the entities live, so it may decide only whether to search. That is why changing an original whose copy is stored
 now aborts at the end of the request, after the search, and not at the change.
 
-**Test.** `values/temporary-arrays` and `values/passed-then-stored` in the construct suite. Each program of `differ --sharing` now also checks, after each
+**Test.** `values/temporary-arrays` and `values/passed-then-stored` in the construct suite, which `DifferentialTest` runs. Each program of `differ --sharing` now also checks, after each
 request, that an entity can change what no other holds. All three fail on the runtime of 0.2.0.
 
 **Cost.** One walk of an entity that may have stored a copy, before the commit, and a hop to each worker that has one. It replaces a walk at every call

@@ -6,6 +6,6 @@
 
 **Fix.** It has a header of its own, and is read back as a part that covers a whole list. Copying it in `subList` would have made a loop that takes tail after tail quadratic.
 
-**Test.** `values/parts-of-immutable-lists` in the construct suite.
+**Test.** `values/parts-of-immutable-lists` in the construct suite, which `DifferentialTest` runs.
 
 **Cost.** Five more bytes for each, which 0.2.0 cannot read. A part that 0.2.0 has stored still reads back as a whole list.

@@ -7,4 +7,4 @@
 **Fix.** `Constants` freezes the entries too, so they are never borrowed, and can always be passed and stored. `getClass` and the message of a refused
 `setValue` no longer tell such an entry from its copy.
 
-**Test.** `values/entries-of-constants` in the construct suite.
+**Test.** `values/entries-of-constants` in the construct suite, which `DifferentialTest` runs.

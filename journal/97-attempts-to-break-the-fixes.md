@@ -1,0 +1,30 @@
+# Attempts to break the fixes of 0.2.1
+
+**To repeat it:** `bin/baton differ --app APP --requests FILE` compares a program of your own with its plain run.
+
+Most fixes were given to somebody who had not written them, to try variants that the reproductions had not. This page has what those readers reported, in their own counts.
+Their programs were not kept, except where one showed a bug and became a test. Nearly every reading found a bug, often one that a fix had caused, so more are likely.
+
+| the cause | tried | found |
+| --- | --- | --- |
+| A collection changed under a parked transaction | 13 programs over 1,500 seeds; later 15 more, at 120 to 300 seeds each | No wrong answer |
+| A guess taken for a mark, and needless freezing | 11 and 18 programs over 2,800 seeds; later 69 more | [An object with one holder stayed frozen](bug-values-4-pins-between-stored-copies.md) |
+| Arguments that skip their constructors | 32 programs in Java and 2 in Kotlin; later 46 more, and about 25 classes of Kotlin and Lombok | [More ways past a check, and ordinary classes that were refused](bug-compiler-4-arguments-skip-constructors.md) |
+| Values that do not read back | 206 programs; later 191 more | [Exceptions and a pattern](bug-compiler-10-state-that-cannot-be-decoded.md) |
+| Identity hashes and the JVM's flags | About 145 expressions in nine JVMs; later 294 in two | [More addresses and options](bug-compiler-1-identity-hashes-in-replies.md) |
+| Placement, caches and split runs | 12 programs over 700 seeds, and 12 with traces over 400 | [A worker's failure in reconnaissance](bug-values-4-pins-between-stored-copies.md) |
+| Corners of Java, and cached values | 44 and 29 programs | [Identity](bug-identity-of-strings.md), [locks](bug-record-3-locks.md) and [caches](bug-compiler-11-cache-forgets-first-value.md) |
+| The review of a deploy | 87 deploys; later about 170 in one process, and 7 on real nodes | [Names](bug-data-2-names-change-meaning.md), [types](bug-data-1-review-follows-types.md) and [orders](bug-deploy-indirect-orders.md) that changed unseen |
+| Lost, old and damaged log disks | 38 random rounds under load; later about 80 variants on real nodes | No lost record in those runs, but [stops](bug-log-9-a-disk-that-disagrees.md). Reading found [losses behind damage](bug-log-1-records-behind-damage.md) |
+| Killing or stalling a cluster with a call token | Three attacks, one of them with about 130 workflows | [Uncharged work](bug-hostile-10-jdk-calls-allocate-for-free.md), of which some is still open, and [one value in many entities](bug-hostile-one-value-in-many-entities.md) |
+
+## The judges would now have found them
+
+| judge | on 0.2.0 |
+| --- | --- |
+| `differ --sharing`, with the rule that an entity may change what no other holds | Fails for 1 of 20 programs |
+| `simulate schedule --callbacks` | Fails with the seeds 12, 21 and 28, which were the only ones tried. Two give a wrong reply, and one cannot undo |
+| `simulate faults --callbacks` | Fails with the seeds 3, 17, 20 and 22 of the first 30, each with a wrong reply |
+| `RandomDeploysTest` | [Fails in each of its 20 seeds](bug-data-1-review-follows-types.md) |
+
+The two simulations ran on be368b6a, with only what 0fbc8d91 changed under `conformance/src/main`.
