@@ -17,6 +17,6 @@ had not travelled. Such an entity's frames now park. One of an earlier layout is
 
 A reference to an entity now passes as a value whatever `valueBytes` is. With a very small limit it was charged for only after a remote call.
 
-**Test.** `SplitRunsTest`.
+**Test.** `SplitRunsTest`, and `SmallLimitsTest` for the reference.
 
 **Cost.** The first write of an entity after a deploy that changed its layout decodes and encodes it once more. Until then it holds its old bytes, and each decoding also measures it.
