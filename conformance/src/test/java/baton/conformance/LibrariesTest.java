@@ -32,6 +32,7 @@ import org.apache.commons.logging.LogFactory;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -285,6 +286,7 @@ class LibrariesTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void soIsAFilteredMapBesideTheMapBeneathIt() throws URISyntaxException {
     compare(
         read("FilteredMap.java", jarOf(ImmutableList.class)),

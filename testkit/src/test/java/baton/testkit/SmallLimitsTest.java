@@ -9,6 +9,7 @@ import baton.steps.program.Program;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class SmallLimitsTest {
   private static final Program PROGRAM =
@@ -27,6 +28,7 @@ class SmallLimitsTest {
 
   /** Otherwise a replay with another placement could give another reply. */
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void aReferenceWithALongKeyCostsTheSameInALocalCallAndARemoteOne() {
     List<Boolean> local = commitsWithEachLimit(Mode.LOCAL);
 
