@@ -15,8 +15,8 @@ The first version followed only the user's own fields, and took any clearing for
   A `throw` is a way out too, since a caller may catch it. Only a boolean result, or a test of the result itself, excuses a path that does not clear.
 - If the input is a field of the cache's own class, it is that very object's cache that must be cleared.
 - So is a call between the change and the clearing, if it declares or makes an exception whose very class a handler above it names (`Catches`). The program expects that one.
-- Any other exception between the change and the clearing is seen when it happens. The transaction counts the stretches of such code that it has entered and not left (`CacheGaps`),
-  and aborts instead of committing if there is one. A handler that goes on to clear resets the count, and an exception that nothing catches is still the reply.
+- Any other exception between the change and the clearing is seen when it happens. The transaction counts the gaps, from a change to its clearing, that it has entered and not left (`CacheGaps`),
+  and aborts instead of committing if there is one. A handler may still clear, and an exception that nothing catches is still the reply.
 - Assigning a field of a new object that has not been passed or stored yet is no change.
 
 **A bug of the fix.** At first a cache counted as stale if anything between a change and the clearing *might* throw beneath some handler. So `lines.add(line); lines.sort(null); total = null;`
@@ -24,9 +24,18 @@ made every read of a copy abort, if any workflow had a `catch` around it. Of 27 
 
 **Its second bug.** The count also aborted requests that left no cache stale: a loop that checks each line and then adds it, and fails at the first; a method that clears first and shares a private method with one that clears afterwards;
 and a handler that rethrows only after too many errors. Now a stretch counts only once its call has made a change, and the count is put back in the other two cases.
-It also missed a callee's own `throw` after its change, which gave a wrong answer. That now counts, unless it follows a call whose result is used, or a second change that looks like an undoing.
+It also missed a callee's own `throw` after its change, which gave a wrong answer. That was then counted, unless it followed a call whose result is used, or a second change that looked like an undoing.
 
-The abort stays where a change was made and its method did not clear, even if the cache is cleared later or no copy was ever read, which 0.2.0 answered rightly. It also stays if the change is in a lambda that fails before making it.
+**Its third bug.** Both of those excuses were guesses, and putting the count back also forgot the gaps of other caches and other objects. Four programs showed wrong answers, and nine variants of them did too.
+The count is now never put back. Each call of a method that should clear keeps its own gap in a local variable: a change enters it, and only that cache's clearing leaves it.
+A callee that does not clear counts its changes, and its caller enters the gap if that count has moved, whether the callee returned or threw. `InputChanges` excuses only what is certain:
+
+- A call that says it changed nothing: `add` or `remove` returned false, `putIfAbsent` found a value, `poll` found none, or a map did not have the key to remove.
+- An exact undoing of the last change, before a `throw`: a field gets its old value back, or what was added to it is subtracted, or the element that was just added is removed.
+
+A call that clears counts only once it has returned, unless clearing is the first thing that it does. One that changes element after element, such as `replaceAll`, counts even if it throws.
+
+The abort stays where a change was made and its method did not clear, even if the cache is cleared later or no copy was ever read, which 0.2.0 answered rightly. It also stays if the change is in a lambda that fails before making it, or is undone in another way than those.
 A read leaves no trace in the original, so its owner cannot tell a cache that was never filled from one that a copy filled. Without the abort the second gives a wrong answer, which is worse.
 A record of the objects that the request has cleared would not do either: an object in a frame loses its identity when the frame travels, so the outcome would depend on placement.
 
@@ -34,9 +43,9 @@ A record of the objects that the request has cleared would not do either: an obj
 Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
 **Still open.** It is not a proof. If the input is a field of another class, as an order's total has its lines, it cannot tell which objects hold the one that is changed, so clearing any one's cache passes.
-Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, an exception between the two in a method that catches and clears for another, a callee's `throw` that is wrongly excused,
-a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
+Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, a method that clears after only one result of the change and picks the wrong one,
+a library's method that fails halfway through one change, a `poll` that takes out a null, a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
-**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right`, `values/caches-that-an-exception-leaves-stale` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
 
 **Cost.** Such a request aborts even if the input would never have changed afterwards. One that catches an unforeseen exception between a change and the clearing aborts even if no copy was ever read. An application with Guava takes about a second longer to compile.

@@ -12,7 +12,10 @@ import baton.compiler.application.Hierarchy;
 import baton.compiler.application.Method;
 import baton.compiler.check.reach.CallTarget;
 import baton.compiler.code.Instructions;
+import baton.compiler.values.CacheGaps.Gap;
 import baton.compiler.values.FieldChanges.Change;
+import baton.compiler.values.InputChanges.InputChange;
+import baton.compiler.values.InputChanges.Sign;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,15 +46,23 @@ final class CacheClearing {
 
   private final Hierarchy hierarchy;
   private final Catches catches;
+  private final InputChanges inputs;
   private final CacheGaps gaps;
   private final Method filler;
   private final Field cache;
   private final Map<Callee, Boolean> alwaysClears = new HashMap<>();
   private final Map<Method, OperandSources> sources = new HashMap<>();
 
-  CacheClearing(Hierarchy hierarchy, Catches catches, CacheGaps gaps, Method filler, Field cache) {
+  CacheClearing(
+      Hierarchy hierarchy,
+      Catches catches,
+      InputChanges inputs,
+      CacheGaps gaps,
+      Method filler,
+      Field cache) {
     this.hierarchy = hierarchy;
     this.catches = catches;
+    this.inputs = inputs;
     this.gaps = gaps;
     this.filler = filler;
     this.cache = cache;
@@ -110,7 +121,6 @@ final class CacheClearing {
     AbstractInsnNode first = method.node().instructions.getFirst();
     // Only a handler is not reached from the start at all.
     if (reaches(first, at::equals, _ -> false) && !reaches(first, at::equals, clears)) {
-      gaps.addClearedFirst(site);
       return true;
     } else if (reaches(at, CacheClearing::isExit, clears.or(clearsOnOneBranch))
         && !(isBooleanUsed && reaches(at, clears, _ -> false))) {
@@ -120,8 +130,8 @@ final class CacheClearing {
   }
 
   /**
-   * Notes what runs between the change and the clearing that follows it, in callees too. False if
-   * the program expects an exception there, which is then a way out like any other.
+   * Notes the gap between the change and the clearing that follows it. False if the program expects
+   * an exception there, in callees too, which is then a way out like any other.
    */
   private boolean noteGap(Site site, Predicate<AbstractInsnNode> clears) {
     Method method = site.method;
@@ -131,41 +141,72 @@ final class CacheClearing {
     Predicate<AbstractInsnNode> goesOnToClear =
         handler -> !reaches(handler, CacheClearing::isExit, clears);
     for (AbstractInsnNode each : after(site.at, clears)) {
-      if (reaches(each, clears, _ -> false)) {
-        gaps.add(method, each, goesOnToClear);
-        noteClearingsAfterHandlers(site, each, clears);
-        if (expects(method, each, catches.thrownBy(method, each), goesOnToClear)) {
-          return false;
-        }
+      if (reaches(each, clears, _ -> false)
+          && expects(method, each, catches.thrownBy(method, each), goesOnToClear)) {
+        return false;
       }
     }
-    gaps.addChange(site);
-    gaps.addHandlers(method, site.at, goesOnToClear);
-    noteClearingsAfterHandlers(site, site.at, clears);
     Set<String> thrown = new HashSet<>();
-    Predicate<AbstractInsnNode> goesOn =
-        handler -> !reaches(handler, at -> at.getOpcode() == ATHROW, _ -> false);
-    for (Site inner = site.inCallee; inner != null; inner = inner.inCallee) {
-      gaps.addHandlers(inner.method, inner.at, goesOn);
-      for (AbstractInsnNode each : after(inner.at, _ -> false)) {
-        gaps.add(inner.method, each, goesOn);
-        thrown.addAll(catches.thrownBy(inner.method, each));
+    Site innermost = site;
+    while (innermost.inCallee != null) {
+      innermost = innermost.inCallee;
+      for (AbstractInsnNode each : after(innermost.at, _ -> false)) {
+        thrown.addAll(catches.thrownBy(innermost.method, each));
       }
     }
-    return !expects(method, site.at, thrown, goesOnToClear);
+    if (expects(method, site.at, thrown, goesOnToClear)) {
+      return false;
+    }
+    InputChange change = inputs.of(innermost.method, innermost.at, gaps::count);
+    if (innermost != site) {
+      if (change.sign() != Sign.COUNT) {
+        gaps.count(change);
+      }
+      change = InputChanges.ofCall(method, site.at);
+    }
+    gaps.add(gapAfter(site, clears, goesOnToClear), change);
+    return true;
   }
 
   /**
-   * A handler may go on to clear on only some of its paths. Unless the object is the receiver, the
-   * clearing might be that of the next one in a loop.
+   * A handler may go on to clear on only some of its paths. Unless the object is the receiver, that
+   * clearing might be the next one's in a loop. And where the change's result excuses a return
+   * without a clearing, it does not excuse one that an exception has led to.
    */
-  private void noteClearingsAfterHandlers(
-      Site site, AbstractInsnNode thrower, Predicate<AbstractInsnNode> clears) {
-    if (!site.method.is(ACC_STATIC) && site.object.equals(sourcesOf(site.method).self())) {
-      for (TryCatchBlockNode block : Catches.handlersOf(site.method, thrower)) {
-        after(block.handler, _ -> false).stream().filter(clears).forEach(gaps::addClearing);
+  private Gap gapAfter(
+      Site site, Predicate<AbstractInsnNode> clears, Predicate<AbstractInsnNode> goesOnToClear) {
+    Method method = site.method;
+    Gap gap = new Gap(method, new HashSet<>(), new HashSet<>(), new HashSet<>());
+    boolean mayNotClear = reaches(site.at, Instructions::isReturn, clears);
+    for (AbstractInsnNode each : method.node().instructions) {
+      if (clears.test(each)) {
+        (clearsAtOnce(each, new HashSet<>()) ? gap.leftBefore() : gap.leftAfter()).add(each);
+      } else if (mayNotClear && Instructions.isReturn(each)) {
+        gap.leftBefore().add(each);
       }
     }
+    if (mayNotClear || method.is(ACC_STATIC) || !site.object.equals(sourcesOf(method).self())) {
+      method.node().tryCatchBlocks.stream()
+          .map(block -> block.handler)
+          .filter(goesOnToClear.negate())
+          .forEach(gap.lostAt()::add);
+    }
+    return gap;
+  }
+
+  /** Whether an instruction that clears does so before it calls or throws anything else. */
+  private boolean clearsAtOnce(AbstractInsnNode clearing, Set<Method> callers) {
+    if (!(clearing instanceof MethodInsnNode call)) {
+      return true;
+    }
+    return CallTarget.of(call).targets(hierarchy).stream()
+        .allMatch(
+            callee ->
+                callers.add(callee)
+                    && !reaches(
+                        callee.node().instructions.getFirst(),
+                        at -> at instanceof MethodInsnNode || at.getOpcode() == ATHROW,
+                        at -> clears(callee, at, Set.of()) && clearsAtOnce(at, callers)));
   }
 
   /** Whether a handler that does not clear names one of the classes that the instruction throws. */

@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -128,6 +130,27 @@ final class FieldChanges {
 
   boolean readsContents(Method method, Field field) {
     return flows.get(method).read.contains(field);
+  }
+
+  /**
+   * The methods that a call may run, if all its changes are made by the user's own. Otherwise none.
+   */
+  List<Method> ownCalleesOf(Method caller, MethodInsnNode call) {
+    Callees called = calleesOf(CallTarget.of(call));
+    boolean areOwn =
+        !called.isTheJdks
+            && called.flows.stream().allMatch(this::isOwn)
+            && IntStream.range(0, OperandSources.operandCount(call))
+                .mapToObj(operand -> flows.get(caller).sources.of(call, operand))
+                .noneMatch(sources -> sources.stream().anyMatch(this::changesItsArgument));
+    return areOwn ? called.flows.stream().map(flow -> flow.method).toList() : List.of();
+  }
+
+  /** The instructions by which a method changes the contents of its parameters. */
+  List<AbstractInsnNode> toParametersOf(Method method) {
+    return Stream.of(method.node().instructions.toArray())
+        .filter(at -> changedAt(flows.get(method), at).stream().anyMatch(Integer.class::isInstance))
+        .toList();
   }
 
   private int countKnown() {

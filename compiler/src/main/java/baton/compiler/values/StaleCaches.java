@@ -54,6 +54,7 @@ final class StaleCaches {
   private final Catches catches;
   final CacheGaps gaps = new CacheGaps();
   private FieldChanges changes;
+  private InputChanges inputChanges;
   private Map<Method, List<Call>> callers;
 
   StaleCaches(Application application) {
@@ -65,10 +66,12 @@ final class StaleCaches {
   boolean mayGoStale(Method filler, FieldNode node) {
     if (changes == null) {
       changes = new FieldChanges(application);
+      inputChanges = new InputChanges(hierarchy, changes);
     }
     Field cache = new Field(filler.owner(), node);
     CacheGaps itsGaps = new CacheGaps();
-    CacheClearing clearing = new CacheClearing(hierarchy, catches, itsGaps, filler, cache);
+    CacheClearing clearing =
+        new CacheClearing(hierarchy, catches, inputChanges, itsGaps, filler, cache);
     boolean isEverCleared = changes.to(cache).stream().anyMatch(c -> !c.method().equals(filler));
     boolean isOwn = !application.isDependency(filler.owner());
     for (Map.Entry<Field, Boolean> input : inputsOf(filler).entrySet()) {

@@ -26,6 +26,9 @@ final class TransactionHeader {
   /** See {@link FieldCaches#enterGap}. */
   int openCacheGaps;
 
+  /** See {@link FieldCaches#countChange}. */
+  int cacheInputChanges;
+
   /** The message that this visit came in, which starts with the encoded request ID; or null. */
   private byte[] received;
 
@@ -45,6 +48,7 @@ final class TransactionHeader {
     hasReadTime = false;
     hasMetDeletable = false;
     openCacheGaps = 0;
+    cacheInputChanges = 0;
     draws = 0;
     random = null;
   }
@@ -80,18 +84,19 @@ final class TransactionHeader {
     if (!log.isEmpty()) {
       log.write(out);
     }
+    boolean hasCacheCounts = openCacheGaps != 0 || cacheInputChanges != 0;
     out.writeUnsigned(calls)
         .writeUnsigned(lookups)
         .writeUnsigned(
             draws << 3
-                | (openCacheGaps == 0 ? 0 : 4)
+                | (hasCacheCounts ? 4 : 0)
                 | (locks.isEmpty() ? 0 : 2)
                 | (hasMetDeletable ? 1 : 0));
     if (!locks.isEmpty()) {
       locks.write(out);
     }
-    if (openCacheGaps != 0) {
-      out.writeUnsigned(openCacheGaps);
+    if (hasCacheCounts) {
+      out.writeUnsigned(openCacheGaps).writeUnsigned(cacheInputChanges);
     }
   }
 
@@ -114,6 +119,7 @@ final class TransactionHeader {
     }
     if ((drawsAndFlags & 4) != 0) {
       openCacheGaps = (int) in.readUnsigned();
+      cacheInputChanges = (int) in.readUnsigned();
     }
   }
 }
