@@ -24,5 +24,8 @@ Now every lock that is frozen for good is counted by its name, and `tryLock` abo
 If it is its own, 0.2.0 gave the wrong answer.
 
 Locks without an ID were also counted together, so a request could lock one and unlock another. Besides those of 0.2.0, they are those of a field that a deploy adds.
-Such a lock is now borrowed when it is locked, as if a getter had returned it, and goes by that mark. It changes nothing that is stored. An application's own subclass of such a lock is still counted with the others,
-since a change to one of its fields would end the borrow while it is held.
+Such a lock is now borrowed when it is locked, as if a getter had returned it, and goes by that mark. It changes nothing that is stored. The same goes for an application's own subclass that adds no fields.
+
+**Still open.** Those of a subclass that adds fields are still counted together. We tried borrowing them too. That gave the right abort for another object's `unlock`, but it also aborted
+`lock.lock(); lock.turns++; lock.unlock();`, since the change ends the borrow, and with it the mark (`aLockWithoutAnIdMayChangeWhileItIsHeld`). So correct code would have stopped at the upgrade, for the sake of code that the JDK rejects.
+Giving the lock an ID on first use would be a write, which a getter's copy cannot make.

@@ -41,6 +41,9 @@ class LockHoldsTest {
             }
             @Workflow public static void ownAndOther() { till("a").take(); till("b").release(); }
             @Workflow public static void subclasses() { till("a").latch.lock(); till("b").latch.unlock(); }
+            @Workflow public static String ownLatch() { return till("a").pass(till("a").latch); }
+            @Workflow public static String ownTurnstile() { return till("a").turn(); }
+            @Workflow public static void turnstiles() { till("a").turnstile.lock(); till("b").turnstile.unlock(); }
             @Workflow public static String upgrades() {
               ReadWriteLock one = new ReentrantReadWriteLock();
               one.readLock().lock();
@@ -79,13 +82,17 @@ class LockHoldsTest {
             String read() { pair().readLock().lock(); try { return "counted"; } finally { pair().readLock().unlock(); } }
           }
           class Latch extends ReentrantLock {}
+          class Turnstile extends ReentrantLock { int turns; }
           class Till extends Entity {
+            final Turnstile turnstile = new Turnstile();
             final Lock lock = new ReentrantLock();
             final Lock latch = new Latch();
             final Drawer drawer = new Drawer();
             Till(String key) { super(key); }
             Drawer drawer() { return drawer; }
             void take() { lock.lock(); }
+            String pass(Lock copy) { latch.lock(); latch.lock(); latch.unlock(); copy.unlock(); return "released"; }
+            String turn() { turnstile.lock(); turnstile.turns++; turnstile.unlock(); return "released"; }
             void release() { lock.unlock(); }
           }
           """);
@@ -133,10 +140,22 @@ class LockHoldsTest {
     before.forEach((key, state) -> assertThat(worker.store().get(key)).isEqualTo(state));
   }
 
+  @Test
+  void soIsOneOfASubclassThatAddsNoFields() throws ReflectiveOperationException {
+    assertThat(withoutIds("latch").run("subclasses", "[]")).contains("does not hold");
+    assertThat(withoutIds("latch").run("ownLatch", "[]")).contains("released");
+  }
+
+  @Test
+  void aLockWithoutAnIdMayChangeWhileItIsHeld() throws ReflectiveOperationException {
+    assertThat(withoutIds("turnstile").run("ownTurnstile", "[]")).contains("released");
+  }
+
   /** This is in the README's known issues. */
   @Test
-  void knownIssueSubclassesWithoutAnIdAreCountedTogether() throws ReflectiveOperationException {
-    String reply = withoutIds("latch").run("subclasses", "[]");
+  void knownIssueSubclassesWithFieldsAndNoIdAreCountedTogether()
+      throws ReflectiveOperationException {
+    String reply = withoutIds("turnstile").run("turnstiles", "[]");
 
     assertThatThrownBy(() -> assertThat(reply).contains("does not hold"))
         .isInstanceOf(AssertionError.class);
