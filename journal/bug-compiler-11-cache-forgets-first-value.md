@@ -30,7 +30,7 @@ It also missed a callee's own `throw` after its change, which gave a wrong answe
 The count is now never put back. Each call of a method that should clear keeps its own gap in a local variable: a change enters it, and only that cache's clearing leaves it.
 A callee that does not clear counts its changes, and its caller enters the gap if that count has moved, whether the callee returned or threw. `InputChanges` excuses only what is certain:
 
-- A call that says it changed nothing: `add` or `remove` returned false, `putIfAbsent` found a value, `poll` found none, or a map did not have the key to remove.
+- A call that says it changed nothing: `add` or `remove` returned false, `putIfAbsent` found a value, `poll` found none, or a map did not have the key to remove or replace.
 - An exact undoing of the last change, before a `throw`: a field gets its old value back, or what was added to it is subtracted, or the element that was just added is removed.
 
 A call that clears counts only once it has returned, unless clearing is the first thing that it does. One that changes element after element, such as `replaceAll`, counts even if it throws.

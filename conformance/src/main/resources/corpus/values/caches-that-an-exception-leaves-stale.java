@@ -118,6 +118,9 @@ public class Main extends Boxes {
         case "remove" -> {
           if (prices.remove(name) == null) throw new IllegalStateException(name);
         }
+        case "replace" -> {
+          if (prices.replace(name, 2L) == null) throw new IllegalStateException(name);
+        }
         case "second change" -> {
           lines.add(7L);
           if (more > 0) {
@@ -202,6 +205,7 @@ public class Main extends Boxes {
   // > shares Main.attempt ["s", "result used", "new"]
   // > shares Main.attempt ["s", "put", "old"]
   // > shares Main.attempt ["s", "remove", "unpriced"]
+  // > shares Main.attempt ["s", "replace", "unpriced"]
   // > shares Main.attempt ["s", "second change", ""]
   // > shares Main.attempt ["s", "take out", "twice"]
   // > shares Main.attempt ["s", "untag", "old"]
@@ -210,6 +214,7 @@ public class Main extends Boxes {
   // > Main.attempt ["s", "result used", "old"]
   // > Main.attempt ["s", "put if absent", "old"]
   // > Main.attempt ["s", "remove", "none"]
+  // > Main.attempt ["s", "replace", "none"]
   // > Main.attempt ["s", "take out", ""]
   // > Main.attempt ["s", "untag", "new"]
   // > Main.attempt ["s", "limit", "restore"]

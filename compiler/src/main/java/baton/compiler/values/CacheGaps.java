@@ -3,6 +3,8 @@ package baton.compiler.values;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.DUP2_X1;
+import static org.objectweb.asm.Opcodes.DUP_X2;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
@@ -10,6 +12,7 @@ import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.IF_ICMPEQ;
 import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.POP2;
 
 import baton.abi.run.FieldCaches;
 import baton.compiler.application.Method;
@@ -187,6 +190,10 @@ public final class CacheGaps {
             call.getOpcode(), call.owner, "containsKey", "(Ljava/lang/Object;)Z", call.itf);
     Supplier<Code> ask = () -> new Code().op(DUP2).add(lookUp).store(Type.INT_TYPE, wasThere);
     Code code = unless(new Code().op(DUP2, POP), IFNULL, ask);
+    if (Type.getArgumentCount(call.desc) == 2) {
+      // The second argument waits beneath the map and the key.
+      code.op(DUP2_X1, POP2).instructions().insert(new Code().op(DUP_X2, POP).instructions());
+    }
     method.node().instructions.insertBefore(call, code.instructions());
     return wasThere;
   }

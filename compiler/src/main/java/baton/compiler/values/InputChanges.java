@@ -54,6 +54,8 @@ final class InputChanges {
 
   private static final String SAYS_IF_IT_CHANGED =
       "(add|remove|offer|put)\\w*|retainAll|replace|compareAndSet";
+  private static final String NEEDS_ITS_KEY =
+      "(remove|replace|computeIfPresent)\\(Ljava/lang/Object;(L[^;]+;)?\\)L.*";
   private static final String CHANGES_IN_STEPS =
       "\\w+All|removeIf|sort|forEach\\w*|toArray|copy|arraycopy";
 
@@ -107,7 +109,7 @@ final class InputChanges {
       return Sign.TRUE;
     } else if (call.getOpcode() == INVOKESPECIAL) {
       return Sign.NONE;
-    } else if (is(call, "java/util/Map", "remove\\(Ljava/lang/Object;\\)L.*")) {
+    } else if (is(call, "java/util/Map", NEEDS_ITS_KEY)) {
       return Sign.KEY_WAS_THERE;
     } else if (is(call, "java/util/Map", "putIfAbsent\\(.*\\)Ljava/lang/Object;")) {
       return Sign.NULL;
