@@ -22,3 +22,19 @@ If the new code no longer makes the collection, any stored function is in doubt.
 **Libraries' comparators refused harmless deploys.** With a stored `TreeSet(compareBy { ... })` or `compareValuesBy` of Kotlin, or a `ComparisonChain` of Guava, a new `Comparable` class was refused, and in Kotlin so was an edit to an unrelated lambda.
 The digest counted every class that a call of `Comparable` or of a library's function could mean. Those calls are now callbacks in a second, narrow digest. The wide one stays for comparisons with the jars of 0.2.0, and is handed on while the narrow one is the same.
 `StoredValuesTest.aNewComparableClassChangesNoStoredOrder` shows it. The first deploy over such a jar of 0.2.0 has only the wide digest, and may need the unchanged source first.
+
+**A dependency's code was not seen.** Its classes had no digests of their callbacks, so a new version of a library could change a key function or a key's `toString`, and the set lost its elements. They have them now.
+With `new TreeSet<>(Ordering.natural())`, or Guava's `ImmutableSortedSet`, even an edit to the application's own `compareTo` passed: the source named only `Ordering`, and the other had no source.
+Every stored comparator now counts if a source names a comparator class that makes others, or if a stored collection of another class is sorted or holds a comparator.
+That alone refused a new use of `Ordering` anywhere in the application, so the narrow digest takes a call of a library's abstract comparator for a callback, and leaves out abstract methods.
+`LibraryOrdersTest` shows these. Over a jar of 0.2.0, a key function in a constant was missed too (`aKeyFunctionInAConstantIsSeenOverAJarOf020`).
+
+**If 0.2.0 compiled both jars,** neither lists callbacks, and the deploy passed. With a stored collection that may run the application's code to compare, it is now refused if any method has changed that overrides one of the JDK's,
+or what that calls, or a stored name, or the order of an enum. The refusal says to deploy the source. `oneJarOf020DoesNotChangeWhatAComparatorOfAnotherCallsBack` shows it.
+Between real jars of 0.2.0, 34 such edits were refused, and a harmless edit to each was accepted.
+
+## What is refused for nothing
+
+The review knows which classes were ever stored, but not which object holds which. So where a comparison goes through a function, a `Comparable` or a library's comparator, an edit to any stored one is refused.
+To tell them apart it would have to search the whole state, as it does for dropped classes. We have not built that: a wrong refusal costs a new class, and a wrong acceptance corrupts data.
+The test is `StoredValuesTest.knownIssueAnEditToAFunctionThatNoComparatorHoldsIsAccepted`.

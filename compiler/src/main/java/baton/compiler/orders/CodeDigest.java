@@ -33,8 +33,9 @@ final class CodeDigest {
   private final Set<Callback> callbacks = new HashSet<>();
 
   /**
-   * Whether a call of any Comparable, or of a library's function, is a callback too. Otherwise it
-   * counts every class that could be meant, as in the jars of 0.2.0, so adding one changes it.
+   * Whether a call of any Comparable, or of a library's function or comparator, is a callback too.
+   * Otherwise it counts every class that could be meant, as in the jars of 0.2.0, so adding one
+   * changes it.
    */
   private final boolean isNarrow;
 
@@ -56,6 +57,8 @@ final class CodeDigest {
       if (application.find(supertype) instanceof ClassNode owner) {
         owner.methods.stream()
             .filter(method -> isWanted.test(method.name))
+            // A library's abstract method is left out until something calls it.
+            .filter(method -> !isNarrow || (method.access & ACC_ABSTRACT) == 0)
             .forEach(method -> add(new Method(owner, method)));
       }
     }
@@ -212,10 +215,21 @@ final class CodeDigest {
     return className.matches("kotlin/jvm/functions/Function[0-9]+|com/google/common/base/Function");
   }
 
+  /** Such as a call of the {@code Ordering} that another one wraps. */
+  private boolean callsLibraryComparator(MethodInsnNode call) {
+    return call.name.equals("compare")
+        && application.find(call.owner) instanceof ClassNode owner
+        && application.isDependency(owner)
+        && (owner.access & ACC_ABSTRACT) != 0
+        && call.desc.equals("(Ljava/lang/Object;Ljava/lang/Object;)I")
+        && call.getOpcode() == INVOKEVIRTUAL
+        && hierarchy.isSubtype(call.owner, "java/util/Comparator");
+  }
+
   private void addCall(MethodInsnNode call) {
-    boolean callsBack = isNarrow && isLibraryFunction(call.owner);
+    boolean callsBack = isNarrow && (isLibraryFunction(call.owner) || callsLibraryComparator(call));
     if (callsBack) {
-      callbacks.add(new Callback("", Callback.APPLY));
+      callbacks.add(new Callback("", isLibraryFunction(call.owner) ? Callback.APPLY : call.name));
     }
     boolean isOpen = callsBack || (isNarrow && call.owner.equals("java/lang/Comparable"));
     List<Method> targets =

@@ -107,7 +107,7 @@ public final class SortOrders {
             .filter(application::contains)
             .flatMap(name -> application.find(name).methods.stream())
             .anyMatch(each -> isWanted.test(each.name));
-    if (hasOne && !application.isDependency(type)) {
+    if (hasOne) {
       meanings.put(
           new Callback(Names.binary(type.name), method).toString(),
           new CodeDigest(application, true).addMethods(type, isWanted).finish());

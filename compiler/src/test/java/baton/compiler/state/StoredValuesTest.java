@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
@@ -194,6 +195,53 @@ class StoredValuesTest {
     overOldJar.forgetCallbacks();
     assertRefused(overOldJar.deploy(edited(source, edit)), "how it compares");
     assertAccepted(overOldJar, edited(source, "return 1; => return 2;"));
+  }
+
+  @Test
+  void oneJarOf020DoesNotChangeWhatAComparatorOfAnotherCallsBack() {
+    String source =
+        holding(
+            "record K(long n) { public String toString() { return \"\" + (n + 1); } }",
+            "Set<K>",
+            "new TreeSet<>(Comparator.comparing(Object::toString)); held.add(new K(1))",
+            "held.size()");
+    Deploys deploys = opened(source);
+    deploys.forgetCallbacks();
+
+    assertRefused(
+        deploys.deployWithoutDigests(edited(source, "n + 1 => 9 - n")), "compiled both this jar");
+    assertThat(deploys.deployWithoutDigests(edited(source, "5, 30 => 6, 30"))).isEmpty();
+  }
+
+  @Test
+  void aKeyFunctionInAConstantIsSeenOverAJarOf020() {
+    String source =
+        holding(
+            "enum G implements Function<Long, Long> { ONE; public Long apply(Long n) { return n + 1; } }",
+            "Set<Long>",
+            "new TreeSet<>(Comparator.comparing(G.ONE)); held.add(1L)",
+            "held");
+    Deploys deploys = opened(source);
+    deploys.forgetCallbacks();
+    deploys.forgetPart("shop.Main$G.ONE");
+
+    assertRefused(deploys.deploy(edited(source, "n + 1 => 9 - n")), "how it compares");
+  }
+
+  /** The review cannot tell which of the stored functions a comparator holds. */
+  @Test
+  void knownIssueAnEditToAFunctionThatNoComparatorHoldsIsAccepted() {
+    String source =
+        withFields(
+            """
+            static class Tax implements Function<Long, Long> { public Long apply(Long n) { return n + 1; } }
+            static Comparator<Long> by(ToLongFunction<Long> f) { return Comparator.comparingLong(f); }
+            """,
+            "Set<Long> sorted = new TreeSet<>(by(n -> -n)); Tax tax = new Tax();",
+            "sorted");
+    List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
+
+    assertThatThrownBy(() -> assertThat(obstacles).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   /** Kotlin's {@code compareBy} and Guava's {@code ComparisonChain} are made like this. */

@@ -96,6 +96,13 @@ record CodeChanges(ClassMapping mapping, StoredCode oldCode, StoredCode nextCode
             CodeOutline.ofCallback(successor, method, mapping.next().classes()));
   }
 
+  /** Whether all is the same that the JDK can call of those classes and their successors. */
+  boolean haveSameOverrides(Map<Class<?>, Class<?>> successors) {
+    return CodeOutline.areSame(
+        CodeOutline.ofOverrides(List.copyOf(successors.keySet()), mapping.old().classes()),
+        CodeOutline.ofOverrides(List.copyOf(successors.values()), mapping.next().classes()));
+  }
+
   /** Without the digests, which 0.2.0 did not record, a rename in its code looks like an edit. */
   boolean hasDigestOf(Class<?> type) {
     return oldCode.bodies().containsKey(type.getName());

@@ -33,6 +33,7 @@ import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -117,6 +118,26 @@ final class CodeOutline {
     CodeOutline outline = new CodeOutline(jar::entry, classes);
     outline.addInherited(internalNameOf(type), name -> Callback.nameOf(name).equals(method));
     return outline.words;
+  }
+
+  /** Of each method through which the JDK can call those classes, with all that it runs. */
+  static List<String> ofOverrides(List<Class<?>> types, List<Class<?>> classes) {
+    if (types.isEmpty() || !(types.getFirst().getClassLoader() instanceof JarLoader jar)) {
+      return List.of();
+    }
+    CodeOutline outline = new CodeOutline(jar::entry, classes);
+    for (Class<?> type : types) {
+      Set<String> names = jdkMethodsOf(type).collect(Collectors.toSet());
+      outline.addInherited(internalNameOf(type), names::contains);
+    }
+    return outline.words;
+  }
+
+  private static Stream<String> jdkMethodsOf(Class<?> type) {
+    return type.getName().startsWith("java.")
+        ? Stream.of(type.getMethods()).map(Method::getName)
+        : Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+            .flatMap(CodeOutline::jdkMethodsOf);
   }
 
   private static String internalNameOf(Class<?> type) {

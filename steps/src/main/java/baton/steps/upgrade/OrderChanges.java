@@ -10,7 +10,10 @@ import baton.steps.upgrade.SortOrderDigests.Callback;
 import baton.steps.upgrade.SortOrderDigests.Meaning;
 import baton.steps.upgrade.SortOrderDigests.Source;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 
 /**
@@ -40,11 +45,87 @@ record OrderChanges(
 
   /** The names of what has changed, for a collection of this type and key in that field. */
   List<String> within(Class<?> declared, Class<?> key, Field field) {
-    return oldOrders.sources().stream()
-        .filter(source -> mayFill(source, declared, field))
-        .flatMap(source -> changesOf(source, hidesKey(source, declared) ? Object.class : key))
+    Comparison ofOthers = new Comparison(key);
+    if (ofOthers.storedOf(declared).stream().anyMatch(OrderChanges::sortsItself)) {
+      ofOthers.addStoredComparators();
+      ofOthers.addNaturalOrders(key);
+    }
+    return Stream.concat(
+            oldOrders.sources().stream()
+                .filter(source -> mayFill(source, declared, field))
+                .flatMap(
+                    source -> changesOf(source, hidesKey(source, declared) ? Object.class : key)),
+            ofOthers.changed.stream())
         .distinct()
         .toList();
+  }
+
+  /** Such as Guava's {@code ImmutableSortedSet}. No {@link Source} says how it was made. */
+  private static boolean sortsItself(Class<?> type) {
+    return (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
+        && SORTED.stream().noneMatch(sorted -> sorted.isAssignableFrom(type))
+        && (SortedSet.class.isAssignableFrom(type)
+            || SortedMap.class.isAssignableFrom(type)
+            || StoredClasses.fieldsOf(type).values().stream()
+                .anyMatch(field -> Comparator.class.isAssignableFrom(field.getType())));
+  }
+
+  /**
+   * Such as Guava's {@code Ordering}. A source names that class, and not the one that it got from
+   * it.
+   */
+  private boolean makesComparators(Class<?> type) {
+    return mapping.isOld(type)
+        && !LoweredLambda.class.isAssignableFrom(type)
+        && (Stream.of(type.getDeclaredMethods())
+                .filter(method -> !method.isSynthetic() && !method.getName().contains("$"))
+                .anyMatch(method -> Comparator.class.isAssignableFrom(method.getReturnType()))
+            || (!type.isInterface() && makesComparators(type.getSuperclass())));
+  }
+
+  /**
+   * Whether such a collection's comparisons may have callbacks that neither jar lists, since 0.2.0
+   * compiled both.
+   */
+  boolean mayHideCallbacks(Class<?> declared, Class<?> key, Field field) {
+    return isPresent
+        && !codeChanges.oldCode().isKnown()
+        && !codeChanges.nextCode().isKnown()
+        && !codeChanges.isSameBuild()
+        && (successors.keySet().stream()
+                .anyMatch(type -> declared.isAssignableFrom(type) && sortsItself(type))
+            || oldOrders.sources().stream()
+                .filter(source -> mayFill(source, declared, field))
+                .anyMatch(source -> hidesKey(source, declared) || mayRunOwnCode(source, key)));
+  }
+
+  /** To 0.2.0, a key function that is a class of its own looked like the natural order. */
+  private boolean mayRunOwnCode(Source source, Class<?> key) {
+    return !source.parts().isEmpty()
+        || !Modifier.isFinal(key.getModifiers())
+        || mapping.isOld(key)
+        || successors.keySet().stream()
+            .flatMap(type -> Stream.of(type.getMethods()))
+            .anyMatch(method -> Callback.nameOf(method.getName()).equals(Callback.APPLY));
+  }
+
+  /**
+   * Whether anything has changed that a comparison could reach through the JDK: a method that
+   * overrides one of its own, a stored name, or the order of an enum.
+   */
+  boolean changesAnyCallback() {
+    Map<Class<?>, Class<?>> callable = new LinkedHashMap<>(successors);
+    for (Class<?> type : mapping.old().classes()) {
+      if (!ClassMapping.isNumbered(type) && mapping.successor(type) instanceof Class<?> successor) {
+        callable.put(type, successor);
+      }
+    }
+    return renamedEnums().findAny().isPresent()
+        || successors.entrySet().stream()
+            .filter(pair -> !ClassMapping.isNumbered(pair.getKey()))
+            .anyMatch(pair -> !pair.getKey().getName().equals(pair.getValue().getName()))
+        || callable.keySet().stream().anyMatch(type -> type.isEnum() && isReordered(type.getName()))
+        || !codeChanges.haveSameOverrides(callable);
   }
 
   private boolean mayFill(Source source, Class<?> declared, Field field) {
@@ -150,6 +231,9 @@ record OrderChanges(
         .filter(part -> !Callback.isOne(part))
         .forEach(part -> comparison.add(part, successorOf(part)));
     Callback.among(source.parts()).forEach(comparison::add);
+    if (source.parts().stream().map(mapping.old()::classNamed).anyMatch(this::makesComparators)) {
+      comparison.addStoredComparators();
+    }
     if (borrowsCallbacks()) {
       comparison.addBorrowedCallbacks(source);
     }
@@ -233,6 +317,12 @@ record OrderChanges(
       alike.stream()
           .flatMap(own -> Callback.among(own.parts()))
           .forEach(callback -> add(new Callback("", callback.method())));
+      // Nor did 0.2.0 count a constant that holds a key function as a part.
+      alike.stream()
+          .flatMap(own -> own.parts().stream())
+          .filter(part -> !Callback.isOne(part) && !parts.contains(part))
+          .map(nextOrders::narrowMeaningOf)
+          .forEach(this::addUsesInNext);
       if (alike.isEmpty()) {
         successors.forEach(
             (type, successor) -> {
@@ -285,6 +375,11 @@ record OrderChanges(
         Class<?> bound = callback.method().matches("toString|hashCode") ? key : Object.class;
         storedOf(bound).forEach(type -> addCallback(type, successors.get(type), callback.method()));
       }
+    }
+
+    void addStoredComparators() {
+      storedOf(Comparator.class)
+          .forEach(type -> add(type.getName(), successors.get(type).getName()));
     }
 
     void addNaturalOrders(Class<?> bound) {
