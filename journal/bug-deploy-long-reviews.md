@@ -15,3 +15,4 @@ The route waits for the verdict, and the command waits while its worker answers 
 
 **A search does not keep the log from being trimmed.** One that met two new bases, which a single purge writes, asked for trimmed records for a minute and was given up. It now begins again at the latest snapshot
 (`StateSearchTest.aSearchBeginsAgainIfTheLogIsTrimmedPastIt`). The third time, the deploy is refused and names `keepFeedSeconds`, so that no review goes on for ever.
+A repeated search may go on from before its snapshot's base, so at first one new base could still hold it up for the minute (`soDoesOneThatWentOnFromBeforeTheBaseOfItsSnapshot`).

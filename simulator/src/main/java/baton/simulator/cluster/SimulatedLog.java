@@ -36,6 +36,9 @@ final class SimulatedLog {
   /** Like a log node that has been deposed since before the first record. */
   boolean showsOnlyConfirmedRecords;
 
+  /** Reads of given offsets time out, which holds up a search while the cluster goes on. */
+  boolean holdsUpReads;
+
   /** A larger append times out, as on a slow link. */
   long maxAppendBytes = Long.MAX_VALUE;
 
@@ -152,7 +155,7 @@ final class SimulatedLog {
 
     @Override
     public List<byte[]> read(int stream, long[] offsets) {
-      if (fails(stream)) {
+      if (holdsUpReads || fails(stream)) {
         throw timeout();
       }
       if (offsets[0] < starts[stream]) {

@@ -203,6 +203,25 @@ class StateSearchTest extends ClusterFixture {
     assertThatEveryDeployIsAccepted(1);
   }
 
+  /** A long review is repeated, and that search begins where the first one ended. */
+  @Test
+  void soDoesOneThatWentOnFromBeforeTheBaseOfItsSnapshot() {
+    cluster.settings = cluster.settings.with("trimMillis", 100);
+    form(1);
+    cluster.log.takeDown(Streams.CODE, 11 * SECOND);
+    deploy(0, SimulatedReleases.droppingAKind(1));
+    serveFor(2 * SECOND);
+    cluster.log.holdsUpReads = true;
+    writeNewBase();
+    eventLoop.runFor(14 * SECOND);
+    writeNewBase();
+    eventLoop.runFor(4 * SECOND);
+
+    cluster.log.holdsUpReads = false;
+
+    assertThatEveryDeployIsAccepted(1);
+  }
+
   /** As a purge does. */
   private void writeNewBase() {
     Log log = cluster.log.connect(() -> false, () -> {});

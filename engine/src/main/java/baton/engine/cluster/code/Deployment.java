@@ -208,7 +208,7 @@ final class Deployment {
       Snapshot reviewed,
       Snapshot latest,
       long startedAt) {
-    if (reviewed.base().number() >= latest.oldestKeptNumber()) {
+    if (reviewer.oldestNeededFor(reviewed) >= latest.oldestKeptNumber()) {
       attempt(review, reviewed, startedAt);
     } else if (++trimmedSearchCount < MAX_SEARCHES) {
       reviewer.abandonSearch();

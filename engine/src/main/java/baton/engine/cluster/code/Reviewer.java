@@ -55,6 +55,12 @@ final class Reviewer {
     return stepCount;
   }
 
+  /** The snapshot from which a search of that one reads. It may go on from before its base. */
+  long oldestNeededFor(Snapshot reviewed) {
+    boolean goesOn = !searchedKinds.isEmpty() && searchedThrough >= reviewed.oldestKeptNumber();
+    return Math.min(reviewed.base().number(), goesOn ? searchedThrough : Long.MAX_VALUE);
+  }
+
   /** The next review may then be of a later snapshot. */
   void abandonSearch() {
     pass = null;
