@@ -22,6 +22,10 @@ until a second joins. It says so. An error of under 10 minutes still gets throug
 so that nothing more was trimmed until that date, and the disks would fill. Checkpoints now go by the cluster's clock, and run on at the monotonic rate if that goes back.
 The tests are `ClockTest.aLeaderWhoseClockJumpsDoesNotCutTheFeedsHistoryShort` and `aClockThatWasAheadDoesNotKeepTheLogFromBeingTrimmed`.
 
+That fix had two gaps. A worker kept its lead over the clock for as long as it ran, so when it led again after a purge, it trimmed what others had dated rightly. Each leader now starts from the last checkpoint, as it takes over.
+And a new leader forgot the time since the last checkpoint, so leaders that changed more often than checkpoints were made never trimmed. While the checkpoints are dated ahead, the last one now moves along with each snapshot.
+The tests are `aWorkerWhoseClockWasAheadDoesNotCutTheHistoryShortWhenItLeadsAgain` and `norDoesItIfLeadersChangeMoreOftenThanCheckpointsAreMade`.
+
 ## What cannot be seen
 
 All workers stop. In one history, a worker starts five minutes later with a right clock. In the other it starts at once, with a clock that is five minutes ahead.

@@ -9,6 +9,7 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import java.util.ArrayList;
@@ -138,9 +139,64 @@ class ClockTest extends ClusterFixture {
     assertThat(checkpoints().getFirst().number()).isGreaterThan(newest);
   }
 
+  @Test
+  void norDoesItIfLeadersChangeMoreOftenThanCheckpointsAreMade() {
+    cluster.settings = cluster.settings.with("keepFeedSeconds", 80);
+    form(1);
+    machineOf(0).wallSkewMillis = HOUR_MILLIS;
+    timeOfCall(0);
+    eventLoop.runFor(4 * SECOND);
+    machineOf(0).wallSkewMillis = 0;
+    long newest = checkpoints().getLast().number();
+
+    for (int count = 1; count <= 35; count++) {
+      restartAll();
+      eventLoop.runFor(3 * SECOND);
+      timeOfCall(count);
+      eventLoop.runFor(SECOND);
+    }
+
+    assertThat(checkpoints().getFirst().number()).isGreaterThan(newest);
+  }
+
+  /** A purge removes the checkpoints that were dated ahead, and another leader dates the next. */
+  @Test
+  void aWorkerWhoseClockWasAheadDoesNotCutTheHistoryShortWhenItLeadsAgain() {
+    cluster.settings = cluster.settings.with("keepFeedSeconds", 160);
+    form(1);
+    SimulatedMachine first = machineOf(0);
+    first.wallSkewMillis = HOUR_MILLIS;
+    clients.sendOver(150 * SECOND);
+    eventLoop.runFor(4 * SECOND);
+    first.wallSkewMillis = 0;
+    SimulatedMachine second = cluster.addMachine();
+    second.start();
+    eventLoop.runFor(10 * SECOND);
+    first.process().orElseThrow().freeze(LONG_FAULT);
+    eventLoop.runFor(20 * SECOND);
+    assertThat(machineOf(0)).isSameAs(second);
+    long purged = latestSnapshot().number() + 2;
+    second.process().orElseThrow().post(worker -> worker.purgeBefore(purged));
+    assertThat(eventLoop.runUntil(() -> checkpoints().isEmpty(), 10 * SECOND)).isTrue();
+    second.stop();
+    second.start();
+    eventLoop.runFor(LONG_FAULT);
+    Checkpoint oldest = checkpoints().getFirst();
+
+    second.stop();
+    eventLoop.runFor(25 * SECOND);
+
+    assertThat(machineOf(0)).isSameAs(first);
+    assertThat(checkpoints()).startsWith(oldest);
+  }
+
   private List<Checkpoint> checkpoints() {
+    return latestSnapshot().checkpoints();
+  }
+
+  private Snapshot latestSnapshot() {
     Log log = cluster.log.connect(() -> false, () -> {});
-    return ControlLogState.read(log).snapshot().orElseThrow().checkpoints();
+    return ControlLogState.read(log).snapshot().orElseThrow();
   }
 
   /** Sends it as soon as any worker takes calls. */

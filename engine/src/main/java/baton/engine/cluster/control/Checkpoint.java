@@ -18,11 +18,26 @@ public record Checkpoint(long number, long wallMillis, List<Long> marks) {
 
   /** The checkpoints for the snapshot that follows {@code latest}, the oldest first. */
   public static List<Checkpoint> after(Snapshot latest, long nowMillis, long keepMillis) {
+    return after(latest, nowMillis, keepMillis, false);
+  }
+
+  /**
+   * @param marksNow whether the last must be dated now. It is then moved along until it is a whole
+   *     interval after the one before it.
+   */
+  public static List<Checkpoint> after(
+      Snapshot latest, long nowMillis, long keepMillis, boolean marksNow) {
     if (keepMillis == 0) {
       return List.of();
     }
     List<Checkpoint> kept = new ArrayList<>(latest.checkpoints());
-    if (kept.isEmpty() || nowMillis - kept.getLast().wallMillis >= keepMillis / IN_A_PERIOD) {
+    long intervalMillis = keepMillis / IN_A_PERIOD;
+    if (marksNow
+        && kept.size() > 1
+        && kept.getLast().wallMillis - kept.get(kept.size() - 2).wallMillis < intervalMillis) {
+      kept.removeLast();
+    }
+    if (marksNow || kept.isEmpty() || nowMillis - kept.getLast().wallMillis >= intervalMillis) {
       kept.add(new Checkpoint(latest.number(), nowMillis, latest.streamOffsets()));
     }
     while (kept.size() > 1 && kept.get(1).wallMillis <= nowMillis - keepMillis) {

@@ -31,7 +31,7 @@ public final class ClusterClock {
   private final Map<Integer, Long> offsetsByWorker = new HashMap<>();
   private OptionalLong agreedOffset = OptionalLong.empty();
   private long knownOffset;
-  private long steadyOffset = Long.MIN_VALUE;
+  private long steadyOffset;
 
   private long maxAheadOfKnownMillis = Long.MAX_VALUE;
   private boolean isAlone;
@@ -93,13 +93,18 @@ public final class ClusterClock {
     return Math.abs(ownMillis - median) <= TOLERANCE_MILLIS ? ownMillis : median;
   }
 
+  /** Forgets this worker's earlier steady time, since other leaders may have gone by another. */
+  public void startSteadyAt(long millis) {
+    steadyOffset = millis - clock.realMillis();
+  }
+
   /**
-   * A time to measure ages by. It is the cluster's, unless that is earlier than {@code atLeast} or
-   * than it has been. Then it runs on from there, where the log's time would stand still.
+   * A time to measure ages by. It is the cluster's, unless that is earlier than where it started or
+   * than it has been since. Then it runs on from there, where the log's time would stand still.
    */
-  public long steadyMillis(long atLeast) {
+  public long steadyMillis() {
     long realMillis = clock.realMillis();
-    steadyOffset = Math.max(steadyOffset, Math.max(millis(), atLeast) - realMillis);
+    steadyOffset = Math.max(steadyOffset, millis() - realMillis);
     return realMillis + steadyOffset;
   }
 
