@@ -43,9 +43,12 @@ A record of the objects that the request has cleared would not do either: an obj
 Counting reads at run time does not work either, since sorted maps and arrays have no read barrier.
 
 **Still open.** It is not a proof. If the input is a field of another class, as an order's total has its lines, it cannot tell which objects hold the one that is changed, so clearing any one's cache passes.
-Asking for more would abort every such total that is read through a getter, which 0.2.0 answered rightly. It also misses a cache that is filled through a copy between the clearing and the change, a method that clears after only one result of the change and picks the wrong one,
+We tried the simple rule, that a clearing counts only if it is known to be the changed object's. The known issue's test then passed. But so ordinary a total as that of `values/caches-of-parts`,
+whose lines nobody shares, aborted whenever it was first read through a getter, and 0.2.0 answers it rightly. Only the heap says whether a part has a second holder, and a copy does not show that.
+
+It also misses a cache that is filled through a copy between the clearing and the change, a method that clears after only one result of the change and picks the wrong one,
 a library's method that fails halfway through one change, a `poll` that takes out a null, a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
-**Test.** `values/caches`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right`, `values/caches-that-an-exception-leaves-stale` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+**Test.** `values/caches`, `values/caches-of-parts`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right`, `values/caches-that-an-exception-leaves-stale` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
 
 **Cost.** Such a request aborts even if the input would never have changed afterwards. One that catches an unforeseen exception between a change and the clearing aborts even if no copy was ever read. An application with Guava takes about a second longer to compile.

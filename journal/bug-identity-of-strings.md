@@ -14,7 +14,11 @@ That they take two equal results of `List.of` for one is no bug: those lists are
 Its handler is now its source.
 
 **Still open.** A new string that has been passed to another method, or stored, is still the same as any equal one. Boxing is unspecified, so this concerns only strings and `new Integer` and its like.
-The JVM's own `==` would depend on placement and on when an entity was last decoded, so a replay would differ. Aborting on equal strings, as on a `BigDecimal`, would refuse `a == b || a.equals(b)`, which most libraries have.
-An exact answer needs a stored identity for every string.
+We tried both ways out in `Identity.same`:
+
+- With the JVM's own `==`, a field that was assigned `"oak"` was the same as that literal in two of the testkit's four modes, and not in the other two. The answer depended on when the entity was last decoded, so a replay would differ.
+- Aborting on equal strings, as on a `BigDecimal`, refused that comparison, `state.compareAndSet("idle", "busy")`, and an `equals` with `a == b || a.equals(b)`, which most libraries have.
+
+An exact answer needs a stored identity for every string, and the strings that are stored already have none.
 
 **Test.** `StringIdentityTest`, which also shows what is open.
