@@ -30,10 +30,17 @@ All are new charges in compiled code, or refuse sooner what would have aborted a
 anywhere but at the end of the text, so only repeated reads of the last character pay for those ways now. It also counted a range in a class three times.
 Appending a small formatter was also made cheaper: building one for each of 100,000 rows had aborted.
 
-These were seen and are left to the quarantine: endless lists of patterns, matchers or digests, millions of groups in a collector, and loops that search a megabyte with a pattern that reads nothing,
+That left the end of the text too cheap. A loop that matched `"a"` against `a`, twelve `(b?)?` and `c` tried 4,096 ways, in 60 µs, for a few turns each time, and the end of a `region` was not seen as an end.
+Now it is, and a `matches` or `lookingAt` that fails at the end pays for the ways there. That loop aborts after about 11 s. Ways after which nothing can fail are never tried, and cost nothing.
+To charge every attempt was tried, and undone: it aborted a million rows that match twelve optional fields and a `;`, which take a second. Nothing shows how many ways the JDK has tried.
+So `find`, `Pattern.matches`, a match that succeeds in the end, and the first 32 reads of the last character still do not pay for them (`PatternPricesTest.knownIssue...`).
+
+A collector's groups were free, and four million nested ones filled a heap. Each group of `groupingBy` now pays as an entry of a map, so a request can make about a million.
+
+These were seen and are left to the quarantine: endless lists of patterns, matchers or digests (to count each matcher as allocated would abort a loop over 300,000 rows), and loops that search a megabyte with a pattern that reads nothing,
 compare megabytes with `CASE_INSENSITIVE_ORDER`, or pass a pattern with a literal of 100 KB.
 So is a request that keeps the copies which calls between entities make. A chain of 300 calls with an argument of 12 MB kills a worker with a heap of 1.2 GB, as it did in 0.2.0.
-A copy pays only in turns. Most are garbage at once, so to count them as allocated would abort ordinary loops. `LateChargesTest.knownIssue...` shows three ways to fill the heap.
+A copy pays only in turns. Most are garbage at once, so to count them as allocated would abort ordinary loops. `LateChargesTest.knownIssue...` shows two ways to fill the heap.
 
 Inspecting, exporting or feeding an entity listed each bit of a dense `BitSet`, which for one of 12 MB is a gigabyte of text on a worker. `inspect` now cuts a set of over 20,000 bits, and the others give one of over three million in Base64 (`PrintedBitsTest`).
 

@@ -93,11 +93,13 @@ final class ChargeWriter {
   private static boolean applies(Term term, Map<String, Type> types) {
     for (int index = 0; index < term.operands().size(); index++) {
       Type given = types.get(term.operands().get(index));
+      Type wanted = term.charge().operandTypes().get(index);
       boolean fits =
           given != null
-              && (Types.isReference(term.charge().operandTypes().get(index))
+              && (Types.isReference(wanted)
                   ? Types.isReference(given)
-                  : given.equals(Type.INT_TYPE) || given.equals(Type.LONG_TYPE));
+                  : given.equals(wanted)
+                      || (given.equals(Type.INT_TYPE) && wanted.equals(Type.LONG_TYPE)));
       if (!fits) {
         return false;
       }

@@ -137,6 +137,11 @@ class LateChargesTest {
               return java.util.stream.IntStream.range(0, 15_000).boxed()
                   .collect(java.util.stream.Collectors.groupingBy(i -> i, inner)).size();
             }
+            static final java.util.stream.Collector<Integer, ?, TreeMap<Integer, Long>> BY_REMAINDER =
+                java.util.stream.Collectors.groupingBy(i -> i % 3, TreeMap::new, java.util.stream.Collectors.counting());
+            @Workflow public static String fewGroups() {
+              return java.util.stream.IntStream.range(0, 15_000).boxed().collect(BY_REMAINDER).toString();
+            }
             static class Link extends Entity {
               Link(String key) { super(key); }
               static Link at(int place) { return find(Link.class, "" + place).orElseGet(() -> new Link("" + place)); }
@@ -239,9 +244,19 @@ class LateChargesTest {
     assertThat(worker.run("numbersInALongText", "[]")).isEqualTo("12000");
   }
 
+  @Test
+  void aCollectorPaysForEachGroup() {
+    assertThat(bytesAllocatedBy("keptGroups")).isLessThan(TOLERATED_BYTES);
+  }
+
+  @Test
+  void butNotForJoiningOne() {
+    assertThat(limitedWorker().run("fewGroups", "[]")).isEqualTo("\"{0=5000, 1=5000, 2=5000}\"");
+  }
+
   /** In the README's known issues. Under the default limits, each can fill a heap of a gigabyte. */
   @ParameterizedTest
-  @ValueSource(strings = {"keptMatchers", "keptGroups", "keptCopies"})
+  @ValueSource(strings = {"keptMatchers", "keptCopies"})
   void knownIssueSomeObjectsAreKeptForFarLessThanTheirSize(String workflow) {
     long bytes = bytesAllocatedBy(workflow);
 

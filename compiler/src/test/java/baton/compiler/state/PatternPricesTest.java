@@ -1,6 +1,7 @@
 package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -11,6 +12,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDK tests a character against a class's members one by one, however it is asked to match. */
 class PatternPricesTest {
+  /** 4,096 ways to match nothing. */
+  private static final String WAYS = "(b?)?".repeat(12);
+
   private static final Program SEARCHES =
       OneWorker.compile(
           """
@@ -34,6 +38,34 @@ class PatternPricesTest {
               Pattern pattern = Pattern.compile(regex);
               int matched = 0;
               for (int i = 0; i < count; i++) matched += pattern.matcher(row).matches() ? 1 : 0;
+              return matched;
+            }
+            @Workflow public static int again(String way, String regex, String text) {
+              Pattern pattern = Pattern.compile(regex);
+              var kept = pattern.matcher(text);
+              int matched = 0;
+              for (int i = 0; i < 100; i++) {
+                matched += switch (way) {
+                  case "matcher" -> pattern.matcher(text).matches();
+                  case "kept" -> kept.lookingAt();
+                  case "find" -> pattern.matcher(text).find();
+                  case "predicate" -> pattern.asMatchPredicate().test(text);
+                  default -> text.matches(regex);
+                } ? 1 : 0;
+              }
+              return matched;
+            }
+            @Workflow public static boolean region(String regex, String text, boolean resets) {
+              Pattern pattern = Pattern.compile(regex);
+              var matcher = resets ? pattern.matcher("").reset(text) : pattern.matcher(text);
+              return matcher.region(0, text.length() - 1).matches();
+            }
+            @Workflow public static int regions(String regex, String row, int count) {
+              var matcher = Pattern.compile(regex).matcher(row.repeat(count));
+              int matched = 0;
+              for (int i = 0; i < count; i++) {
+                matched += matcher.region(i * row.length(), (i + 1) * row.length()).matches() ? 1 : 0;
+              }
               return matched;
             }
             @Workflow public static int tokens(int count) {
@@ -84,6 +116,57 @@ class PatternPricesTest {
     assertThat(run("rows", "[\"%sc\", \"aaaaaaa\", 1]".formatted(twice))).isEqualTo("0");
     assertThat(run("rows", "[\"%sc\", \"aaaaaaa\", 1]".formatted(twice + "(b*)?".repeat(12))))
         .contains("loop turns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"matcher", "kept", "predicate", "string"})
+  void aMatchThatFailsAtTheEndPaysForTheWaysThere(String way) {
+    assertThat(again(way, "(b?)?".repeat(6) + "c", "")).isEqualTo("0");
+    assertThat(again(way, WAYS + "c", "")).contains("loop turns");
+    assertThat(again(way, "a" + WAYS + "c", "a")).contains("loop turns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a(?:%sc)+", "(?:a%s){2}", "a(?=%sc)", "a%s^", "x|a%sc"})
+  void whateverItIsThatFails(String shape) {
+    assertThat(again("matcher", shape.formatted(WAYS), "a")).contains("loop turns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEndOfARegionCostsAsMuch(boolean resets) {
+    String arguments = "[\"%sc\", \"aaaaaaa.\", " + resets + "]";
+    String twice = "(a|a)".repeat(7);
+
+    assertThat(run("region", arguments.formatted(twice))).isEqualTo("false");
+    assertThat(run("region", arguments.formatted(twice + "(b*)?".repeat(12))))
+        .contains("loop turns");
+  }
+
+  @Test
+  void rowsOfOptionalFieldsDoNotPayForWaysThatTheyNeverTry() {
+    String fields = "([^,]*)?,?".repeat(12);
+    String row = "ab,".repeat(11) + "c;";
+
+    assertThat(again("matcher", fields + ";", row)).isEqualTo("100");
+    assertThat(run("regions", "[\"%s;\", \"%s\", 100]".formatted(fields, row))).isEqualTo("100");
+    assertThat(again("matcher", "id=" + fields + ";", "other")).isEqualTo("0");
+    assertThat(again("find", "id=" + fields + ";", "other")).isEqualTo("0");
+    assertThat(again("matcher", "^\\\\w+=" + fields + "$", "other")).isEqualTo("0");
+  }
+
+  /** In the README's known issues. These try as many ways as the matches that pay for them. */
+  @Test
+  void knownIssueASearchOrALateSuccessDoesNotPayForTheWaysAtTheEnd() {
+    String search = again("find", "a++" + WAYS + "c", "aa");
+    String success = again("matcher", "a" + WAYS + "c|a", "a");
+
+    assertThatThrownBy(() -> assertThat(search + success).contains("loop turns"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static String again(String way, String regex, String text) {
+    return run("again", "[\"%s\", \"%s\", \"%s\"]".formatted(way, regex, text));
   }
 
   private static String run(String workflow, String arguments) {

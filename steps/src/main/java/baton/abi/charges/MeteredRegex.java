@@ -155,7 +155,11 @@ public final class MeteredRegex {
     private final long ticksAtEnd;
     private int reads;
     private int readsAtEnd;
+    private int countedEnd;
     private long longestGrapheme;
+
+    /** Null unless the application has the matcher, and so may give it a region. */
+    Matcher matcher;
 
     Input(CharSequence text) {
       this(text, 0, 0);
@@ -171,7 +175,7 @@ public final class MeteredRegex {
     public char charAt(int index) {
       Meter meter = Context.current().meter;
       meter.spendTicks(ticksPerRead);
-      if (ticksAtEnd > 0 && index == text.length() - 1 && ++readsAtEnd > FREE_READS_AT_END) {
+      if (ticksAtEnd > 0 && isEnd(index + 1) && countReadAtEnd() > FREE_READS_AT_END) {
         meter.spendTicks(ticksAtEnd);
       }
       if (++reads % READS_PER_LOOK_AT_STACK == 0) {
@@ -208,6 +212,19 @@ public final class MeteredRegex {
         Context.current().meter.spendTicks(longestGrapheme * longestGrapheme);
       }
       return text.toString();
+    }
+
+    private boolean isEnd(int index) {
+      return index == text.length() || (matcher != null && index == matcher.regionEnd());
+    }
+
+    /** Each region starts anew, since one matcher may be moved over a text line by line. */
+    private int countReadAtEnd() {
+      if (matcher != null && matcher.regionEnd() != countedEnd) {
+        countedEnd = matcher.regionEnd();
+        readsAtEnd = 0;
+      }
+      return ++readsAtEnd;
     }
 
     private static long framesOfMatching() {

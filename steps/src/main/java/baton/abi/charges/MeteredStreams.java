@@ -3,6 +3,7 @@ package baton.abi.charges;
 import baton.abi.meter.Meter;
 import baton.abi.values.Context;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -72,6 +73,23 @@ public final class MeteredStreams {
           return part;
         },
         (Collector<CharSequence, ?, String>) collector);
+  }
+
+  /** Each new group pays as an entry that is put in a map. */
+  @SuppressWarnings("unchecked")
+  public static Object grouping(Object collector) {
+    var groups = (Collector<Object, Object, Object>) collector;
+    BiConsumer<Object, Object> accumulator = groups.accumulator();
+    return Collector.of(
+        groups.supplier(),
+        (map, element) -> {
+          long size = Allocation.sizeBefore(map);
+          accumulator.accept(map, element);
+          Allocation.grew(map, size, Context.current().meter);
+        },
+        groups.combiner(),
+        groups.finisher(),
+        groups.characteristics().toArray(Collector.Characteristics[]::new));
   }
 
   /** Under {@code groupingBy}, each group gets a copy of the prefix and the suffix. */

@@ -19,12 +19,15 @@ final class RegexBacktracking {
 
   /**
    * Paths through a part of a pattern: those that read nothing, those that leave it after one read,
-   * and the most that reach any point within it.
+   * and the most that reach any point within it. A second path is tried only after a failure, so
+   * {@code tried} is that most if nothing after the part fails. {@code mayFail} is whether the part
+   * itself can, at the end of the text.
    */
-  private record Paths(double empty, double afterRead, double most) {
-    static final Paths NONE = new Paths(0, 0, 0);
-    static final Paths ZERO_WIDTH = new Paths(1, 0, 1);
-    static final Paths CHARACTER = new Paths(0, 1, 1);
+  private record Paths(double empty, double afterRead, double most, double tried, boolean mayFail) {
+    static final Paths NONE = new Paths(0, 0, 0, 0, true);
+    static final Paths ZERO_WIDTH = new Paths(1, 0, 1, 1, false);
+    static final Paths ASSERTION = new Paths(1, 0, 1, 1, true);
+    static final Paths CHARACTER = new Paths(0, 1, 1, 1, true);
 
     Paths {
       empty = Math.min(empty, 2 * MOST_FREE_STEPS);
@@ -33,22 +36,32 @@ final class RegexBacktracking {
     }
 
     Paths then(Paths next) {
+      double mostOfBoth = Math.max(most, Math.max(1, Math.max(empty, afterRead)) * next.most);
       return new Paths(
           empty * next.empty,
           Math.max(afterRead * next.empty, next.afterRead),
-          Math.max(most, Math.max(1, Math.max(empty, afterRead)) * next.most));
+          mostOfBoth,
+          next.mayFail ? mostOfBoth : Math.max(tried, next.tried),
+          mayFail || next.mayFail);
     }
 
     Paths or(Paths other) {
       return new Paths(
-          empty + other.empty, Math.max(afterRead, other.afterRead), Math.max(most, other.most));
+          empty + other.empty,
+          Math.max(afterRead, other.afterRead),
+          Math.max(most, other.most),
+          Math.max(tried, other.tried),
+          mayFail && other.mayFail);
     }
 
     Paths atLeast(double times) {
-      if (times == 0 || empty == 0) {
-        return times == 0 ? or(ZERO_WIDTH) : this;
+      if (times == 0) {
+        return or(ZERO_WIDTH);
       }
-      return new Paths(StrictMath.pow(empty, times), afterRead, most * times);
+      double once = mayFail && times > 1 ? most : tried;
+      return empty == 0
+          ? new Paths(0, afterRead, most, once, mayFail)
+          : new Paths(StrictMath.pow(empty, times), afterRead, most * times, once * times, mayFail);
     }
   }
 
@@ -68,7 +81,7 @@ final class RegexBacktracking {
       branches = branches.or(before.then(last));
       before = Paths.ZERO_WIDTH;
       last = Paths.ZERO_WIDTH;
-      return looksAround ? new Paths(1, 0, branches.most) : branches;
+      return looksAround ? new Paths(1, 0, branches.most, branches.most, true) : branches;
     }
   }
 
@@ -124,16 +137,18 @@ final class RegexBacktracking {
       return Excess.NONE;
     }
     RegexBacktracking atEnd = read(regex, flags, false, meter);
-    long stepsAtEnd = atEnd.excessSteps();
+    Paths whole = atEnd.group.endBranch();
+    long steps = 0;
+    if (atEnd.excessSteps(whole.most) > 0) {
+      RegexBacktracking within = read(regex, flags, true, meter);
+      steps = within.excessSteps(within.group.endBranch().most);
+    }
     return new Excess(
-        stepsAtEnd == 0 ? 0 : read(regex, flags, true, meter).excessSteps(),
-        stepsAtEnd,
-        Math.max(0, atEnd.mostMembers - ORDINARY_STEPS));
+        steps, atEnd.excessSteps(whole.tried), Math.max(0, atEnd.mostMembers - ORDINARY_STEPS));
   }
 
-  private long excessSteps() {
-    double paths = Math.min(group.endBranch().most, MOST_FREE_STEPS);
-    return Math.max(0, (long) paths + mostEmptyParts - ORDINARY_STEPS);
+  private long excessSteps(double paths) {
+    return Math.max(0, (long) Math.min(paths, MOST_FREE_STEPS) + mostEmptyParts - ORDINARY_STEPS);
   }
 
   private static RegexBacktracking read(
@@ -186,7 +201,8 @@ final class RegexBacktracking {
       case '{' -> repeat(count());
       case '[' -> characterClass();
       case '\\' -> add(escape());
-      case '^', '$' -> add(Paths.ZERO_WIDTH);
+      case '^' -> add(Paths.ASSERTION);
+      case '$' -> add(Paths.ZERO_WIDTH);
       default -> add(Paths.CHARACTER);
     }
   }
@@ -323,7 +339,10 @@ final class RegexBacktracking {
         next++; // They may be part of the group's number.
       }
     }
-    return "bBAGZzk123456789".indexOf(letter) >= 0 ? Paths.ZERO_WIDTH : Paths.CHARACTER;
+    if (letter == 'z' || letter == 'Z') {
+      return Paths.ZERO_WIDTH;
+    }
+    return "bBAGk123456789".indexOf(letter) >= 0 ? Paths.ASSERTION : Paths.CHARACTER;
   }
 
   /** Under the flag x, it first passes over blanks and comments. */

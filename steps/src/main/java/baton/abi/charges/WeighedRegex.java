@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * Matches at a price that depends on the pattern. One with a class of thousands of characters, or
  * with thousands of ways to match nothing, does that much more for each character that it reads.
  *
- * <p>Each public method but the first two replaces the JDK's method of that name, and takes the
+ * <p>Each public method but the first four replaces the JDK's method of that name, and takes the
  * receiver first.
  */
 public final class WeighedRegex {
@@ -39,8 +39,24 @@ public final class WeighedRegex {
     return pattern == null || text == null ? text : input(excessOf(pattern), (CharSequence) text);
   }
 
+  /** Lets the result of {@link #input} see where its matcher's region ends. */
+  public static void reads(Object matcher, Object input) {
+    ((Input) input).matcher = (Matcher) matcher;
+  }
+
+  /**
+   * After a match from a fixed start. One that failed at the end of the text may have tried every
+   * way there without a read.
+   */
+  public static void tried(Object attempt, boolean matched, Meter meter) {
+    Matcher matcher = (Matcher) attempt;
+    if (!matched && matcher.hitEnd()) {
+      meter.spendTicks(excessOf(matcher).stepsAtEnd() * TICKS_PER_STEP);
+    }
+  }
+
   public static boolean matches(String text, String regex) {
-    return matcher(text, regex).matches();
+    return matches(matcher(text, regex));
   }
 
   public static String[] split(String text, String regex) {
@@ -70,7 +86,13 @@ public final class WeighedRegex {
   }
 
   public static Predicate<String> asMatchPredicate(Pattern pattern) {
-    return text -> pattern.matcher(input(excessOf(pattern), text)).matches();
+    return text -> matches(pattern.matcher(input(excessOf(pattern), text)));
+  }
+
+  private static boolean matches(Matcher matcher) {
+    boolean matches = matcher.matches();
+    tried(matcher, matches, Context.current().meter);
+    return matches;
   }
 
   private static Matcher matcher(String text, String regex) {
