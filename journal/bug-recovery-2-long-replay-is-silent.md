@@ -19,3 +19,22 @@ It is now skipped (`LongRequestsTest.aRehearsalThatStillWaitsForItsThreadEndsWit
 **Test.** `PeerTransportTest.aPeerThatReadsNothingForAsLongAsItMayBeSilentLosesNothing`, `ReplayTest.nobodyIsDismissedWhileARequestIsReplayedForMinutes`, and `aReplayDoesNotWaitForARehearsalOfTheLastGeneration`.
 
 **Cost.** Two changes of thread for each replayed batch.
+
+## A host that its collector made look slow
+
+**How it showed.** In two runs of ten, the orders of scheduler-2 went unanswered for 20 s before its kill. We have the output of one. A pause of 0.9 s cost a failover, and the leader replayed 1,120 orders in slices.
+After 10 s, with about half of them done, it dismissed itself as slow, and its successor began again from the same snapshot.
+
+**Cause.** A sole host decodes entities on its replay thread, and the collector's pauses also stop its engine thread. That thread has little to do, so it seemed held up for most of the time that it asked for, while its peers were idle and had no pauses.
+Any worker in that role would look the same. The simulator shows that longer pauses also get a host suspected for its late pings (`Links.findSlow`).
+
+**Fix.** Neither comparison counts what was measured during a replay that has ended a round within `stuckMillis` (`Generation.isReplayAdvancing`). After that they apply as before.
+A worker that is silent, takes in no message, cannot reach the log or holds up a snapshot for 30 s still goes at any time.
+
+**Test.** `ReplayTest.aWorkerThatKeepsPausingIsDismissedOnlyOnceTheReplayIsOver`, and `aReplayThatIsStuckOnAWorkerThatKeepsPausingGoesToAnother`.
+
+**Cost.** A worker that really is slow delays a whole replay, where it went after 4 s. Rounds are the only sign of progress, so a host whose calls take over a minute in one round, and whose collector has two fifths of that time, is still dismissed.
+
+**Why that replay was slow.** The first run finds the 160 price lists decoded in five caches, and takes about 0.06 s for an order to each. A replay has no cache, and these lists do not fit a host's budget.
+So one worker decodes a map of 50,000 entries for every order: 11 to 17 ms each in that output, about half of it in the collector. The second or so since the last snapshot thus takes 17 s.
+That is [the known cost of slices](bug-recovery-1-replay-fills-the-heap.md), and it remains, as does [the failover for a long pause](bug-large-allocations-pause-a-worker.md).

@@ -63,6 +63,9 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
   /** Null on every worker but the leader. */
   private LeaderRole leaderRole;
 
+  /** A replay counts as making progress until then, unless it ends or another round does. */
+  private long replayStuckAt;
+
   private boolean closed;
 
   Generation(
@@ -163,10 +166,13 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
 
   void tick() {
     jobs.tick();
+    if (isReplayAdvancing()) {
+      links.forgetRoundTrips();
+    }
     links.tick();
     memberRole.tick(failover);
     monitor.tick(memberRole.isDiskBehind(), logTroubleMillis() > 0);
-    asLeader(leader -> leader.tick(monitor));
+    asLeader(leader -> leader.tick(monitor, isReplayAdvancing()));
     if (memberRole.hasTimersOrEffects()) {
       asLeader(LeaderRole::announceTimeIfDue);
     }
@@ -307,6 +313,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
 
   @Override
   public void roundEnded() {
+    replayStuckAt = clock.now() + settings.membership().stuckMillis();
     asLeader(_ -> memberRole.batchQueue().roundEnded());
   }
 
@@ -392,6 +399,14 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
     if (message instanceof Message.SnapshotCommitted) {
       asLeader(LeaderRole::snapshotCommitted);
     }
+  }
+
+  /**
+   * Nobody is judged to be slow meanwhile. One worker may run all of a replay while the others
+   * idle, so its collector makes it look slow, and its successor would only start again.
+   */
+  private boolean isReplayAdvancing() {
+    return !memberRole.isServing() && clock.now() < replayStuckAt;
   }
 
   private long logTroubleMillis() {

@@ -162,11 +162,11 @@ final class LeaderRole {
     snapshotCoordinator.cutIfDue();
   }
 
-  void tick(HealthMonitor monitor) {
+  void tick(HealthMonitor monitor, boolean isReplayAdvancing) {
     controlLog.tick();
     stragglerDetector.noteBatches(
         !going || sequencer.hasUndurableBatches(), sequencer.durablePosition());
-    stragglerDetector.tick(monitor, snapshotCoordinator.isLate());
+    stragglerDetector.tick(monitor, snapshotCoordinator.isLate(), isReplayAdvancing);
     if (going) {
       snapshotCoordinator.tick();
       quarantine.tick(clock.now() - goingSince);

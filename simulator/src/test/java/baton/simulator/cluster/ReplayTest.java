@@ -10,6 +10,8 @@ import baton.steps.Runner;
 import java.lang.reflect.Method;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays that take long, or that change more than a worker can hold. */
 class ReplayTest extends ClusterFixture {
@@ -33,6 +35,38 @@ class ReplayTest extends ClusterFixture {
     assertThat(count(LifecycleEvent.REPLAYING)).isOne();
     assertThat(memberNames()).hasSize(3);
     assertThat(cluster.isWhole()).isTrue();
+  }
+
+  /** Short pauses make its thread seem held up, and long ones also make its pings late. */
+  @ParameterizedTest
+  @CsvSource({"0, 60", "1, 500"})
+  void aWorkerThatKeepsPausingIsDismissedOnlyOnceTheReplayIsOver(int worker, int pauseMillis) {
+    beginReplayThatTakes(30 * SECOND);
+    SimulatedMachine pausing = machineOf(worker);
+    keepPausing(pausing, pauseMillis * MILLI, LONG_FAULT);
+
+    eventLoop.runFor(28 * SECOND);
+    assertThat(notices)
+        .doesNotContain(LifecycleEvent.DISMISSED_AS_SLOW, LifecycleEvent.SUSPECTED_SLOW);
+    assertThat(count(LifecycleEvent.REPLAYING)).isOne();
+
+    eventLoop.runFor(25 * SECOND);
+    assertThat(memberNames()).hasSize(3).doesNotContain(pausing.name());
+  }
+
+  @Test
+  void aReplayThatIsStuckOnAWorkerThatKeepsPausingGoesToAnother() {
+    long stuckMicros = cluster.settings.membership().stuckMillis() * MILLI;
+    beginReplayThatTakes(100 * stuckMicros);
+    SimulatedMachine host = machineOf(0);
+    keepPausing(host, 60 * MILLI, 2 * stuckMicros);
+
+    eventLoop.runFor(stuckMicros + 15 * SECOND);
+
+    assertThat(memberNames()).hasSize(3).doesNotContain(host.name());
+    clients.repeatAll();
+    eventLoop.runFor(10 * SECOND);
+    assertThat(clients.openCount()).isZero();
   }
 
   @Test
@@ -85,6 +119,24 @@ class ReplayTest extends ClusterFixture {
     assertThat(startsWithinBatches).isPositive();
     assertThat(cluster.isWhole()).isTrue();
     assertThat(clients.openCount()).isZero();
+  }
+
+  /** It leaves four workers. The small batches are joined, so the leader runs them all. */
+  private void beginReplayThatTakes(long micros) {
+    SlowRequest slow = new SlowRequest();
+    programs.set(0, new InterceptedProgram(programs.getFirst(), slow));
+    form(5);
+    serveFor(5 * SECOND);
+    slow.nextMicros = micros;
+    machineOf(2).stop();
+    assertThat(eventLoop.runUntil(() -> slow.nextMicros == 0, 5 * SECOND)).isTrue();
+  }
+
+  /** As a collector does that has three fifths of the time. */
+  private void keepPausing(SimulatedMachine machine, long pauseMicros, long micros) {
+    for (long at = 0; at < micros; at += pauseMicros * 5 / 3) {
+      eventLoop.after(at, () -> machine.process().ifPresent(each -> each.freeze(pauseMicros)));
+    }
   }
 
   /** Its next request keeps whichever thread runs it busy for that long. */

@@ -11,6 +11,7 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.HealthReport;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -74,9 +75,9 @@ public final class StragglerDetector {
 
   /**
    * Small batches are logged by the leader alone, so a member that cannot reach the log may show
-   * only by making a snapshot late.
+   * only by making a snapshot late. What is measured while a replay advances counts against nobody.
    */
-  public void tick(HealthMonitor monitor, boolean isSnapshotLate) {
+  public void tick(HealthMonitor monitor, boolean isSnapshotLate, boolean isReplayAdvancing) {
     if (channel.roster().size() == 1 || hasDismissed) {
       return;
     }
@@ -89,7 +90,9 @@ public final class StragglerDetector {
       }
       dismiss(cutOff(all), LifecycleEvent.DISMISSED_AS_CUT_OFF);
     }
-    if (turn.isDue(periodMillis)) {
+    if (isReplayAdvancing) {
+      Arrays.stream(streaks).forEach(streak -> Arrays.fill(streak, 0));
+    } else if (turn.isDue(periodMillis)) {
       dismiss(slow(all), LifecycleEvent.DISMISSED_AS_SLOW);
     }
   }

@@ -208,6 +208,14 @@ public final class Links {
     }
   }
 
+  /** Those measured so far will get nobody suspected as slow. */
+  public void forgetRoundTrips() {
+    for (LinkState link : used) {
+      link.roundTripsMillis = 0;
+      link.roundTrips = 0;
+    }
+  }
+
   /** If this worker is the slow one, all its links look alike, and it accuses nobody. */
   private void findSlow() {
     List<LinkState> measured =
@@ -219,10 +227,7 @@ public final class Links {
         trouble.suspect(link.worker, LifecycleEvent.SUSPECTED_SLOW);
       }
     }
-    for (LinkState link : used) {
-      link.roundTripsMillis = 0;
-      link.roundTrips = 0;
-    }
+    forgetRoundTrips();
   }
 
   private boolean take(Numbered frame) {
