@@ -17,7 +17,7 @@ A batch's checksum leaves out its base offset. With the lowest bit of that flipp
 Kafka's consumer skips the true record as one that it has already given. Other streams are read by references that hold checksums, so such a read of them failed.
 
 `BaseOffsets` now sees each answer before the consumer does. It believes the first batch if the next one begins where that ends, and cuts the answer where the chain breaks. Otherwise the other replicas are asked.
-A batch that comes alone is believed if it ends just where the stream does. Any other needs a second replica to agree, or none to differ.
+A batch that comes alone is believed if it is a single record, and the stream's last. Any other needs a second replica to agree.
 
 At first a single record that ended its file was believed too, since the broker would have met the true one before it. It does not: it stops at the batch whose base offset is the wanted one.
 The test on real nodes showed that in a run where the producer happened to send the last record alone, and `BaseOffsetsTest` now has the case. So a worker that reaches only the leader waits at the last batch of an older file.
@@ -25,7 +25,8 @@ The test on real nodes showed that in a run where the producer happened to send 
 At first the consumer kept an answer that was not believed, and failed every later read of that stream by it. So after one large record in a healthy control stream, those reads all went to the replicas,
 and one from a trimmed offset failed. Such an answer is now emptied, which makes the consumer drop it (`UntrustedBrokerTest.anAnswerThatCannotBeCheckedSpoilsNoLaterRead`).
 
-By reasoning, two coincidences still pass, until the node's own check finds the damage: a file's last batch, shifted so that it ends exactly where the stream does, and a lone batch that no other replica can give.
-Asking a second replica for every read of the stream's end would close the first, but would stop a worker that can reach only the leader.
+At first two coincidences passed, and both gave wrong records on real nodes: a file's last batch of several records, shifted so that it ends exactly where the stream does, and a lone batch that no other replica could give.
+Neither is believed now (`UntrustedBrokerTest.nobodyTakesOneReplicasWord...`). The stream's last record still needs no second replica, or a worker that can reach only the leader would stop: the broker picks the file by its name, and that record ends it.
+The cost is that a read waits until two replicas give a file's last batch, or a batch of several records at the end of the control stream. Those are rare, since a leader appends one record at a time.
 
 `UntrustedBrokerTest.aWrongBaseOffsetPassesNoRecordOffAsAnother` on real nodes, and `BaseOffsetsTest`. The guard reaches into the consumer by reflection, so an override of `group.protocol` no longer applies.

@@ -9,6 +9,7 @@ import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.Topic;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 class UntrustedBrokerTest {
   private static final int STREAM = Streams.CONTROL;
   private static final int INDEX_ENTRY_BYTES = 8;
+  private static final int CHECKSUM_AT = 17;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -112,6 +117,44 @@ class UntrustedBrokerTest {
         file.writeLong(baseOffset);
         position += Long.BYTES + Integer.BYTES + length;
       }
+    }
+  }
+
+  /** Four records end the first file, so no answer shows a neighbour of their batch. */
+  @Test
+  void nobodyTakesOneReplicasWordForTheLastBatchOfAFile() throws Exception {
+    var text = new StringSerializer();
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", nodes.settings().bootstrapServers(), "linger.ms", 60_000);
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      for (String record : List.of("a", "b", "c", "d")) {
+        var _ = producer.send(new ProducerRecord<>("baton", STREAM, 0L, null, record));
+      }
+      producer.flush();
+      // A later date begins a new file.
+      var _ = producer.send(new ProducerRecord<>("baton", STREAM, 10_000L, null, "e"));
+    }
+    nodes.awaitEqualCopies();
+    int leader = leader();
+
+    flipInFirstFile(leader, Long.BYTES - 1); // The batch now ends just where the stream does.
+    assertThat(texts(patiently(() -> log.readFrom(STREAM, 1)))).containsExactly("b", "c", "d", "e");
+    flipInFirstFile(leader, Long.BYTES - 1);
+
+    append();
+    for (int node = 0; node < 3; node++) {
+      flipInFirstFile(node, node == leader ? Long.BYTES - 1 : CHECKSUM_AT);
+    }
+    assertThatThrownBy(() -> log.readFrom(STREAM, 1)).isInstanceOf(LogUnavailable.class);
+  }
+
+  private void flipInFirstFile(int node, int position) throws IOException {
+    Path segment = folder.resolve("log-%d/baton-%d/%020d.log".formatted(node, STREAM, 0));
+    try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+      file.seek(position);
+      int flipped = file.read() ^ 1;
+      file.seek(position);
+      file.write(flipped);
     }
   }
 

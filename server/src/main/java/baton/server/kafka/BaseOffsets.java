@@ -70,10 +70,15 @@ final class BaseOffsets {
           ? Verdict.BELIEVED
           : Verdict.CONTRADICTED;
     }
-    // With room for more, it is its file's last committed batch, and the stream's end can check it.
-    // That the broker chose it shows nothing, since the broker searches by base offsets.
+    // With room for more, it is its file's last committed batch. The broker chose that file by its
+    // name, so if the stream's last record was asked for, this is it. A batch of several records
+    // may
+    // be an older file's, shifted to end there.
     boolean isLastInItsFile = firstBytes + Long.BYTES <= fetchBytes;
-    boolean isKnown = isLastInItsFile && first.nextOffset() == answer.highWatermark();
+    boolean isKnown =
+        isLastInItsFile
+            && first.baseOffset() == first.lastOffset()
+            && first.nextOffset() == answer.highWatermark();
     // Records of the other streams are read by references that hold their checksums.
     return isKnown || answer.partitionIndex() != Streams.CONTROL
         ? Verdict.BELIEVED

@@ -89,46 +89,57 @@ final class ReplicaClient implements AutoCloseable {
 
   /**
    * The committed records from that offset on, at least one, from any replica that has them. If its
-   * answer cannot be checked, another must agree, or else none may differ.
+   * answer cannot be checked, another must agree.
    */
   List<Entry> fetch(int stream, long offset) {
     return inTurn(
         () -> {
           PartitionMetadata view = latestView(stream);
-          List<Answer> answers = new ArrayList<>();
-          List<List<Entry>> unchecked = new ArrayList<>();
-          List<Integer> unasked = new ArrayList<>(view.replicaIds);
-          unasked.retainAll(brokers.keySet());
-          while (!unasked.isEmpty() || !answers.isEmpty()) {
-            unasked.removeIf(
-                replica ->
-                    send(brokers.get(replica), fetchRequest(stream, offset))
-                        .map(answers::add)
-                        .orElseGet(() -> client.connectionFailed(brokers.get(replica))));
-            poll("no log node gives record " + offset + " of stream " + stream);
-            for (Answer answer : answers) {
-              for (FetchResponseData.PartitionData fetched : fetchedIn(answer)) {
-                Verdict verdict = BaseOffsets.check(fetched, FETCH_BYTES);
-                List<Entry> entries = wholeRecords(fetched, offset);
-                if (entries.isEmpty() || verdict == Verdict.CONTRADICTED) {
-                  continue;
-                }
-                if (verdict == Verdict.BELIEVED
-                    || unchecked.stream()
-                        .map(ReplicaClient::bytesOf)
-                        .anyMatch(bytesOf(entries)::equals)) {
-                  return entries;
-                }
-                unchecked.add(entries);
-              }
-            }
-            answers.removeIf(answer -> answer.isOver);
+          List<Entry> entries;
+          while ((entries = fetchOnce(view, offset)).isEmpty()) {
+            // A follower learns a moment after its leader that a record is committed.
+            poll("no second log node confirms record " + offset + " of stream " + stream);
           }
-          if (unchecked.size() == 1) {
-            return unchecked.getFirst();
-          }
-          throw new LogUnavailable("no log node has record " + offset + " of stream " + stream);
+          return entries;
         });
+  }
+
+  /** Asks each replica. Empty if just one has the record, and its answer cannot be checked. */
+  private List<Entry> fetchOnce(PartitionMetadata view, long offset) {
+    int stream = view.partition();
+    List<Answer> answers = new ArrayList<>();
+    List<List<Entry>> unchecked = new ArrayList<>();
+    List<Integer> unasked = new ArrayList<>(view.replicaIds);
+    unasked.retainAll(brokers.keySet());
+    while (!unasked.isEmpty() || !answers.isEmpty()) {
+      unasked.removeIf(
+          replica ->
+              send(brokers.get(replica), fetchRequest(stream, offset))
+                  .map(answers::add)
+                  .orElseGet(() -> client.connectionFailed(brokers.get(replica))));
+      poll("no log node gives record " + offset + " of stream " + stream);
+      for (Answer answer : answers) {
+        for (FetchResponseData.PartitionData fetched : fetchedIn(answer)) {
+          Verdict verdict = BaseOffsets.check(fetched, FETCH_BYTES);
+          List<Entry> entries = wholeRecords(fetched, offset);
+          if (entries.isEmpty() || verdict == Verdict.CONTRADICTED) {
+            continue;
+          }
+          if (verdict == Verdict.BELIEVED
+              || unchecked.stream()
+                  .map(ReplicaClient::bytesOf)
+                  .anyMatch(bytesOf(entries)::equals)) {
+            return entries;
+          }
+          unchecked.add(entries);
+        }
+      }
+      answers.removeIf(answer -> answer.isOver);
+    }
+    if (unchecked.size() == 1) {
+      return List.of();
+    }
+    throw new LogUnavailable("no log node has record " + offset + " of stream " + stream);
   }
 
   private static List<FetchResponseData.PartitionData> fetchedIn(Answer answer) {

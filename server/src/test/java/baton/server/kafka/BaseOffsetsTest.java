@@ -36,7 +36,7 @@ class BaseOffsetsTest {
     assertThat(check(answer(batch(4, 1)))).isEqualTo(Verdict.UNCHECKED);
     assertThat(check(answer(batch(END - 2, 1)))).isEqualTo(Verdict.UNCHECKED);
     assertThat(check(answer(batch(END - 1, 1)))).isEqualTo(Verdict.BELIEVED);
-    assertThat(check(answer(batch(END - 3, 3)))).isEqualTo(Verdict.BELIEVED);
+    assertThat(check(answer(batch(END - 3, 3)))).isEqualTo(Verdict.UNCHECKED);
     assertThat(check(answer(batch(END - 4, 3)))).isEqualTo(Verdict.UNCHECKED);
     assertThat(check(answer(batch(END - 2, 3)))).isEqualTo(Verdict.UNCHECKED);
     assertThat(BaseOffsets.check(answer(batch(4, 1)), 10)).isEqualTo(Verdict.UNCHECKED);
