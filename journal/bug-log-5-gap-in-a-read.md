@@ -29,4 +29,7 @@ At first two coincidences passed, and both gave wrong records on real nodes: a f
 Neither is believed now (`UntrustedBrokerTest.nobodyTakesOneReplicasWord...`). The stream's last record still needs no second replica, or a worker that can reach only the leader would stop: the broker picks the file by its name, and that record ends it.
 The cost is that a read waits until two replicas give a file's last batch, or a batch of several records at the end of the control stream. Those are rare, since a leader appends one record at a time.
 
+A follower that was catching up also copied such a batch, if it came last in an answer, since Kafka allows gaps. The next batch then followed it in that copy, and would have confirmed it to any reader.
+Followers now refuse an answer that leaves a gap, and ask again, as they do after a wrong checksum (`TruncationGuard`, `UntrustedBrokerTest.aFollowerDoesNotCopy...`). The same holds if the leader's index skips records.
+
 `UntrustedBrokerTest.aWrongBaseOffsetPassesNoRecordOffAsAnother` on real nodes, and `BaseOffsetsTest`. The guard reaches into the consumer by reflection, so an override of `group.protocol` no longer applies.

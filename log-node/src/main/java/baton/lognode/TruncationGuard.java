@@ -9,15 +9,21 @@ import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.server.network.BrokerEndPoint;
+import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Option;
 
 /**
  * Kafka's followers, but before one drops records that it knows to be committed, it keeps a copy of
  * them for the operator. That takes a leader which lacks them, as after {@code --trust-disk} on an
- * old disk, or an unclean election by hand. They also use {@link FetchBackoffs}.
+ * old disk, or an unclean election by hand. They also copy no gap, and use {@link FetchBackoffs}.
  */
 final class TruncationGuard extends ReplicaFetcherManager {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationGuard.class);
@@ -84,6 +90,13 @@ final class TruncationGuard extends ReplicaFetcherManager {
       }
 
       @Override
+      public Option<LogAppendInfo> processPartitionData(
+          TopicPartition partition, long fetchOffset, int leaderEpoch, PartitionData answer) {
+        requireNoGap(fetchOffset, answer);
+        return super.processPartitionData(partition, fetchOffset, leaderEpoch, answer);
+      }
+
+      @Override
       public void truncate(TopicPartition partition, OffsetTruncationState state) {
         keepIfCommitted(replicaManager().localLogOrException(partition), state.offset());
         super.truncate(partition, state);
@@ -95,6 +108,20 @@ final class TruncationGuard extends ReplicaFetcherManager {
         super.truncateFullyAndStartAt(partition, offset);
       }
     };
+  }
+
+  /**
+   * Streams have no gaps, so the leader's index or a base offset is damaged. Kafka would copy that,
+   * but after this exception it asks again, as it does for a wrong checksum.
+   */
+  private static void requireNoGap(long fetchOffset, PartitionData answer) {
+    long next = fetchOffset;
+    for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+      if (batch.baseOffset() > next) {
+        throw new CorruptRecordException("The leader's answer would leave a gap at offset " + next);
+      }
+      next = batch.nextOffset();
+    }
   }
 
   /** If no copy can be made, Kafka stops following that stream, and drops nothing. */

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
+import baton.lognode.folder.Segment;
 import baton.server.kafka.KafkaLog;
 import baton.server.kafka.Topic;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -123,17 +126,7 @@ class UntrustedBrokerTest {
   /** Four records end the first file, so no answer shows a neighbour of their batch. */
   @Test
   void nobodyTakesOneReplicasWordForTheLastBatchOfAFile() throws Exception {
-    var text = new StringSerializer();
-    Map<String, Object> settings =
-        Map.of("bootstrap.servers", nodes.settings().bootstrapServers(), "linger.ms", 60_000);
-    try (var producer = new KafkaProducer<>(settings, text, text)) {
-      for (String record : List.of("a", "b", "c", "d")) {
-        var _ = producer.send(new ProducerRecord<>("baton", STREAM, 0L, null, record));
-      }
-      producer.flush();
-      // A later date begins a new file.
-      var _ = producer.send(new ProducerRecord<>("baton", STREAM, 10_000L, null, "e"));
-    }
+    appendOneBatchAndBeginAFile();
     nodes.awaitEqualCopies();
     int leader = leader();
 
@@ -148,9 +141,44 @@ class UntrustedBrokerTest {
     assertThatThrownBy(() -> log.readFrom(STREAM, 1)).isInstanceOf(LogUnavailable.class);
   }
 
+  /** In its copy the next batch would follow the shifted one, and so confirm it to any reader. */
+  @Test
+  void aFollowerDoesNotCopyAShiftedBatch() throws Exception {
+    int laggard = (leader() + 1) % 3;
+    nodes.signal(laggard, "STOP");
+    nodes.awaitInSync(
+        IntStream.range(0, 3).filter(n -> n != laggard).boxed().toArray(Integer[]::new));
+    appendOneBatchAndBeginAFile();
+    append();
+    flipInFirstFile(leader(), Long.BYTES - 1);
+    nodes.signal(laggard, "CONT");
+
+    while (Files.size(firstFile(laggard)) == 0 && !nodes.output().contains("would leave a gap")) {
+      Thread.sleep(50);
+    }
+    assertThat(new Segment(firstFile(laggard)).check().damaged()).isFalse();
+  }
+
+  private void appendOneBatchAndBeginAFile() {
+    var text = new StringSerializer();
+    Map<String, Object> settings = clientSettings();
+    settings.put("linger.ms", 60_000);
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      for (String record : List.of("a", "b", "c", "d")) {
+        var _ = producer.send(new ProducerRecord<>("baton", STREAM, 0L, null, record));
+      }
+      producer.flush();
+      // A later date begins a new file.
+      var _ = producer.send(new ProducerRecord<>("baton", STREAM, 10_000L, null, "e"));
+    }
+  }
+
+  private Path firstFile(int node) {
+    return folder.resolve("log-%d/baton-%d/%020d.log".formatted(node, STREAM, 0));
+  }
+
   private void flipInFirstFile(int node, int position) throws IOException {
-    Path segment = folder.resolve("log-%d/baton-%d/%020d.log".formatted(node, STREAM, 0));
-    try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+    try (var file = new RandomAccessFile(firstFile(node).toFile(), "rw")) {
       file.seek(position);
       int flipped = file.read() ^ 1;
       file.seek(position);
@@ -222,11 +250,19 @@ class UntrustedBrokerTest {
   }
 
   private int leader() throws Exception {
-    try (Admin admin =
-        Admin.create(Map.of("bootstrap.servers", nodes.settings().bootstrapServers()))) {
+    try (Admin admin = Admin.create(clientSettings())) {
       var topic = admin.describeTopics(List.of("baton")).allTopicNames().get().get("baton");
       return topic.partitions().get(STREAM).leader().id();
     }
+  }
+
+  /** A frozen node holds such a client up only briefly. */
+  private Map<String, Object> clientSettings() {
+    Map<String, Object> settings = new HashMap<>();
+    settings.put("bootstrap.servers", nodes.settings().bootstrapServers());
+    settings.put("request.timeout.ms", 1_000);
+    settings.put("socket.connection.setup.timeout.ms", 1_000);
+    return settings;
   }
 
   private static <T> T patiently(Supplier<T> call) throws InterruptedException {
