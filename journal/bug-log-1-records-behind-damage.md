@@ -50,13 +50,31 @@ Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `ReplicaCheckTest`, and on re
 
 Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `SecureLogTest.aRequestForRecords...` and `LogNodeTest.aWrongDigit...`.
 
+## What a fourth pass found
+
+1. **Without the list of epochs, no gap of an earlier epoch was mended** (seen on real nodes, where a missing file spanned an election). A donor that has reached the epoch behind the gap has followed the same leader,
+   so all its earlier batches are taken too.
+2. **A caller could forge the batch that stands in for the list,** by putting its bytes into a record. If that record was damaged and the list lost, a deposed leader's batch took its place.
+   The node now goes by the damaged batch's length, or else by the file's last run of whole batches.
+3. **Settings that bar nobody turned mending off,** such as `max.connections.per.ip=1000`, `advertised.listeners`, or a plain listener on all addresses. The node now goes by what Kafka makes of them.
+
+Tests: `MenderTest` and `LogNodeSettingsTest`.
+
 ## What is not mended
 
 The replica is then cut off as before. The records behind the damage stay in `damaged-*`, and the limit in the next section holds for them too.
 
 - **Every peer that is heard lacks the damaged part,** or has damage of its own before it in the same file. Records cannot follow a hole.
-- **The list of epochs is lost, and the gap is not of the epoch behind it.** A peer's batches of an earlier epoch may be a deposed leader's, and nothing is left to tell by (`MenderTest.knownIssue...`).
-- **Kafka has listeners of the operator's own, and there is no `--peer-cert`.** The nodes cannot tell each other from strangers before Kafka runs, and records must not take a less guarded way (`DonorsTest.knownIssue...`). That flag can be added to such listeners.
+- **The list of epochs is lost, and no peer has reached the epoch behind the gap.** A peer's batches of an earlier epoch may be a deposed leader's (`MenderTest.knownIssue...`).
+  Once the gap's bytes are gone, the disks are the same whether they are or not.
+- **Kafka's listeners or authorizer bar somebody, and there is no `--peer-cert`.** The nodes cannot tell each other from strangers before Kafka runs, and records must not take a less guarded way (`DonorsTest.knownIssue...`). That flag can be added to such listeners.
+  Kafka's own port is no way either: a broker that runs can be elected, which is what must wait for the mend.
+
+### An attempt to refuse instead
+
+We tried the rule that nobody leads while a copy has whole records behind unmended damage, and later ones than every other copy. It ends the loss, but lets one damaged disk stop the log.
+`ReplicaCheckTest.oneDamagedDiskNeverStops...` tries all small cases, and fails at once: the leader dies with two records, its followers have only the first, and that one is damaged on the leader. Any leader that dies under load is in that state.
+No narrower rule can work, since these are bit for bit the disks of a cluster in which one follower copied the second record and was then put back. Only serving with the hidden records is right for both, and that takes the mend. So the rule was removed.
 
 ## What cannot be seen
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -23,6 +24,7 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 public record LogNodeSettings(List<Address> nodes, int self, Path folder, Properties overrides) {
   static final String CONTROLLER_LISTENER = "CONTROLLER";
+  private static final String ANY_HOST = "0.0.0.0";
 
   Address controller(int node) {
     return LogNodePorts.controller(nodes.get(node));
@@ -53,8 +55,7 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
   Optional<String> openListener() {
     KafkaConfig config = KafkaConfig.fromProps(forKafka(), false);
     for (Endpoint listener : CollectionConverters.asJava(config.listeners())) {
-      Address address =
-          new Address(Objects.requireNonNullElse(listener.host(), "0.0.0.0"), listener.port());
+      Address address = new Address(hostOf(listener), listener.port());
       if (!address.isLoopback() && !authenticates(listener, config)) {
         return Optional.of(listener.listener() + "://" + address);
       }
@@ -64,8 +65,22 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
 
   /** Whether the overrides may keep somebody from Kafka who can reach the status server. */
   boolean mayRestrictAccess() {
-    return overrides.stringPropertyNames().stream()
-        .anyMatch(name -> name.matches(".*(listener|authorizer|per\\.ip).*"));
+    KafkaConfig config = KafkaConfig.fromProps(forKafka(), false);
+    return overrides.stringPropertyNames().stream().anyMatch(name -> name.contains("authorizer"))
+        || config.maxConnectionsPerIp() == 0
+        || config.maxConnectionsPerIpOverrides().containsValue(0)
+        || !CollectionConverters.asJava(config.listeners()).stream()
+            .allMatch(this::admitsAnyCaller);
+  }
+
+  /** Any caller that can reach this node's address, at which the status server listens. */
+  private boolean admitsAnyCaller(Endpoint listener) {
+    return listener.securityProtocol() == SecurityProtocol.PLAINTEXT
+        && (hostOf(listener).equals(ANY_HOST) || hostOf(listener).equals(nodes.get(self).host()));
+  }
+
+  private static String hostOf(Endpoint listener) {
+    return Objects.requireNonNullElse(listener.host(), ANY_HOST);
   }
 
   /** TLS by itself admits every client. */

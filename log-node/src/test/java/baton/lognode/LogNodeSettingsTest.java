@@ -29,15 +29,38 @@ class LogNodeSettingsTest {
           """)
   void aListenerIsOpenIfOtherHostsCanUseItWithoutProof(String host, String lines, String open)
       throws IOException {
+    assertThat(settings(host, lines).openListener().orElse(null)).isEqualTo(open);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | ''
+          false | max.connections.per.ip=1000
+          false | max.connections.per.ip.overrides=192.0.2.7:10
+          false | advertised.listeners=BROKER://log0.example:9092,CONTROLLER://log0.example:9093
+          false | listeners=BROKER://:9092,CONTROLLER://192.0.2.1:9093
+          true  | max.connections.per.ip=0 max.connections.per.ip.overrides=192.0.2.7:10
+          true  | max.connections.per.ip.overrides=192.0.2.7:10,192.0.2.8:0
+          true  | listeners=BROKER://192.0.2.2:9092,CONTROLLER://192.0.2.1:9093
+          true  | MAP=BROKER:SSL,CONTROLLER:PLAINTEXT
+          true  | MAP=BROKER:PLAINTEXT,CONTROLLER:SSL
+          true  | authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+          """)
+  void accessIsRestrictedOnlyBySettingsThatBarSomebody(boolean isRestricted, String lines)
+      throws IOException {
+    assertThat(settings("192.0.2.1", lines).mayRestrictAccess()).isEqualTo(isRestricted);
+  }
+
+  private static LogNodeSettings settings(String host, String lines) throws IOException {
     Properties overrides = new Properties();
     overrides.load(
         new StringReader(
             lines.replace("MAP", "listener.security.protocol.map").replace(' ', '\n')));
     List<Address> nodes =
         List.of(new Address(host, 9092), new Address(host, 9192), new Address(host, 9292));
-
-    assertThat(
-            new LogNodeSettings(nodes, 0, Path.of("unused"), overrides).openListener().orElse(null))
-        .isEqualTo(open);
+    return new LogNodeSettings(nodes, 0, Path.of("unused"), overrides);
   }
 }

@@ -10,6 +10,7 @@ import baton.server.kafka.status.StreamId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -172,5 +173,32 @@ class ReplicaCheckTest {
     ReplicaCheck check = new ReplicaCheck(List.of(late, holding(whole(3, 199)), unheard));
     assertThat(check.hasLostItsStart(0, STREAM)).isTrue();
     assertThat(check.canBeReplaced(0, STREAM, 199)).isFalse();
+  }
+
+  /**
+   * Every length of the three copies, every place of damage that is not mended, and every age of
+   * the damaged node's note. So whole records behind damage cannot by themselves be a reason to
+   * refuse.
+   */
+  @Test
+  void oneDamagedDiskNeverStopsTheLogNorLosesAnAcknowledgedRecord() {
+    int[] ends = {1, 2, 3, 4, 5};
+    for (int held : ends) {
+      for (int second : ends) {
+        for (int third : ends) {
+          int acknowledged = IntStream.of(held, second, third).sorted().toArray()[1];
+          for (int damaged = 0; damaged < held; damaged++) {
+            for (int noted = 0; noted <= Math.min(held, acknowledged); noted++) {
+              Replica cut = whole(damaged == 0 ? 0 : 3, damaged).with(new Cut(noted, 3, held));
+              List<Replica> copies = List.of(cut, whole(3, second), whole(3, third));
+              assertThat(check(copies.toArray(Replica[]::new)).longest(STREAM))
+                  .as("%s", copies)
+                  .isNotEmpty()
+                  .allMatch(node -> copies.get(node).endOffset() >= acknowledged);
+            }
+          }
+        }
+      }
+    }
   }
 }

@@ -124,10 +124,12 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
   private Optional<Piece> fetch(Segment draft, Segment.Verdict whole, long limitOffset)
       throws IOException {
     LeaderEpochs listed = new LeaderEpochs(replica);
-    Segment.Epochs epochs =
-        listed.isEmpty() ? epochBehind(draft, whole, limitOffset) : listed::allow;
+    Optional<Segment.Start> behind =
+        listed.isEmpty() ? batchBehind(draft, whole, limitOffset) : Optional.empty();
     for (Donor donor : donors) {
-      if (listed.isEmpty() || listed.canJudgeCopyOf(donor.epoch())) {
+      if (behind.isPresent() || listed.canJudgeCopyOf(donor.epoch())) {
+        Segment.Epochs epochs =
+            behind.isPresent() ? epochsBefore(behind.get(), donor) : listed::allow;
         byte[] batches = donor.batches().from(whole.endOffset());
         Segment.Verdict fit = draft.checkReplacement(batches, whole, limitOffset, epochs);
         if (fit.goodBytes() > 0) {
@@ -139,19 +141,29 @@ public record Mender(KafkaFolder folder, Path replica, List<Donor> donors) {
     return Optional.empty();
   }
 
-  /**
-   * Stands in for a list that is lost. Up to the first whole batch behind the gap, this replica was
-   * the log of that batch's leader, and so had every earlier batch that the same leader wrote.
-   */
-  private Segment.Epochs epochBehind(Segment draft, Segment.Verdict whole, long limitOffset)
-      throws IOException {
-    Optional<Segment.Start> behind =
-        draft.firstWholeBatchFrom(Math.min(whole.goodBytes() + 1, Files.size(draft.file())));
-    if (behind.isEmpty() && limitOffset != Long.MAX_VALUE) {
-      behind = segmentAt(limitOffset).firstWholeBatchFrom(0);
+  /** A whole batch behind the gap, which stands in for a list of epochs that is lost. */
+  private Optional<Segment.Start> batchBehind(
+      Segment draft, Segment.Verdict whole, long limitOffset) throws IOException {
+    Optional<Segment.Start> behind = draft.wholeBatchBehind(whole.goodBytes());
+    if (behind.isPresent() || limitOffset == Long.MAX_VALUE) {
+      return behind;
     }
-    Segment.Start start = behind.orElse(new Segment.Start(0, 0));
-    return (offset, epoch) -> offset < start.offset() && epoch == start.epoch();
+    Segment next = segmentAt(limitOffset);
+    behind = Segment.startOf(next.batchesFrom(limitOffset));
+    return behind.isPresent() ? behind : next.wholeBatchBehind(0);
+  }
+
+  /**
+   * Up to that batch, this replica was the log of that batch's leader. So it had every earlier
+   * batch that the same leader wrote, and all that comes before such a batch in a donor's copy.
+   */
+  private static Segment.Epochs epochsBefore(Segment.Start behind, Donor donor) throws IOException {
+    boolean hasFollowedThatLeader =
+        donor.epoch() == behind.epoch()
+            || Segment.startOf(donor.batches().from(behind.offset())).equals(Optional.of(behind));
+    return (offset, epoch) ->
+        offset < behind.offset()
+            && (epoch == behind.epoch() || (epoch < behind.epoch() && hasFollowedThatLeader));
   }
 
   private Segment segmentAt(long baseOffset) {

@@ -205,13 +205,43 @@ public record Segment(Path file) {
   /** A batch's first offset and leader epoch. */
   record Start(long offset, int epoch) {}
 
-  /** The first batch from that position on whose checksum is right. */
-  Optional<Start> firstWholeBatchFrom(long position) throws IOException {
+  /** Empty unless they begin with a whole batch. */
+  static Optional<Start> startOf(byte[] batches) {
+    return firstIfWhole(batches).map(batch -> startAt(batch, 0));
+  }
+
+  private static Start startAt(ByteBuffer bytes, int position) {
+    return new Start(bytes.getLong(position), bytes.getInt(position + EPOCH_AT));
+  }
+
+  /**
+   * A whole batch behind the damaged one at that position. A caller may have put the bytes of a
+   * batch into a record, so this takes the one that the damaged batch's length leads to. If that
+   * length is damaged too, it takes the first of the file's last run of whole batches.
+   */
+  Optional<Start> wholeBatchBehind(long position) throws IOException {
     ByteBuffer bytes = bytesFrom(position);
-    return IntStream.rangeClosed(0, bytes.limit() - HEADER_BYTES)
-        .filter(at -> isWholeBatch(bytes, at))
-        .mapToObj(at -> new Start(bytes.getLong(at), bytes.getInt(at + EPOCH_AT)))
-        .findFirst();
+    if (bytes.limit() < HEADER_BYTES) {
+      return Optional.empty();
+    }
+    long next = (long) bytes.getInt(LENGTH_AT) + LENGTH_COUNTS_FROM;
+    if (next == bytes.limit()) {
+      return Optional.empty();
+    }
+    if (next > 0 && next + HEADER_BYTES <= bytes.limit() && isWholeBatch(bytes, (int) next)) {
+      return Optional.of(startAt(bytes, (int) next));
+    }
+    Optional<Start> found = Optional.empty();
+    for (int at = 1, runEnd = 0; at + HEADER_BYTES <= bytes.limit(); ) {
+      if (isWholeBatch(bytes, at)) {
+        found = at == runEnd ? found : Optional.of(startAt(bytes, at));
+        at += bytes.getInt(at + LENGTH_AT) + LENGTH_COUNTS_FROM;
+        runEnd = at;
+      } else {
+        at++;
+      }
+    }
+    return found;
   }
 
   interface Epochs {

@@ -8,7 +8,6 @@ import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,6 +16,7 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,6 +119,36 @@ class MenderTest {
     assertThat(file(8)).hasBinaryContent(batches(5, 8, 12));
   }
 
+  /** The gap is of epoch 4. The last donor ends in epoch 5, or has gone on from there. */
+  @Test
+  void withoutAListAnyAreTakenFromADonorThatHasReachedTheEpochBehindTheGap() throws Exception {
+    byte[] older = batches(4, 0, 4);
+    Files.delete(LeaderEpochs.fileOf(replica));
+    for (Donor donor :
+        List.of(
+            donor(5, older, batches(5, 4, 6)),
+            donor(6, older, batches(5, 4, 6), batches(6, 6, 7)))) {
+      Files.write(file(0), Arrays.copyOf(older, 100));
+      assertThat(repair(donor(3, 9), donor(6, 9), donor)).isEqualTo(WHOLE);
+      assertThat(file(0)).hasBinaryContent(older);
+    }
+  }
+
+  /** A caller chooses the bytes in a record, and these name the epoch of a deposed leader. */
+  @Test
+  void aBatchInsideADamagedRecordDoesNotStandInForTheList() throws Exception {
+    Files.delete(LeaderEpochs.fileOf(replica));
+    byte[] host = batch(5, 8, batches(4, 9, 10));
+    byte[] whole = joined(host, batches(5, 9, 12));
+    Donor deposed = donor(4, batches(4, 0, 8), batch(4, 8, batches(3, 9, 10)));
+    for (int position : new int[] {8, 11, 20}) {
+      Files.write(file(8), whole);
+      flip(8, position);
+      assertThat(repair(deposed, donor(5, batches(5, 0, 8), host))).isEqualTo(WHOLE);
+      assertThat(file(8)).as("byte %d", position).hasBinaryContent(whole);
+    }
+  }
+
   /** The list says that epoch 5 began at 6, and a deposed leader has records up to there. */
   @Test
   void aWrongDigitInTheListLetsNoOtherRecordReplaceAWholeOne() throws Exception {
@@ -176,9 +206,13 @@ class MenderTest {
   }
 
   private Donor donor(int epoch, int endOffset) throws IOException {
+    return donor(epoch, batches(epoch, 0, endOffset));
+  }
+
+  private Donor donor(int lastEpoch, byte[]... batches) throws IOException {
     Path file = Files.createTempDirectory(root, "donor").resolve(file(0).getFileName());
-    Segment segment = new Segment(Files.write(file, batches(epoch, 0, endOffset)));
-    return new Donor(0, epoch, segment::batchesFrom);
+    Segment segment = new Segment(Files.write(file, joined(batches)));
+    return new Donor(0, lastEpoch, segment::batchesFrom);
   }
 
   private Path file(long baseOffset) {
@@ -194,10 +228,20 @@ class MenderTest {
   private static byte[] batches(int epoch, long from, long to) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (long offset = from; offset < to; offset++) {
-      SimpleRecord record = new SimpleRecord(1, new byte[] {(byte) epoch, (byte) offset});
-      Channels.newChannel(bytes)
-          .write(MemoryRecords.withRecords(offset, Compression.NONE, epoch, record).buffer());
+      bytes.write(batch(epoch, offset, new byte[] {(byte) epoch, (byte) offset}));
     }
+    return bytes.toByteArray();
+  }
+
+  private static byte[] batch(int epoch, long offset, byte[] value) {
+    SimpleRecord record = new SimpleRecord(1, value);
+    return Utils.toArray(
+        MemoryRecords.withRecords(offset, Compression.NONE, epoch, record).buffer());
+  }
+
+  private static byte[] joined(byte[]... parts) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(bytes::writeBytes);
     return bytes.toByteArray();
   }
 }
