@@ -57,8 +57,13 @@ Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `SecureLogTest.aRequestForRec
 2. **A caller could forge the batch that stands in for the list,** by putting its bytes into a record. If that record was damaged and the list lost, a deposed leader's batch took its place.
    The node now goes by the damaged batch's length, or else by the file's last run of whole batches.
 3. **Settings that bar nobody turned mending off,** such as `max.connections.per.ip=1000`, `advertised.listeners`, or a plain listener on all addresses. The node now goes by what Kafka makes of them.
+4. **A list that was missing came back with holes** (seen on real nodes). Kafka listed only the epochs of the few files that it read, so sound files looked damaged, and the node stopped again.
+   With no peer to mend from, it would then have cut them off. A missing list now makes Kafka read every file, as a damaged one does.
 
-Tests: `MenderTest` and `LogNodeSettingsTest`.
+Tests: `MenderTest`, `ScrubberTest` and `LogNodeSettingsTest`.
+
+Real nodes with files of 6 KB also went through rounds of random damage to one disk, alone or beside an old disk and a laggard, and lost nothing. Their copies ended equal, but could begin at different offsets,
+since each node deletes the files below a trim in its own time, and an emptied copy begins again at the trim.
 
 ## What is not mended
 

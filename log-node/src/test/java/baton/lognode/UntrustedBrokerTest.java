@@ -12,7 +12,6 @@ import baton.server.kafka.KafkaLog;
 import baton.server.kafka.Topic;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -144,16 +143,17 @@ class UntrustedBrokerTest {
   /** In its copy the next batch would follow the shifted one, and so confirm it to any reader. */
   @Test
   void aFollowerDoesNotCopyAShiftedBatch() throws Exception {
-    int laggard = (leader() + 1) % 3;
+    int laggard = 2;
+    nodes.awaitInSync(0, 1, 2);
     nodes.signal(laggard, "STOP");
-    nodes.awaitInSync(
-        IntStream.range(0, 3).filter(n -> n != laggard).boxed().toArray(Integer[]::new));
+    nodes.awaitInSync(0, 1);
     appendOneBatchAndBeginAFile();
     append();
     flipInFirstFile(leader(), Long.BYTES - 1);
     nodes.signal(laggard, "CONT");
 
-    while (Files.size(firstFile(laggard)) == 0 && !nodes.output().contains("would leave a gap")) {
+    while (firstFile(laggard).toFile().length() == 0
+        && !nodes.output().contains("would leave a gap")) {
       Thread.sleep(50);
     }
     assertThat(new Segment(firstFile(laggard)).check().damaged()).isFalse();

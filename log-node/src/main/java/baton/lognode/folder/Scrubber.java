@@ -50,6 +50,14 @@ public final class Scrubber {
       distrust(checkpoint + " is damaged");
       folder.salvage().discardCheckpoint(checkpoint);
     }
+    for (Path replica : folder.replicas()) {
+      Path epochs = LeaderEpochs.fileOf(replica);
+      // Kafka would list only the epochs of the files that it reads, and the rest would look bad.
+      if (epochs.toFile().length() == 0 && new ReplicaFolder(replica).hasRecords()) {
+        distrust(epochs + " is missing");
+        folder.salvage().discardCheckpoint(epochs);
+      }
+    }
     List<Segment> segments = KafkaFolder.segmentsOf(folder.controllerLog());
     for (int index = 0; index < segments.size(); index++) {
       Segment.Verdict verdict = segments.get(index).check();

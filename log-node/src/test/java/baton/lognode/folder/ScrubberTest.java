@@ -62,6 +62,19 @@ class ScrubberTest {
     assertThat(segment.check().damaged()).isTrue();
   }
 
+  /** It would list only the epochs of the files that it reads, and the rest would look damaged. */
+  @Test
+  void kafkaIsMadeToReadEveryFileIfTheListOfEpochsIsMissing() throws Exception {
+    Files.delete(LeaderEpochs.fileOf(replica));
+    new Scrubber(folder).repairSmallParts();
+    assertThat(folder.recoveryPoints()).as("with no records").exists();
+
+    write(0, twoBatchesFrom(0));
+    new Scrubber(folder).repairSmallParts();
+    assertThat(folder.recoveryPoints()).doesNotExist();
+    assertThat(folder.trustedBrokerEpoch()).isEmpty();
+  }
+
   @Test
   void anUnfinishedAppendIsNotDamage() throws Exception {
     byte[] whole = twoBatchesFrom(8);
