@@ -59,6 +59,7 @@ Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `SecureLogTest.aRequestForRec
 3. **Settings that bar nobody turned mending off,** such as `max.connections.per.ip=1000`, `advertised.listeners`, or a plain listener on all addresses. The node now goes by what Kafka makes of them.
 4. **A list that was missing came back with holes** (seen on real nodes). Kafka listed only the epochs of the few files that it read, so sound files looked damaged, and the node stopped again.
    With no peer to mend from, it would then have cut them off. A missing list now makes Kafka read every file, as a damaged one does.
+   Kafka reads files that lack an index first, such as mended ones, and then lists no earlier epoch. So all the replica's indexes go with its list.
 
 Tests: `MenderTest`, `ScrubberTest` and `LogNodeSettingsTest`.
 

@@ -98,6 +98,14 @@ public record Salvage(Path folder) {
     // That goes first, so that a crash in between leads here again.
     Files.deleteIfExists(new KafkaFolder(folder).recoveryPoints());
     DurableFiles.sync(folder);
+    Path log = damaged.getParent();
+    if (damaged.equals(LeaderEpochs.fileOf(log))) {
+      // Kafka first reads the files that lack an index, and then lists no epoch of an earlier one.
+      for (Segment segment : KafkaFolder.segmentsOf(log)) {
+        Files.deleteIfExists(segment.index());
+      }
+      DurableFiles.sync(log);
+    }
     if (Files.exists(damaged)) {
       Files.move(damaged, keepingPlace(damaged));
     }

@@ -69,8 +69,9 @@ class ScrubberTest {
     new Scrubber(folder).repairSmallParts();
     assertThat(folder.recoveryPoints()).as("with no records").exists();
 
-    write(0, twoBatchesFrom(0));
+    Path index = Files.write(write(0, twoBatchesFrom(0)).index(), new byte[0]);
     new Scrubber(folder).repairSmallParts();
+    assertThat(index).as("or Kafka would read a later file without one first").doesNotExist();
     assertThat(folder.recoveryPoints()).doesNotExist();
     assertThat(folder.trustedBrokerEpoch()).isEmpty();
   }
