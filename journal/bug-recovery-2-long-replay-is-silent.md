@@ -31,7 +31,8 @@ Any worker in that role would look the same. The simulator shows that longer pau
 **Fix.** Neither comparison counts what was measured during a replay that has ended a round within `stuckMillis` (`Generation.isReplayAdvancing`). After that they apply as before.
 A worker that is silent, takes in no message, cannot reach the log or holds up a snapshot for 30 s still goes at any time.
 
-**Test.** `ReplayTest.aWorkerThatKeepsPausingIsDismissedOnlyOnceTheReplayIsOver`, and `aReplayThatIsStuckOnAWorkerThatKeepsPausingGoesToAnother`.
+**Test.** `ReplayTest.aWorkerThatKeepsPausingIsDismissedOnlyOnceTheReplayIsOver`, and `aReplayThatIsStuckOnAWorkerThatKeepsPausingGoesToAnother`. The second passed before too.
+The script of scheduler-2 then held in three runs of three. Its longest replay took 15 s, and nobody was dismissed as slow.
 
 **Cost.** A worker that really is slow delays a whole replay, where it went after 4 s. Rounds are the only sign of progress, so a host whose calls take over a minute in one round, and whose collector has two fifths of that time, is still dismissed.
 

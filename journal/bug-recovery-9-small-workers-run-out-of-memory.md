@@ -26,4 +26,15 @@ The post, and one that changed each entity, then ended in the one run that we ma
 **Cost.** Batches of such requests are a third as large. We did not measure what that costs in speed.
 
 **What is left.** Four clients whose calls each changed two of those entities then killed a worker. Its heap had 75 MB of large arrays: 19 MB of unstored changes, and the rest in a dozen places, among them both stages of the batch and buffers that keep their largest size.
-Each stage has a budget of its own, and cached or borrowed entities still count once (`knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges`). Counting those three times is untried, and would slow every busy large entity.
+Each stage has a budget of its own, and cached or borrowed entities still count once (`knownIssueABatchLeavesNoRoomToStoreTheCachedEntitiesThatItChanges`).
+
+**An attempt that failed.** We counted those three times too. Four workers of 256 MB had 100 entities of 2 MB, and four clients each posted 100 calls that change two of them.
+
+| counted three times | runs | runs in which a worker ran out of memory |
+| --- | --- | --- |
+| as now | 1 | 1 |
+| also entities found in a cache (`OwnedObjects.noteCacheHit`) | 4 | 3 |
+| those, and loans (`Lender.send`) | 2 | 2 |
+
+Those deaths came within 7 s. In the one run without, no post had been answered when we stopped it after 20 s. So the counting that the test shows is not the whole cause, and we did not keep the change.
+It would also end a batch at a third as many busy large entities, even where they are only read.
