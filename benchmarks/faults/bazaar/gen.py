@@ -60,7 +60,7 @@ def load(rng, turn, traders):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--count", type=int, required=True, help="requests in the load")
+    parser.add_argument("--count", type=int, default=100_000, help="requests in the load")
     options = parser.parse_args()
     rng = random.Random(options.seed)
     traders = max(1, options.count // 1000) * 50
