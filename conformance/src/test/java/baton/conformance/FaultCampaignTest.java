@@ -65,6 +65,7 @@ class FaultCampaignTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void everyTimerWakesAndEveryEffectIsAnsweredUnderEveryFault() {
     CampaignResults<String> report = new FaultCampaign().withPending().run(Seeds.first(100));
     assertThat(report.failures()).isEmpty();

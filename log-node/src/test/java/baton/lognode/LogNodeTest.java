@@ -80,6 +80,7 @@ class LogNodeTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void aDiskDamagedInABlackoutDoesNotCutTheOthersShort() throws Exception {
     nodes.kill(0, 1, 2);
     nodes.damageDisk(0);

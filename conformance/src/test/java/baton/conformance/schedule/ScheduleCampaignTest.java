@@ -92,6 +92,7 @@ class ScheduleCampaignTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.long", matches = "true")
   void racesEqualTheSerialRunAndEveryRareEventMeetsACrash() {
     // Only about one seed in eighty has an oversized request.
     CampaignResults<String> report = ScheduleCampaign.runRaces(Seeds.first(500), null);
