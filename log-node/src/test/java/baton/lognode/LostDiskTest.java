@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,33 @@ class LostDiskTest {
     nodes.start(0);
     nodes.awaitServing(0, 1, 2);
     nodes.awaitInSync(0, 1, 2);
+    writers.assertNothingLost();
+  }
+
+  /** An empty disk learns who leads before it copies anything, and that leader may then be lost. */
+  @Test
+  @Timeout(180)
+  void theLastDiskLeadsALaterEpochThanAnEmptyOneHasHeardOf() throws Exception {
+    writers.pause();
+    nodes.awaitEqualCopies();
+    nodes.kill(0, 1, 2);
+    nodes.wipeDisk(1);
+    nodes.wipeDisk(2);
+    int epoch = new KafkaFolder(folder.resolve("log-0")).election().epoch() + 2;
+    KafkaFolder empty = new KafkaFolder(folder.resolve("log-2"));
+    Files.createDirectory(empty.controllerLog());
+    Files.writeString(
+        empty.electionFile(),
+        """
+        {"leaderId":1,"leaderEpoch":%d,"votedId":-1,"votedDirectoryId":"%s","data_version":1}"""
+            .formatted(epoch, Uuid.ZERO_UUID));
+    nodes.start(1, 2);
+    nodes.status(1);
+    assertThat(nodes.status(2).election().epoch()).isEqualTo(epoch);
+    nodes.flags.add("--trust-disk");
+    nodes.start(0);
+    nodes.awaitServing(0, 1, 2);
+    writers.resume();
     writers.assertNothingLost();
   }
 

@@ -21,9 +21,14 @@ public final class SoleVoter {
 
   private SoleVoter() {}
 
-  /** Kafka goes by the last set of voters in the controller's log, committed or not. */
-  public static void appoint(KafkaFolder folder, String listener, Address controller)
-      throws IOException {
+  /**
+   * Kafka goes by the last set of voters in the controller's log, committed or not.
+   *
+   * @param heardEpoch the latest that another node knows of. It would follow no second leader of
+   *     that, nor one of an earlier epoch.
+   */
+  public static void appoint(
+      KafkaFolder folder, String listener, Address controller, int heardEpoch) throws IOException {
     MetaProperties identity =
         new MetaProperties.Builder(
                 PropertiesUtils.readPropertiesFile(folder.identityFile().toString()))
@@ -43,7 +48,8 @@ public final class SoleVoter {
     }
     // If it stood in its last epoch and lost, Kafka would stand again, and be a second leader of
     // it.
-    folder.abstainThrough(Math.max(folder.election().epoch(), end.epoch()) + 1);
+    folder.abstainThrough(
+        Math.max(heardEpoch, Math.max(folder.election().epoch(), end.epoch())) + 1);
     ByteBuffer batch =
         MemoryRecords.withVotersRecord(
                 end.endOffset(),

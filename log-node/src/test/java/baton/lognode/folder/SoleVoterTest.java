@@ -40,7 +40,7 @@ class SoleVoterTest {
         {"leaderId":1,"leaderEpoch":4,"votedId":0,"votedDirectoryId":"%s","data_version":1}"""
             .formatted(DIRECTORY));
 
-    SoleVoter.appoint(folder, "CONTROLLER", Address.loopback(9001));
+    SoleVoter.appoint(folder, "CONTROLLER", Address.loopback(9001), 0);
 
     assertThat(folder.election().epoch()).isGreaterThan(4);
   }
