@@ -108,6 +108,10 @@ final class Admission {
       folder.vouchForBroker();
     } else {
       folder.distrustBroker();
+      // Kafka may now read older segments too, and would delete whatever follows damage there.
+      repair();
+      survey();
+      hearAll();
     }
     for (int polls = 1; !rejoinCheck.admits(nodes) || !confirms(rejoinCheck); polls++) {
       if (polls % POLLS_BETWEEN_REMINDERS == 0) {

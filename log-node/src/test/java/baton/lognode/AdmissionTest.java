@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import static baton.lognode.RejoinCheck.areEnoughServingWithout;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,8 +21,10 @@ import baton.server.kafka.status.StatusServer;
 import baton.server.kafka.status.StreamId;
 import baton.server.net.Address;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +37,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.raft.ElectionState;
@@ -343,6 +349,69 @@ class AdmissionTest {
     assertThat(folder.replicasByStream()).containsOnlyKeys(stream);
   }
 
+  /** The broker is distrusted there, so Kafka may read the older segments, and cut unnoticed. */
+  @Test
+  void aNodeThatIsBehindNodesOf020ChecksEverySegment() throws Exception {
+    KafkaFolder folder = new KafkaFolder(root);
+    folder.rememberBrokerEpoch(7);
+    Files.writeString(root.resolve("recovery-point-offset-checkpoint"), "0\n1\nbaton 0 0\n");
+    Path replica = Files.createDirectory(root.resolve("baton-0"));
+    Files.writeString(
+        replica.resolve("partition.metadata"), "version: 0\ntopic_id: wikvLFoMRRObpWh0UtaApA");
+    for (int offset = 0; offset < 3; offset++) {
+      byte[] batch = batchAt(offset, "record");
+      batch[batch.length - 2] ^= (byte) (offset == 0 ? 1 : 0);
+      Files.write(replica.resolve("%020d.log".formatted(offset)), batch);
+      Files.createFile(replica.resolve("%020d.index".formatted(offset)));
+    }
+    own = at(50, false);
+    for (int node : settings.others()) {
+      StatusServer.serve(settings.statusServer(node), Optional.empty(), () -> at(90, true));
+    }
+
+    awaitVote().get();
+
+    assertThat(admission.holdings().replicas().values())
+        .singleElement()
+        .matches(copy -> copy.endOffset() == 0 && copy.cut().heldOffset() == 3);
+  }
+
+  /**
+   * In the README's known issues. The others were put back and have run since, so their controllers
+   * wrote other records at the same offsets in the same epoch. No status tells of that.
+   */
+  @Test
+  void knownIssueALaterFolderIsAdmittedBesideCopiesThatWerePutBackAndHaveRun(@TempDir Path copy)
+      throws Exception {
+    own = withControllerRecord(root, "before the copies were put back");
+    NodeStatus other = withControllerRecord(copy, "afterwards");
+    AtomicInteger questions = new AtomicInteger();
+    for (int node : settings.others()) {
+      StatusServer.serve(
+          settings.statusServer(node),
+          Optional.empty(),
+          () -> {
+            questions.incrementAndGet();
+            return other;
+          });
+    }
+    boolean isAdmitted = isAdmittedBefore(() -> questions.get() > 10);
+    assertThatThrownBy(() -> assertThat(isAdmitted).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  private static NodeStatus withControllerRecord(Path path, String text) throws IOException {
+    KafkaFolder folder = new KafkaFolder(path);
+    Path log = Files.createDirectory(folder.controllerLog());
+    Files.write(log.resolve("%020d.log".formatted(0)), batchAt(0, text));
+    return at(folder.position().endOffset(), false);
+  }
+
+  private static byte[] batchAt(long offset, String text) {
+    SimpleRecord record = new SimpleRecord(1, text.getBytes(UTF_8));
+    ByteBuffer batch = MemoryRecords.withRecords(offset, Compression.NONE, 4, record).buffer();
+    return Arrays.copyOf(batch.array(), batch.limit());
+  }
+
   private static NodeStatus starting(String clusterId, Holdings holdings) {
     return new NodeStatus(
         clusterId,
@@ -355,12 +424,14 @@ class AdmissionTest {
         holdings);
   }
 
-  private FutureTask<Void> awaitVote() throws IOException {
+  private FutureTask<Void> awaitVote() throws Exception {
     KafkaFolder folder = new KafkaFolder(root);
     Files.writeString(folder.identityFile(), "cluster.id=cluster\n");
     Peers peers = new Peers(settings, Optional.empty(), () -> own);
     Pledges pledges = new Pledges(peers, new RaftFilter(), Optional::empty);
     admission = new Admission(settings, folder, peers, pledges);
+    admission.repair();
+    admission.survey();
     FutureTask<Void> vote =
         new FutureTask<>(
             () -> {
