@@ -134,7 +134,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
     services.admission().generationBegan(settings.admission(), roster.size());
     services.localStore().suspendOthers();
     services.localStore().want(assignment().owned(), assignment().standby());
-    services.localStore().follow(memberRole.latestSnapshot());
+    services.localStore().followIn(roster.generation(), memberRole.latestSnapshot());
     failover.watch(links, tree);
     monitor.report();
     memberRole.quarantine().start();

@@ -245,7 +245,7 @@ final class RoleStateMachine implements FailoverHandler.Outcomes {
         && membership.isNew(warm.generation())) {
       membership.heardOf(warm.generation());
       services.localStore().want(new BitSet(), warm.partitions());
-      services.localStore().follow(warm.snapshot());
+      services.localStore().followIn(warm.generation(), warm.snapshot());
     } else {
       return;
     }

@@ -1,6 +1,7 @@
 package baton.server.feed;
 
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.schedule.RequestRecord;
@@ -120,9 +121,21 @@ public final class Feed {
     }
     for (; output.isOpen(); head = log.poll()) {
       RetainedSnapshots snapshots = new RetainedSnapshots(log, head.snapshot());
+      requireReachedIn(head, snapshots);
       while (head.isSnapshotChecked() && reached.number() < head.snapshot().number()) {
         writeDelta(head, snapshots, output, large);
       }
+    }
+  }
+
+  /**
+   * The log may drop a snapshot whose append was never acknowledged, and give its number to one
+   * that is cut elsewhere. The lines so far are right, so the reader can go on from the last mark.
+   */
+  private void requireReachedIn(LogHead head, RetainedSnapshots snapshots) {
+    if (reached.number() <= head.snapshot().number()
+        && snapshots.get(reached.number()).position() != reached.position()) {
+      throw new LogUnavailable("the log now has another snapshot " + reached.number());
     }
   }
 

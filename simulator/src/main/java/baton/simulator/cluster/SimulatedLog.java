@@ -89,6 +89,12 @@ final class SimulatedLog {
     };
   }
 
+  /** As a blackout may, if the append of that record was never acknowledged. */
+  void replaceLastControlRecord(byte[] record) {
+    streams.get(Streams.CONTROL).removeLast();
+    streams.get(Streams.CONTROL).add(record);
+  }
+
   /** The record as it was written, trimmed or not. */
   byte[] archived(int stream, long offset) {
     return streams.get(stream).get((int) offset);

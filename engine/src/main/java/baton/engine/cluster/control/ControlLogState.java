@@ -8,10 +8,12 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +33,13 @@ public final class ControlLogState {
   private Snapshot checkedSnapshot;
 
   private final List<Manifest> sinceChecked = new ArrayList<>();
+
+  /**
+   * The last records that were read, back to one that a leader has named as committed. Their
+   * appends may never have been acknowledged, and others may then take their place.
+   */
+  private final List<Log.Entry> unsettled = new ArrayList<>();
+
   private long generation = NO_GENERATION;
   private long lastCommitted = NO_GENERATION;
   private long nextOffset;
@@ -57,23 +66,29 @@ public final class ControlLogState {
     List<ControlRecord> records = logged.stream().map(ControlRecord::from).toList();
     logState.nextOffset = start == 0 ? 0 : logState.anchor(records, start);
     for (long end = start + records.size(); logState.nextOffset < end; logState.nextOffset++) {
-      logState.follow(records.get((int) (logState.nextOffset - start)), logState.nextOffset);
+      int index = (int) (logState.nextOffset - start);
+      logState.follow(records.get(index), logged.get(index));
     }
     logState.checkWhole(start);
     return logState;
   }
 
   /**
-   * Blocks, and reads only what has been appended since. Returns this state, changed, or a new one
-   * if the log has been trimmed past its end.
+   * Blocks, and reads only the last few records and what has been appended since. Returns this
+   * state, changed, or a new one if the log no longer has those few.
    */
   public ControlLogState readOn(Log log) {
-    List<Log.Entry> logged = entriesFrom(log, nextOffset);
-    if (!logged.isEmpty() && logged.getFirst().offset() != nextOffset) {
+    int count = unsettled.size();
+    long from = nextOffset - count;
+    List<Log.Entry> logged = entriesFrom(log, from);
+    if (logged.size() < count
+        || (!logged.isEmpty() && logged.getFirst().offset() != from)
+        || IntStream.range(0, count)
+            .anyMatch(i -> !Arrays.equals(logged.get(i).bytes(), unsettled.get(i).bytes()))) {
       return read(log);
     }
-    for (Log.Entry entry : logged) {
-      follow(ControlRecord.from(entry), nextOffset);
+    for (Log.Entry entry : logged.subList(count, logged.size())) {
+      follow(ControlRecord.from(entry), entry);
       nextOffset++;
     }
     return this;
@@ -207,7 +222,9 @@ public final class ControlLogState {
     return offset;
   }
 
-  private void follow(ControlRecord record, long offset) {
+  private void follow(ControlRecord record, Log.Entry entry) {
+    long offset = entry.offset();
+    unsettled.add(entry);
     switch (record) {
       case Claim claim when claim.deposes() == generation -> {
         generation = offset;
@@ -217,6 +234,7 @@ public final class ControlLogState {
       case LeaderAppend append
           when append.generation() == generation && append.previous() == lastCommitted -> {
         append.entries().forEach(this::take);
+        unsettled.removeIf(earlier -> earlier.offset() <= append.previous());
         committed(offset);
       }
       case Claim _, LeaderAppend _ -> {}

@@ -68,6 +68,9 @@ public final class Joiner {
   private long leaderProbeSeenAt = NEVER;
   private long leaderProbeAt;
 
+  /** The offset of its last append that was acknowledged. The log may drop what comes after. */
+  private long acknowledgedOffset = ControlLogState.NO_GENERATION;
+
   public Joiner(
       ClusterMember self,
       MembershipSettings settings,
@@ -230,11 +233,16 @@ public final class Joiner {
 
   private void judge(ControlLogState logState) {
     // Even from a read that a claim has overtaken, since the next join must say what the disk has.
-    logState.snapshot().ifPresent(localStore::follow);
+    logState.snapshot().ifPresent(latest -> localStore.followIn(logState.generation(), latest));
     if (logState.generation() < generation) {
+      if (logState.nextOffset() > generation) {
+        // The read is not stale: the log has dropped that claim, and nobody may ever lead by it.
+        requireCluster(logState);
+        appendAndRead(new ControlRecord.Claim(logState.generation(), self));
+      }
       return;
     }
-    if (membership.mayLead(logState)) {
+    if (membership.mayLead(logState) && logState.generation() <= acknowledgedOffset) {
       won.accept(new WonClaim.Cold(logState, membership.hasServed()));
       return;
     }
@@ -299,6 +307,12 @@ public final class Joiner {
 
   private void appendAndRead(ControlRecord record) {
     busy = true;
-    jobs.attempt(() -> record.appendTo(log), _ -> consult(), this::rest);
+    jobs.attempt(
+        () -> record.appendTo(log),
+        offset -> {
+          acknowledgedOffset = offset;
+          consult();
+        },
+        this::rest);
   }
 }
