@@ -7,6 +7,7 @@ import baton.server.kafka.status.Holdings;
 import baton.server.kafka.status.Holdings.Cut;
 import baton.server.kafka.status.Holdings.Replica;
 import baton.server.kafka.status.StreamId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -108,6 +109,21 @@ class ReplicaCheckTest {
     List<Integer> leaders = check(whole(2, 81), whole(3, 81), whole(2, 81)).longest(STREAM);
     assertThatThrownBy(() -> assertThat(leaders).containsExactly(0, 2))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** So no order of copies keeps all that was read, and this one keeps what was acknowledged. */
+  @Test
+  void twoHistoriesLeaveTheSameCopiesAndNeedDifferentLeaders() {
+    Replica x = whole(2, 81);
+    Replica y = whole(3, 81);
+    // The third node led epoch 4 and gave readers x, or else it acknowledged y with the second.
+    List<Replica> xWasRead = new ArrayList<>(List.of(x, y, x));
+    List<Replica> yWasAcknowledged = new ArrayList<>(List.of(x, y, y));
+    xWasRead.set(2, Replica.NONE);
+    yWasAcknowledged.set(2, Replica.NONE);
+
+    assertThat(xWasRead).isEqualTo(yWasAcknowledged);
+    assertThat(check(yWasAcknowledged.toArray(Replica[]::new)).longest(STREAM)).containsExactly(1);
   }
 
   /** Kafka's checkpoint on the damaged disk said 80, as our own note does, and now says 180. */

@@ -27,7 +27,8 @@ public interface Log {
   /**
    * Every durable record from that offset, or from the first untrimmed one if that is later, to the
    * end as far as it is {@linkplain #confirmEnd known}. It does not wait for more. Used only on the
-   * control stream, which is short, and to look for objections as a worker starts.
+   * control stream, which is short, and to look for objections as a worker starts. Other records
+   * may yet take the place of those that follow the last acknowledged append.
    */
   List<Entry> readFrom(int stream, long offset);
 
