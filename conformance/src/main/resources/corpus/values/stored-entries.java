@@ -30,10 +30,31 @@ public class Main extends Boxes {
       entry = given;
     }
 
+    Map<String, Parcel> all() {
+      return byName;
+    }
+
+    Map<String, Parcel> fresh() {
+      return new HashMap<>(Map.of("y", new Parcel()));
+    }
+
+    void fetchFrom(Depot other) {
+      byName = other.all();
+      other.drop();
+    }
+
     void takeFrom(Depot other, String how) {
+      if (how.startsWith("seen") && other.all().isEmpty()) {
+        return;
+      }
       entry = other.first();
       switch (how) {
-        case "dropped" -> other.drop();
+        case "dropped", "seen and dropped" -> other.drop();
+        case "seen and given away" -> new Depot(how + " third").fetchFrom(other);
+        case "another moved" -> {
+          other.fresh().clear();
+          other.drop();
+        }
         case "moved" -> byName = other.release();
         case "shared" -> byName = other.byName;
         case "returned" -> {
@@ -65,7 +86,8 @@ public class Main extends Boxes {
   public static List<Integer> change(String how, boolean replaces) {
     Depot from = Entity.get(Depot.class, how + " from");
     Depot to = Entity.get(Depot.class, how + " to");
-    return List.of(to.change(replaces), from.change(replaces), to.scans(), from.scans());
+    Depot holder = how.endsWith("away") ? Entity.get(Depot.class, how + " third") : from;
+    return List.of(to.change(replaces), from.change(replaces), to.scans(), holder.scans());
   }
 
   // > Main.ship ["dropped"]
@@ -83,4 +105,16 @@ public class Main extends Boxes {
   // > Main.ship ["returned"]
   // > shares Main.change ["returned", false]
   // > shares Main.change ["returned", true]
+  // > Main.ship ["seen and dropped"]
+  // > Main.change ["seen and dropped", false]
+  // > Main.change ["seen and dropped", true]
+  // > Main.ship ["another moved"]
+  // > Main.change ["another moved", false]
+  // > Main.change ["another moved", true]
+  // > Main.ship ["seen and kept"]
+  // > shares Main.change ["seen and kept", false]
+  // > shares Main.change ["seen and kept", true]
+  // > Main.ship ["seen and given away"]
+  // > shares Main.change ["seen and given away", false]
+  // > shares Main.change ["seen and given away", true]
 }

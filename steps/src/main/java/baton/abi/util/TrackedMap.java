@@ -1,7 +1,6 @@
 package baton.abi.util;
 
 import baton.abi.codec.Encodable;
-import baton.abi.codec.HasEntries;
 import baton.abi.codec.MapEntry;
 import baton.abi.journal.Tracked;
 import baton.abi.values.EntryMap;
@@ -17,8 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** All of {@link Map}, in terms of a few operations that an application's subclass cannot see. */
-public abstract class TrackedMap<K, V> extends EntryMap<K, V>
-    implements Tracked, Encodable, HasEntries {
+public abstract class TrackedMap<K, V> extends EntryMap<K, V> implements Tracked, Encodable {
   TrackedMap() {}
 
   @Override

@@ -4,6 +4,7 @@ import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** A set of numbers, kept as ranges of consecutive ones so that it is small in a message. */
 final class RangeSet {
@@ -30,6 +31,10 @@ final class RangeSet {
       ends.put(
           contains(number - 1) ? ends.floorKey(number) : number, end == null ? number + 1 : end);
     }
+  }
+
+  void addAll(RangeSet other) {
+    other.ends.forEach((start, end) -> LongStream.range(start, end).forEach(this::add));
   }
 
   void clear() {

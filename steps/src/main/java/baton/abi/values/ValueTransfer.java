@@ -132,9 +132,6 @@ final class ValueTransfer implements ObjectVisitor {
     if (MarkWord.isFrozen(mark)) {
       return true;
     }
-    if (value instanceof EntryMap) {
-      context.values.borrows.pins.passedMap();
-    }
     boolean moved = holder == null ? canMove(value, mark) : canMoveWith(holder, value, mark);
     if (value instanceof MapEntry node && node.owner() != null) {
       // The copy of a map's entry has no map, so neither of them may change.
@@ -144,6 +141,7 @@ final class ValueTransfer implements ObjectVisitor {
       context.values.borrows.borrow(value);
     } else if (value instanceof EntryMap<?, ?> map) {
       movedMaps.add(map.batonOwnerOfEntries());
+      context.values.borrows.pins.moved(map);
     }
     return true;
   }
