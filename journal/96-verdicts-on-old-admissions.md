@@ -37,7 +37,7 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | A message told the operator to empty a folder that may hold the log | Fixed. |
 | A topic's settings are checked only as a worker starts | [Fixed](bug-topic-settings-change.md). |
 | A Kafka of your own elects its last known leader, even on a wiped disk | Not tolerated. [The advice](../docs/operations.md#when-a-log-node-restarts) is now to start that broker only once every partition has a leader, and workers refuse a log that has gone back. |
-| A log node that got SIGTERM ended with a `NullPointerException` | `RunningKafka.leadingController` now allows for a Kafka that has stopped. That has no test of its own. |
+| A log node that got SIGTERM ended with a `NullPointerException` | `RunningKafka.leadingController` now allows for a Kafka that has stopped (`RunningKafkaTest`). |
 | A log node takes any folder in its own for a replica | Fixed (operations-4). |
 | Opening a store with large records on many cores may fill the heap | [Fixed](bug-large-records-at-a-start.md). |
 | A few survivors may fill their heaps with the replay of a large cluster | Fixed (recovery-1). |

@@ -12,7 +12,7 @@ Workers could reach it, so they did not move its streams either, nor could they 
 makes it the leader, and the old leader an eligible replica (`Handovers`). That is what Kafka does when it fences a leader, so no record depends on the suspicion being right.
 The wait doubles while no follower catches up, since they may only be slow. If two replicas are eligible, each gets its turn.
 
-**Test.** `HandoversTest`.
+**Test.** `HandoversTest`, and `LeaderElectorTest` on real log nodes.
 
 **Cost.** The streams go back to their preferred leader about once a minute, so while such a cut lasts, the pause recurs. In one cut of 125 s, small requests paused at 0, 36, 52 and 112 s,
 for 4.3 to 4.5 s each time. Large requests, which use more streams, waited 7 to 9 s at the first cut. Freezing the leader or both followers for 1.5 to 4 s caused no handover.

@@ -7,4 +7,4 @@ after the newcomer on another thread, and looked younger than it.
 
 **Fix.** `AcceptTimes` notes the time on the one accepting thread, so ages are in the order of arrival.
 
-**Test.** The one that failed. It shows this only when a thread happens to fall behind.
+**Test.** `AcceptTimesTest` takes connections up out of order, and so shows the cause every time. The test that failed shows it only when a thread happens to fall behind.

@@ -11,7 +11,7 @@ and adds another for each quick one. Only the time between failures counts towar
 `baton restore` had the same fault in the other direction. It appended 4 MB at a time, which 6 Mbit/s cannot carry within the producer's 5 s, and so gave up on a backup of 12 MB after 113 s.
 It now begins with one record, and appends more at a time only while that is quick (`SteppedLog`, tested in `LongRestoreTest`).
 
-**Test.** `RestoreTest.afterAFailureOneReadIsMadeAtATimeAndItsTimeIsNoTrouble`. The longer wait of Kafka's consumer has no test in the suite, since that needs a shaped link.
+**Test.** `RestoreTest.afterAFailureOneReadIsMadeAtATimeAndItsTimeIsNoTrouble`. `SlowLinkTest` shows the longer wait of Kafka's consumer, against a fake broker that answers slowly.
 
 **Cost.** After a failed read, a second fault can hold a restore up for 30 s, unless a log node is replaced or the leader dismisses the worker first.
 A link that cannot carry one record in 30 s is still too slow.

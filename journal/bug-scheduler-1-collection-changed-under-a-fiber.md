@@ -14,7 +14,7 @@ compiled code, each with its barrier, and a re-entrant call could do there all t
 As a second guard, `Sequence` checks its bounds before it journals, and `Map.replace` leaves alone a node that `equals` has removed.
 
 **Test.** `simulate schedule --callbacks` and `simulate faults --callbacks` run `schedule/Exchange.java`, whose stored collections call entities from
-`compare`, `equals` and `hashCode`. `ScheduleCampaignTest` and `FaultCampaignTest` run their first seeds, and [both simulations fail on 0.2.0](97-attempts-to-break-the-fixes.md#the-judges-would-now-have-found-them). `ClosedObjectsTest` checks the scheduler's rule by itself.
+`compare`, `equals` and `hashCode`. `ScheduleCampaignTest` and `FaultCampaignTest` run their first seeds, and [both simulations fail on 0.2.0](97-attempts-to-break-the-fixes.md#the-judges-would-now-have-found-them). `ClosedObjectsTest` checks the scheduler's rule by itself, and `ChangedByCallbackTest` the second guard.
 
 **Cost.** A transaction that is stopped has not found all its keys, so it is deferred more often. Programs without fibers are not affected.
 In `benchmarks/rounds-and-deferrals.txt` only the mix `social` moved: from 9 batches and 175 rounds to 11 and 300, with 229 misses for 164.

@@ -1,0 +1,106 @@
+package baton.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.apache.kafka.common.message.ApiMessageType.ListenerType;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.utils.Utils;
+
+/** Leads the only replica of the first stream, and leaves one kind of request to the test. */
+final class FakeBroker implements AutoCloseable {
+  private final ServerSocket server;
+  private final ApiKeys kind;
+  private final Callable<ApiMessage> answers;
+
+  FakeBroker(ApiKeys kind, Callable<ApiMessage> answers) throws IOException {
+    this.kind = kind;
+    this.answers = answers;
+    server = new ServerSocket(0, 10, InetAddress.getByName("127.0.0.1"));
+    Thread.ofPlatform().daemon().start(this::acceptAll);
+  }
+
+  KafkaSettings settings() {
+    return new KafkaSettings("127.0.0.1:" + server.getLocalPort(), "baton", new Properties());
+  }
+
+  private void acceptAll() {
+    try {
+      while (true) {
+        Socket socket = server.accept();
+        Thread.ofPlatform().daemon().start(() -> answerAll(socket));
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private void answerAll(Socket socket) {
+    try (socket) {
+      var in = new DataInputStream(socket.getInputStream());
+      var out = new DataOutputStream(socket.getOutputStream());
+      while (true) {
+        RequestHeader request = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+        ResponseHeader header = request.toResponseHeader();
+        ApiMessage body = answer(request, socket.getLocalPort());
+        byte[] bytes =
+            Utils.toArray(
+                RequestUtils.serialize(
+                    header.data(), header.headerVersion(), body, request.apiVersion()));
+        out.writeInt(bytes.length);
+        out.write(bytes);
+      }
+    } catch (IOException closed) {
+      // The client has gone.
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private ApiMessage answer(RequestHeader request, int port) throws Exception {
+    return switch (request.apiKey()) {
+      case API_VERSIONS ->
+          new ApiVersionsResponseData()
+              .setApiKeys(ApiVersionsResponse.filterApis(ListenerType.BROKER, false, false));
+      case METADATA -> metadata(port);
+      default -> {
+        assertThat(request.apiKey()).isEqualTo(kind);
+        yield answers.call();
+      }
+    };
+  }
+
+  private static MetadataResponseData metadata(int port) {
+    var stream = new MetadataResponsePartition().setLeaderEpoch(54).setReplicaNodes(List.of(0));
+    MetadataResponseData metadata = new MetadataResponseData();
+    metadata.brokers().add(new MetadataResponseBroker().setHost("127.0.0.1").setPort(port));
+    metadata
+        .topics()
+        .add(new MetadataResponseTopic().setName("baton").setPartitions(List.of(stream)));
+    return metadata;
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

@@ -1,0 +1,53 @@
+package baton.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import baton.engine.cluster.port.LogUnavailable;
+import baton.server.kafka.KafkaReader.FetchTimeout;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+@Timeout(120)
+@EnabledIfSystemProperty(named = "baton.long", matches = "true")
+class SlowLinkTest {
+  private static final byte[] RECORD = {1, 2, 3};
+
+  private final CountDownLatch firstReadHasFailed = new CountDownLatch(1);
+
+  @Test
+  void aReadThatHasTimedOutWaitsLongerTheNextTime() throws Exception {
+    try (FakeBroker broker = new FakeBroker(ApiKeys.FETCH, this::slowFetch);
+        ReplicaClient replicas = new ReplicaClient(broker.settings());
+        KafkaClients clients = new KafkaClients(broker.settings(), replicas, () -> {})) {
+      replicas.close(); // No other replica steps in for the consumer.
+      long[] first = {0};
+      assertThatThrownBy(() -> clients.read(0, first)).isInstanceOf(LogUnavailable.class);
+      firstReadHasFailed.countDown();
+
+      assertThat(clients.read(0, first)).containsExactly(RECORD);
+    }
+  }
+
+  private ApiMessage slowFetch() throws InterruptedException {
+    firstReadHasFailed.await();
+    Thread.sleep(FetchTimeout.USUAL.requestMillis + 300);
+    var stream =
+        new PartitionData()
+            .setHighWatermark(1)
+            .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(RECORD)));
+    var topic = new FetchableTopicResponse().setTopic("baton").setPartitions(List.of(stream));
+    return new FetchResponseData().setResponses(List.of(topic));
+  }
+}
