@@ -35,7 +35,13 @@ A callee that does not clear counts its changes, and its caller enters the gap i
 
 A call that clears counts only once it has returned, unless clearing is the first thing that it does. One that changes element after element, such as `replaceAll`, counts even if it throws.
 
-The abort stays where a change was made and its method did not clear, even if the cache is cleared later or no copy was ever read, which 0.2.0 answered rightly. It also stays if the change is in a lambda that fails before making it, or is undone in another way than those.
+**Its fourth bug.** To see whether a map had the key, the added code called `containsKey`, and the application could tell: its own map counted the call, and `Map.of` threw another exception than `remove` does.
+Now only a plain map with no comparator is asked, and only for a key that is a value or a record. Any other is taken to have changed. A method that clears by a flag, as in `changed |= tags.add(tag)`, aborted if it caught an exception on the way, though it then cleared.
+Now a caught exception only takes away the excuse for a return that does not clear. Two older gaps are closed as well: a `poll` that takes a null out of a linked list,
+and a change to what a lambda returns where it is written, as in `toCollection(() -> lines)` or `map(order -> order.lines).forEach(...)`.
+
+The abort stays where a change was made and its method did not clear, even if the cache is cleared later or no copy was ever read, which 0.2.0 answered rightly. It also stays if the change is in a lambda that fails before making it, or is undone in another way than those (`put` and then `remove`, `push` and then `pop`),
+if `removeIf` or `addAll` fails before it has changed anything, if a helper calls something, clears and then throws, and if it is a caller's `finally` that clears for a method which would have done so itself.
 A read leaves no trace in the original, so its owner cannot tell a cache that was never filled from one that a copy filled. Without the abort the second gives a wrong answer, which is worse.
 A record of the objects that the request has cleared would not do either: an object in a frame loses its identity when the frame travels, so the outcome would depend on placement.
 
@@ -46,9 +52,16 @@ Counting reads at run time does not work either, since sorted maps and arrays ha
 We tried the simple rule, that a clearing counts only if it is known to be the changed object's. The known issue's test then passed. But so ordinary a total as that of `values/caches-of-parts`,
 whose lines nobody shares, aborted whenever it was first read through a getter, and 0.2.0 answers it rightly. Only the heap says whether a part has a second holder, and a copy does not show that.
 
-It also misses a cache that is filled through a copy between the clearing and the change, a method that clears after only one result of the change and picks the wrong one,
-a library's method that fails halfway through one change, a `poll` that takes out a null, a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
+It also misses a cache that is filled through a copy between the clearing and the change, a library's snapshot of one of its own collections, and two fields that only a library's code makes refer to one object. The exact cure is to fill the original's cache too, which would make a getter's caller a writer.
 
-**Test.** `values/caches`, `values/caches-of-parts`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right`, `values/caches-that-an-exception-leaves-stale` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
+Three more give a wrong answer in a test. For each we tried the simple rule, which made it abort, but made correct code abort too:
+
+| what is missed | the rule that was tried | what it broke |
+| --- | --- | --- |
+| A method clears after only some results of the change, and picks wrongly. | No return is excused in a gap. | `if (map.put(key, value) == null) keys = null;` could never replace a value. |
+| A library's method fails halfway through one change, as a heap's `poll` does if its comparator throws. | Any call that throws has made its change. | Catching the exception of `lines.set` with a bad index aborted. |
+| The input is changed through what a stored lambda returns. | Such a call may return what any lambda does. | Filling a new list from a stored factory made an unrelated cache abort. |
+
+**Test.** `values/caches`, `values/caches-of-parts`, `values/caches-cleared-after-a-result`, `values/caches-of-what-a-lambda-supplies`, `values/caches-of-what-changes-elsewhere`, `values/caches-that-are-not-always-cleared`, `values/caches-cleared-after-what-may-throw`, `values/caches-that-an-exception-leaves-right`, `values/caches-that-an-exception-leaves-stale` and `values/caches-of-what-is-shared` in the construct suite, and `LibrariesTest`, which also shows what is open.
 
 **Cost.** Such a request aborts even if the input would never have changed afterwards. One that catches an unforeseen exception between a change and the clearing aborts even if no copy was ever read. An application with Guava takes about a second longer to compile.

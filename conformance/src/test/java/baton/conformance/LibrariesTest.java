@@ -36,6 +36,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 /** Applications with dependencies, against their plain runs. */
@@ -179,6 +180,51 @@ class LibrariesTest {
     boolean hasCommitted = testkit.run(Call.parse("Main.run []")).committed();
 
     assertThatThrownBy(() -> assertThat(hasCommitted).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  /** These are in the README's known issues. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "if (tags.add(\"new\") && tags.isEmpty()) text = null;",
+        "unordered.poll(); text = null;",
+        "lookUp.apply(this).add(\"new\");"
+      })
+  void knownIssueACacheForgetsItsFirstValueAfterAChangeThatIsNotSeen(
+      String change, @TempDir Path folder) throws IOException {
+    String reply = readAroundChange(change, folder);
+
+    assertThatThrownBy(() -> assertThat(reply).containsAnyOf("is the same", "Unsupported"))
+        .isInstanceOf(AssertionError.class);
+    assertThat(reply).contains("has changed");
+  }
+
+  /** These are in the README's known issues. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "putThenRemove(); text = null;",
+        "tags.add(\"new\"); checkClearAndFail();",
+        "tags.removeIf(tag -> Long.parseLong(tag) > 0); text = null;",
+        "try { addAndFail(); } finally { text = null; }"
+      })
+  void knownIssueACaughtExceptionAbortsThoughNoCacheIsStale(String change, @TempDir Path folder)
+      throws IOException {
+    String reply = readAroundChange(change, folder);
+
+    assertThatThrownBy(() -> assertThat(reply).containsAnyOf("is the same", "has changed"))
+        .isInstanceOf(AssertionError.class);
+    assertThat(reply).contains("before the clearing");
+  }
+
+  private static String readAroundChange(String change, Path folder) throws IOException {
+    String source = Files.readString(SOURCES.resolve("CachedText.java"));
+    Path changed =
+        Files.writeString(
+            folder.resolve("CachedText.java"), source.replace("// The test's change.", change));
+    Testkit testkit =
+        new CompiledTestkit(Testkit.compile(ApplicationReader.read(changed)), Mode.LOCAL);
+    return testkit.run(Call.parse("CachedText.run []")).toString();
   }
 
   private static void requireFirstValueKept(String change) {

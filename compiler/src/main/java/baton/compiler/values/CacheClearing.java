@@ -170,22 +170,21 @@ final class CacheClearing {
 
   /**
    * A handler may go on to clear on only some of its paths. Unless the object is the receiver, that
-   * clearing might be the next one's in a loop. And where the change's result excuses a return
-   * without a clearing, it does not excuse one that an exception has led to.
+   * clearing might be the next one's in a loop.
    */
   private Gap gapAfter(
       Site site, Predicate<AbstractInsnNode> clears, Predicate<AbstractInsnNode> goesOnToClear) {
     Method method = site.method;
-    Gap gap = new Gap(method, new HashSet<>(), new HashSet<>(), new HashSet<>());
+    Gap gap = new Gap(method, new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     boolean mayNotClear = reaches(site.at, Instructions::isReturn, clears);
     for (AbstractInsnNode each : method.node().instructions) {
       if (clears.test(each)) {
         (clearsAtOnce(each, new HashSet<>()) ? gap.leftBefore() : gap.leftAfter()).add(each);
       } else if (mayNotClear && Instructions.isReturn(each)) {
-        gap.leftBefore().add(each);
+        gap.excusedAt().add(each);
       }
     }
-    if (mayNotClear || method.is(ACC_STATIC) || !site.object.equals(sourcesOf(method).self())) {
+    if (method.is(ACC_STATIC) || !site.object.equals(sourcesOf(method).self())) {
       method.node().tryCatchBlocks.stream()
           .map(block -> block.handler)
           .filter(goesOnToClear.negate())

@@ -47,16 +47,17 @@ public final class CacheGaps {
   /**
    * How a method gets out of a gap.
    *
-   * @param leftBefore the instructions that clear before anything can throw, and returns that need
-   *     no clearing
+   * @param leftBefore the instructions that clear before anything can throw
    * @param leftAfter the calls that have surely cleared only once they return
    * @param lostAt the handlers after which no clearing can be trusted to be the right one
+   * @param excusedAt the returns that need no clearing, unless an exception was caught in the gap
    */
   record Gap(
       Method method,
       Set<AbstractInsnNode> leftBefore,
       Set<AbstractInsnNode> leftAfter,
-      Set<AbstractInsnNode> lostAt) {}
+      Set<AbstractInsnNode> lostAt,
+      Set<AbstractInsnNode> excusedAt) {}
 
   private final Map<Gap, Set<InputChange>> enteredBy = new LinkedHashMap<>();
 
@@ -118,6 +119,9 @@ public final class CacheGaps {
     Method method = gap.method;
     int isOpen = newLocal(method);
     changes.forEach(change -> ifChanged(change, () -> switchTo(true, isOpen)));
+    if (!gap.excusedAt.isEmpty()) {
+      excuseReturns(gap, isOpen);
+    }
     for (AbstractInsnNode at : originals.get(method)) {
       if (gap.leftBefore.contains(at)) {
         Code leave = switchTo(false, isOpen);
@@ -126,6 +130,21 @@ public final class CacheGaps {
         insertAfter(method, at, switchTo(false, isOpen));
       } else if (gap.lostAt.contains(at)) {
         insertAfter(method, at, new Code().push(0).store(Type.INT_TYPE, isOpen));
+      }
+    }
+  }
+
+  private void excuseReturns(Gap gap, int isOpen) {
+    Method method = gap.method;
+    int hasCaught = newLocal(method);
+    for (AbstractInsnNode at : originals.get(method)) {
+      if (gap.excusedAt.contains(at)) {
+        Code leave =
+            unless(new Code().load(Type.INT_TYPE, hasCaught), IFNE, () -> switchTo(false, isOpen));
+        method.node().instructions.insertBefore(inPlace(method, at), leave.instructions());
+      } else if (method.node().tryCatchBlocks.stream().anyMatch(block -> block.handler == at)) {
+        Code note = new Code().load(Type.INT_TYPE, isOpen).store(Type.INT_TYPE, hasCaught);
+        insertAfter(method, at, note);
       }
     }
   }
@@ -155,7 +174,11 @@ public final class CacheGaps {
       case NONE -> {}
       case TRUE -> ifReturned = () -> unless(new Code().op(DUP), IFEQ, then);
       case NULL -> ifReturned = () -> unless(new Code().op(DUP), IFNONNULL, then);
-      case NOT_NULL -> ifReturned = () -> unless(new Code().op(DUP), IFNULL, then);
+      case NOT_NULL -> {
+        Code ask = new Code().op(DUP).call(FieldCaches.class, "mayPollNull");
+        method.node().instructions.insertBefore(at, unless(ask, IFEQ, then).instructions());
+        ifReturned = () -> unless(new Code().op(DUP), IFNULL, then);
+      }
       case KEY_WAS_THERE -> {
         int wasThere = lookUpKey(method, (MethodInsnNode) at);
         ifReturned = () -> unless(new Code().load(Type.INT_TYPE, wasThere), IFEQ, then);
@@ -182,14 +205,11 @@ public final class CacheGaps {
     return operands.add(next);
   }
 
-  /** Returns a local that says whether the map had the key. A null map is left to the call. */
+  /** Returns a local that says whether the map may have had the key. */
   private static int lookUpKey(Method method, MethodInsnNode call) {
     int wasThere = newLocal(method);
-    MethodInsnNode lookUp =
-        new MethodInsnNode(
-            call.getOpcode(), call.owner, "containsKey", "(Ljava/lang/Object;)Z", call.itf);
-    Supplier<Code> ask = () -> new Code().op(DUP2).add(lookUp).store(Type.INT_TYPE, wasThere);
-    Code code = unless(new Code().op(DUP2, POP), IFNULL, ask);
+    Code code = new Code().op(DUP2).call(FieldCaches.class, "mayHaveKey");
+    code.store(Type.INT_TYPE, wasThere);
     if (Type.getArgumentCount(call.desc) == 2) {
       // The second argument waits beneath the map and the key.
       code.op(DUP2_X1, POP2).instructions().insert(new Code().op(DUP_X2, POP).instructions());

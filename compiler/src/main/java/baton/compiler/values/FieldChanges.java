@@ -50,6 +50,10 @@ final class FieldChanges {
           "(unmodifiable|synchronized|descending|sequenced|navigable|head|tail)\\w+|comparator"
               + "|keySet|values|entrySet|reversed|subMap|subSet|asList|requireNonNull|getClass");
 
+  /** The calls that fill a collection which a lambda supplies. It need not be a new one. */
+  private static final Set<String> COLLECTS =
+      Set.of("collect", "toCollection", "toMap", "groupingBy");
+
   /**
    * Where a value may come from: a {@link Field}, a parameter's number, or the instruction that
    * made it.
@@ -183,12 +187,42 @@ final class FieldChanges {
         if (flow.sources.of(at, operand).stream().anyMatch(this::changesItsArgument)) {
           changed.addAll(originsOf(flow, at, 0, true));
         }
+        if (COLLECTS.contains(call.name()) && call.owner().startsWith("java/util/stream/")) {
+          traceLambda(flow, at, operand, "Supplier", changed, new HashSet<>());
+        }
       }
     } else if ((at.getOpcode() >= IASTORE && at.getOpcode() <= SASTORE)
         || (at.getOpcode() == PUTFIELD && isStateOfLibrary(at))) {
       changed.addAll(originsOf(flow, at, 0, false));
     }
     return changed;
+  }
+
+  /** Where the result may come from, if the operand is a lambda of that type, written here. */
+  private void traceLambda(
+      Flow flow,
+      AbstractInsnNode user,
+      int operand,
+      String type,
+      Origins into,
+      Set<List<Object>> seen) {
+    for (AbstractInsnNode source : flow.sources.of(user, operand)) {
+      if (isOwn(flow)
+          && source instanceof InvokeDynamicInsnNode lambda
+          && lambda.desc.endsWith(")Ljava/util/function/" + type + ";")
+          && CallTarget.of(lambda) instanceof CallTarget body) {
+        for (Flow callee : calleesOf(body).flows) {
+          for (Object origin : List.copyOf(callee.returned)) {
+            if (origin instanceof Integer captured
+                && captured < OperandSources.operandCount(lambda)) {
+              trace(flow, lambda, captured, false, into, seen);
+            } else if (origin instanceof Field && isOwn(callee)) {
+              into.add(origin);
+            }
+          }
+        }
+      }
+    }
   }
 
   private boolean changes(CallTarget call, int operand) {
@@ -363,6 +397,10 @@ final class FieldChanges {
       trace(flow, call, 0, true, into, seen);
     } else if (isOwn(flow) && returns != Returns.IMMUTABLE) {
       into.add(call);
+    }
+    String lambda = call.name.matches("map|flatMap|apply") ? "Function" : "Supplier";
+    for (int i = 0; called.isTheJdks && i < OperandSources.operandCount(call); i++) {
+      traceLambda(flow, call, i, lambda, into, seen);
     }
     // Filling a new object through its getters is a part of making it.
     boolean isMaking = isOnObject && flow.sources.worksOnNewObject(call);

@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IADD;
 import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.ISUB;
 import static org.objectweb.asm.Opcodes.LADD;
 import static org.objectweb.asm.Opcodes.LCONST_1;
@@ -57,7 +58,7 @@ final class InputChanges {
   private static final String NEEDS_ITS_KEY =
       "(remove|replace|computeIfPresent)\\(Ljava/lang/Object;(L[^;]+;)?\\)L.*";
   private static final String CHANGES_IN_STEPS =
-      "\\w+All|removeIf|sort|forEach\\w*|toArray|copy|arraycopy";
+      "\\w+All|removeIf|sort|forEach\\w*|collect|toArray|copy|arraycopy";
 
   private final Hierarchy hierarchy;
   private final FieldChanges changes;
@@ -114,8 +115,7 @@ final class InputChanges {
     } else if (is(call, "java/util/Map", "putIfAbsent\\(.*\\)Ljava/lang/Object;")) {
       return Sign.NULL;
     }
-    // Of the JDK's queues, only a linked list may hold null.
-    return !call.owner.equals("java/util/LinkedList")
+    return call.getOpcode() != INVOKESTATIC
             && call.name.startsWith("poll")
             && call.desc.startsWith("()L")
         ? Sign.NOT_NULL
