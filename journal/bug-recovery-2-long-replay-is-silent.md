@@ -34,7 +34,12 @@ A worker that is silent, takes in no message, cannot reach the log or holds up a
 **Test.** `ReplayTest.aWorkerThatKeepsPausingIsDismissedOnlyOnceTheReplayIsOver`, and `aReplayThatIsStuckOnAWorkerThatKeepsPausingGoesToAnother`. The second passed before too.
 The script of scheduler-2 then held in three runs of three. Its longest replay took 15 s, and nobody was dismissed as slow.
 
-**Cost.** A worker that really is slow delays a whole replay, where it went after 4 s. Rounds are the only sign of progress, so a host whose calls take over a minute in one round, and whose collector has two fifths of that time, is still dismissed.
+**What the first version of this fix broke.** It turned off every comparison, though a collector spoils only those two. In the simulator, a replay in slices then waited 47 s for a worker 200 ms away, and not 5 s.
+With two workers it waited 70 s for a hung disk, and not 12 s. So the disk, the processor and the least round trip are compared during a replay too: the successor of such a worker does better.
+It also let the first comparison of pings after a replay go by only a second or two of them, so one pause of 0.5 s got a worker suspected. That comparison now waits for a whole period.
+The tests are `aReplayDoesNotWaitLongForADistantWorker`, `aReplayDoesNotWaitLongForAHungDisk` and `onePauseRightAfterAReplayDismissesNobody`.
+
+**Cost.** A worker whose thread really is starved delays a whole replay, where it went after 4 s. Rounds are the only sign of progress, so a host whose calls take over a minute in one round, and whose collector has two fifths of that time, is still dismissed.
 
 **Why that replay was slow.** The first run finds the 160 price lists decoded in five caches, and takes about 0.06 s for an order to each. A replay has no cache, and these lists do not fit a host's budget.
 So one worker decodes a map of 50,000 entries for every order: 11 to 17 ms each in that output, about half of it in the collector. The second or so since the last snapshot thus takes 17 s.

@@ -402,7 +402,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
   }
 
   /**
-   * Nobody is judged to be slow meanwhile. One worker may run all of a replay while the others
+   * Nobody is blamed for pauses meanwhile. One worker may run all of a replay while the others
    * idle, so its collector makes it look slow, and its successor would only start again.
    */
   private boolean isReplayAdvancing() {

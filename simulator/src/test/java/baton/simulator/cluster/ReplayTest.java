@@ -69,6 +69,42 @@ class ReplayTest extends ClusterFixture {
     assertThat(clients.openCount()).isZero();
   }
 
+  /** The replay ends shortly before the round trips of pings would be compared. */
+  @Test
+  void onePauseRightAfterAReplayDismissesNobody() {
+    beginReplayThatTakes(8 * SECOND);
+    assertThat(eventLoop.runUntil(cluster::isWhole, 10 * SECOND)).isTrue();
+    eventLoop.runFor(100 * MILLI);
+
+    machineOf(1).process().orElseThrow().freeze(700 * MILLI);
+    eventLoop.runFor(12 * SECOND);
+
+    assertThat(notices)
+        .doesNotContain(LifecycleEvent.SUSPECTED_SLOW, LifecycleEvent.SUSPECTED_SILENT);
+  }
+
+  @Test
+  void aReplayDoesNotWaitLongForAHungDisk() {
+    beginReplayInSlices(2);
+
+    machineOf(1).diskLagMicros = 10 * LONG_FAULT;
+
+    assertThat(eventLoop.runUntil(() -> notices.contains(LifecycleEvent.SERVING), 20 * SECOND))
+        .isTrue();
+    assertThat(notices).contains(LifecycleEvent.DISMISSED_AS_SLOW);
+  }
+
+  @Test
+  void aReplayDoesNotWaitLongForADistantWorker() {
+    beginReplayInSlices(4);
+
+    machineOf(1).lagMicros = 200 * MILLI;
+
+    assertThat(eventLoop.runUntil(() -> notices.contains(LifecycleEvent.SERVING), 20 * SECOND))
+        .isTrue();
+    assertThat(notices).contains(LifecycleEvent.DISMISSED_AS_SLOW);
+  }
+
   @Test
   void aReplayDoesNotWaitForARehearsalOfTheLastGeneration() {
     form(3);
@@ -130,6 +166,23 @@ class ReplayTest extends ClusterFixture {
     slow.nextMicros = micros;
     machineOf(2).stop();
     assertThat(eventLoop.runUntil(() -> slow.nextMicros == 0, 5 * SECOND)).isTrue();
+  }
+
+  /** It has many rounds, and stops for snapshots. */
+  private void beginReplayInSlices(int workerCount) {
+    form(workerCount + 1);
+    clients.sendOver(MILLI);
+    eventLoop.runFor(5 * SECOND);
+    cluster.machines.forEach(SimulatedMachine::stop);
+    cluster.settings =
+        cluster
+            .settings
+            .with("expectedWorkers", workerCount)
+            .with("budgetBytes", 1_024)
+            .with("maxUncutBytes", 256);
+    cluster.machines.subList(0, workerCount).forEach(SimulatedMachine::start);
+    assertThat(eventLoop.runUntil(() -> notices.contains(LifecycleEvent.REPLAYING), 20 * SECOND))
+        .isTrue();
   }
 
   /** As a collector does that has three fifths of the time. */

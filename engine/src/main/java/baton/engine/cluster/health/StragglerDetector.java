@@ -75,7 +75,7 @@ public final class StragglerDetector {
 
   /**
    * Small batches are logged by the leader alone, so a member that cannot reach the log may show
-   * only by making a snapshot late. What is measured while a replay advances counts against nobody.
+   * only by making a snapshot late. While a replay advances, nobody counts as held up.
    */
   public void tick(HealthMonitor monitor, boolean isSnapshotLate, boolean isReplayAdvancing) {
     if (channel.roster().size() == 1 || hasDismissed) {
@@ -91,8 +91,9 @@ public final class StragglerDetector {
       dismiss(cutOff(all), LifecycleEvent.DISMISSED_AS_CUT_OFF);
     }
     if (isReplayAdvancing) {
-      Arrays.stream(streaks).forEach(streak -> Arrays.fill(streak, 0));
-    } else if (turn.isDue(periodMillis)) {
+      Arrays.fill(streaks[SlownessSignal.HELD_UP.ordinal()], 0);
+    }
+    if (turn.isDue(periodMillis)) {
       dismiss(slow(all), LifecycleEvent.DISMISSED_AS_SLOW);
     }
   }

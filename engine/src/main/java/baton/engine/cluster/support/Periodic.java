@@ -17,7 +17,12 @@ public final class Periodic {
     if (clock.now() < nextAt) {
       return false;
     }
-    nextAt = clock.now() + periodMillis;
+    restart(periodMillis);
     return true;
+  }
+
+  /** Books the next turn a whole period from now. */
+  public void restart(long periodMillis) {
+    nextAt = clock.now() + periodMillis;
   }
 }

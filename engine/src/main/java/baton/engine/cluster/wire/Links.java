@@ -208,8 +208,12 @@ public final class Links {
     }
   }
 
-  /** Those measured so far will get nobody suspected as slow. */
+  /**
+   * Those measured so far will get nobody suspected as slow. The next comparison has a whole period
+   * of them, since one pause would spoil the mean of a few.
+   */
   public void forgetRoundTrips() {
+    comparison.restart(settings.slownessMillis());
     for (LinkState link : used) {
       link.roundTripsMillis = 0;
       link.roundTrips = 0;
