@@ -33,8 +33,20 @@ That alone refused a new use of `Ordering` anywhere in the application, so the n
 or what that calls, or a stored name, or the order of an enum. The refusal says to deploy the source. `oneJarOf020DoesNotChangeWhatAComparatorOfAnotherCallsBack` shows it.
 Between real jars of 0.2.0, 34 such edits were refused, and a harmless edit to each was accepted.
 
+**A comparator that the comparing code does not make was missed.** With `static final Comparator<K> C = By.INSTANCE.reversed()`, where `By` is an enum, an edit to `By.compare` passed and the set lost its elements.
+So did one to an enum that is a key function in a constant, or to a comparator in a key's field. The digest followed only objects that it saw made. These are callbacks now
+(`StoredValuesTest.aComparatorThatAKeyUsesButDoesNotMakeKeepsItsOrder`). Guava's `MinMaxPriorityQueue` holds its comparator one object deeper, and an enum's constant with a body was skipped between jars of 0.2.0. Both count now.
+
+**A rollback to a jar of 0.2.0 was refused** if a key function was in a constant, of which that jar has no digest. The function's code decides now (`aJarOf020MayReplaceOneWhoseKeyFunctionIsAConstant`).
+Code whose wide digest is the same is the same too, so a change in how the compiler computes the narrow one refuses nothing.
+
+**A library's hash table is stored as it lies,** while the JDK's are filled again as they are read. After an edit to a key's `hashCode`, a new component in a record, or a renamed constant, Guava's `ImmutableSet`, `ImmutableMap` and `HashBiMap` no longer found their keys.
+`HashChanges` refuses that, for a stored set or map of the application or a dependency that has an array (`aKeyKeepsItsHashCodeInAHashTableThatIsStoredAsItLies`). It goes by the field's first type argument, and by all of them for a `BiMap`, a `SetMultimap` or a `Table`.
+It does not see a table in a class that is no collection, nor the values of a `BiMap` whose field is declared as a `Map`.
+
 ## What is refused for nothing
 
 The review knows which classes were ever stored, but not which object holds which. So where a comparison goes through a function, a `Comparable` or a library's comparator, an edit to any stored one is refused.
+Likewise a field of the type `Set` may hold a library's hash table as soon as any field does.
 To tell them apart it would have to search the whole state, as it does for dropped classes. We have not built that: a wrong refusal costs a new class, and a wrong acceptance corrupts data.
 The test is `StoredValuesTest.knownIssueAnEditToAFunctionThatNoComparatorHoldsIsAccepted`.

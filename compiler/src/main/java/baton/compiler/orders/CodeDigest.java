@@ -11,6 +11,7 @@ import baton.steps.upgrade.SortOrderDigests.Callback;
 import baton.steps.upgrade.SortOrderDigests.Meaning;
 import java.util.*;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.*;
 
@@ -57,12 +58,18 @@ final class CodeDigest {
       if (application.find(supertype) instanceof ClassNode owner) {
         owner.methods.stream()
             .filter(method -> isWanted.test(method.name))
-            // A library's abstract method is left out until something calls it.
-            .filter(method -> !isNarrow || (method.access & ACC_ABSTRACT) == 0)
+            .filter(method -> !isNarrow || !isLibrarysAbstractCompare(owner, method))
             .forEach(method -> add(new Method(owner, method)));
       }
     }
     return this;
+  }
+
+  /** It is left out of the application until something calls it. */
+  private boolean isLibrarysAbstractCompare(ClassNode owner, MethodNode method) {
+    return application.isDependency(owner)
+        && method.name.equals("compare")
+        && (method.access & ACC_ABSTRACT) != 0;
   }
 
   /** Adds the statements of the class's initialiser that name the field, or all if it is null. */
@@ -188,10 +195,7 @@ final class CodeDigest {
     ClassNode type = application.find(instruction.desc);
     if (type != null && instruction.getOpcode() == NEW) {
       addComparing(type);
-      boolean isFunction =
-          SortOrders.isFunction(hierarchy, type.name)
-              || hierarchy.supertypes(type.name).stream().anyMatch(CodeDigest::isLibraryFunction);
-      if (isFunction && (type.access & ACC_SYNTHETIC) == 0) {
+      if (isFunction(type) && (type.access & ACC_SYNTHETIC) == 0) {
         callbacks.add(new Callback(Names.binary(type.name), Callback.APPLY));
       }
     } else if (type == null || instruction.getOpcode() == INSTANCEOF) {
@@ -209,6 +213,37 @@ final class CodeDigest {
     } else if (isOfEnum && access.getOpcode() == GETFIELD) {
       addConstant(owner, null);
     }
+    String className = Type.getType(access.desc).getInternalName();
+    if (isEnumConstant) {
+      hierarchy.subtypes(className).forEach(this::addCallbacksOfConstant);
+    } else if (access.getOpcode() == GETFIELD
+        && access.desc.startsWith("L")
+        && isComparator(className)
+        && !isComparator(access.owner)
+        && owner != null
+        && !application.isDependency(owner)) {
+      // No source tells what a comparator is made of if a key holds it.
+      Stream.of(Callback.COMPARE, Callback.APPLY, Callback.COMPARE_TO)
+          .forEach(method -> callbacks.add(new Callback("", method)));
+    }
+  }
+
+  /** The code never makes an enum's constant, so its methods are not met as a new object's are. */
+  private void addCallbacksOfConstant(ClassNode type) {
+    if (isComparator(type.name)) {
+      callbacks.add(new Callback(Names.binary(type.name), Callback.COMPARE));
+    } else if (isFunction(type)) {
+      callbacks.add(new Callback(Names.binary(type.name), Callback.APPLY));
+    }
+  }
+
+  private boolean isComparator(String className) {
+    return hierarchy.isSubtype(className, "java/util/Comparator");
+  }
+
+  private boolean isFunction(ClassNode type) {
+    return SortOrders.isFunction(hierarchy, type.name)
+        || hierarchy.supertypes(type.name).stream().anyMatch(CodeDigest::isLibraryFunction);
   }
 
   private static boolean isLibraryFunction(String className) {
@@ -223,7 +258,7 @@ final class CodeDigest {
         && (owner.access & ACC_ABSTRACT) != 0
         && call.desc.equals("(Ljava/lang/Object;Ljava/lang/Object;)I")
         && call.getOpcode() == INVOKEVIRTUAL
-        && hierarchy.isSubtype(call.owner, "java/util/Comparator");
+        && isComparator(call.owner);
   }
 
   private void addCall(MethodInsnNode call) {

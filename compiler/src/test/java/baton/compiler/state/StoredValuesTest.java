@@ -7,6 +7,7 @@ import baton.abi.run.Compatibility;
 import baton.steps.program.Program;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,8 +62,8 @@ class StoredValuesTest {
     assertThat(deploys.read("show", "[]")).isEqualTo(before);
   }
 
-  private static void assertRefused(List<String> obstacles, String reason) {
-    assertThat(String.join("\n", obstacles)).contains(reason);
+  private static void assertRefused(List<String> obstacles, String... reasons) {
+    assertThat(String.join("\n", obstacles)).contains(reasons);
   }
 
   @ParameterizedTest(name = "{4}")
@@ -226,6 +227,79 @@ class StoredValuesTest {
     deploys.forgetPart("shop.Main$G.ONE");
 
     assertRefused(deploys.deploy(edited(source, "n + 1 => 9 - n")), "how it compares");
+  }
+
+  @Test
+  void aJarOf020MayReplaceOneWhoseKeyFunctionIsAConstant() {
+    String source =
+        holding(
+            "enum G implements Function<Long, Long> { ONE; public Long apply(Long n) { return n + 1; } }",
+            "Set<Long>",
+            "new TreeSet<>(Comparator.comparing(G.ONE)); held.add(1L)",
+            "held");
+    Deploys deploys = opened(source);
+
+    assertRefused(
+        deploys.deploy(jarOf020(edited(source, "n + 1 => 9 - n"), "shop.Main$G.ONE")),
+        "how it compares");
+    assertThat(deploys.deploy(jarOf020(edited(source, "5, 30 => 6, 30"), "shop.Main$G.ONE")))
+        .isEmpty();
+  }
+
+  private static Supplier<byte[]> jarOf020(String source, String unlistedConstant) {
+    Deploys compiled = new Deploys(source);
+    compiled.forgetCallbacks();
+    compiled.forgetPart(unlistedConstant);
+    return compiled::jar;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "enum By implements Comparator<Long> { ONE; %s } record K(long n) implements Comparable<K> { public int compareTo(K k) { return By.ONE.reversed().compare(n, k.n); } }",
+        "static class By implements Comparator<Long> { %s } record K(long n, Comparator<Long> by) implements Comparable<K> { K(long n) { this(n, new By()); } public int compareTo(K k) { return by.compare(n, k.n); } }"
+      })
+  void aComparatorThatAKeyUsesButDoesNotMakeKeepsItsOrder(String declarations) {
+    String source =
+        holding(
+            declarations.formatted("public int compare(Long a, Long b) { return a.compareTo(b); }"),
+            "Set<K>",
+            "new TreeSet<>(); held.add(new K(1))",
+            "held.size()");
+
+    assertRefused(
+        opened(source).deploy(edited(source, "a.compareTo(b) => b.compareTo(a)")),
+        "By has changed how it compares");
+  }
+
+  /** Guava's {@code ImmutableSet} is made like this. */
+  @Test
+  void aKeyKeepsItsHashCodeInAHashTableThatIsStoredAsItLies() {
+    String source =
+        holding(
+            """
+            enum S { DRAFT } record Id(long n) {} record K(Id id, S s) {} record V(long v) {}
+            static class Slots<E, T> extends AbstractSet<E> {
+              final Object[] table = new Object[8]; final T tag;
+              Slots(E only, T tag) { table[only.hashCode() & 7] = only; this.tag = tag; }
+              public boolean contains(Object o) { return o.equals(table[o.hashCode() & 7]); }
+              public Iterator<E> iterator() { return Collections.emptyIterator(); }
+              public int size() { return 1; }
+            }
+            """,
+            "Slots<K, V>",
+            "new Slots<>(new K(new Id(1), S.DRAFT), new V(1))",
+            "held.contains(new K(new Id(1), S.DRAFT))");
+    Deploys deploys = opened(source);
+
+    assertRefused(
+        deploys.deploy(
+            edited(
+                source,
+                "Id(long n) => Id(long n, long m) && Id(1) => Id(1, 0) && { DRAFT => { @Renamed(\"DRAFT\") NEW && S.DRAFT => S.NEW")),
+        "Id has changed its hash code",
+        "S has changed its hash code");
+    assertAccepted(deploys, edited(source, "V(long v) => V(long v, long w) && V(1) => V(1, 0)"));
   }
 
   /** The review cannot tell which of the stored functions a comparator holds. */

@@ -117,6 +117,9 @@ final class CodeOutline {
     }
     CodeOutline outline = new CodeOutline(jar::entry, classes);
     outline.addInherited(internalNameOf(type), name -> Callback.nameOf(name).equals(method));
+    if (method.equals("hashCode")) { // A record's own is in a method that the compiler added.
+      outline.addInherited(internalNameOf(type), "baton$hashCode"::equals);
+    }
     return outline.words;
   }
 

@@ -66,8 +66,13 @@ record OrderChanges(
         && SORTED.stream().noneMatch(sorted -> sorted.isAssignableFrom(type))
         && (SortedSet.class.isAssignableFrom(type)
             || SortedMap.class.isAssignableFrom(type)
-            || StoredClasses.fieldsOf(type).values().stream()
-                .anyMatch(field -> Comparator.class.isAssignableFrom(field.getType())));
+            || typesIn(type)
+                .flatMap(part -> Stream.concat(Stream.of(part), typesIn(part)))
+                .anyMatch(Comparator.class::isAssignableFrom));
+  }
+
+  private static Stream<Class<?>> typesIn(Class<?> type) {
+    return StoredClasses.fieldsOf(type).values().stream().map(Field::getType);
   }
 
   /**
@@ -116,7 +121,8 @@ record OrderChanges(
   boolean changesAnyCallback() {
     Map<Class<?>, Class<?>> callable = new LinkedHashMap<>(successors);
     for (Class<?> type : mapping.old().classes()) {
-      if (!ClassMapping.isNumbered(type) && mapping.successor(type) instanceof Class<?> successor) {
+      if ((!ClassMapping.isNumbered(type) || Enum.class.isAssignableFrom(type))
+          && mapping.successor(type) instanceof Class<?> successor) {
         callable.put(type, successor);
       }
     }
@@ -171,7 +177,13 @@ record OrderChanges(
   private boolean isSame(String name, String newName) {
     Meaning now = meaningIn(nextOrders, newName);
     return (now != null && now.digest() == meaningIn(oldOrders, name).digest())
-        || (!codeChanges.areBothKnown() && codeChanges.isSameBuild());
+        || (nextOrders.meanings().get(newName) instanceof Meaning wide
+            && wide.digest() == oldOrders.meanings().get(name).digest())
+        || (!codeChanges.areBothKnown() && codeChanges.isSameBuild())
+        // 0.2.0 has no digest of some constants that are key functions. Their callbacks decide.
+        || (now == null
+            && !codeChanges.nextCode().isKnown()
+            && mapping.next().constantNamed(newName) != null);
   }
 
   private Meaning meaningIn(SortOrderDigests orders, String name) {
@@ -340,7 +352,7 @@ record OrderChanges(
       String newName = new Callback(successor.getName(), method).toString();
       Meaning was = oldOrders.meanings().get(name);
       Meaning now = nextOrders.meanings().get(newName);
-      if (codeChanges.areBothKnown()) {
+      if (codeChanges.areBothKnown() && (was == null || now != null)) {
         add(name, newName);
       } else if (oldOrders.meanings().containsKey(type.getName())
           && LoweredLambda.class.isAssignableFrom(type)) {

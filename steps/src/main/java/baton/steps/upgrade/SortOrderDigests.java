@@ -49,6 +49,7 @@ public record SortOrderDigests(List<Source> sources, Map<String, Meaning> meanin
    */
   public record Callback(String className, String method) {
     public static final String APPLY = "apply";
+    public static final String COMPARE = "compare";
     public static final String COMPARE_TO = "compareTo";
 
     /** No class has a method for this. It changes with a rename. */

@@ -1,0 +1,98 @@
+package baton.steps.upgrade;
+
+import baton.Entity;
+import baton.abi.codec.StoredClasses;
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds the keys that a new version would look for in the wrong place of a library's hash table,
+ * such as Guava's {@code ImmutableSet}. Those are stored as they lie, while the JDK's are filled
+ * again as they are read.
+ *
+ * @param successors of the classes of all stored values
+ */
+record HashChanges(
+    ClassMapping mapping, CodeChanges codeChanges, Map<Class<?>, Class<?>> successors) {
+
+  /** Guava's types that hash more than their first argument. */
+  private static final String HAS_MORE_KEYS = ".*(BiMap|SetMultimap|Table)";
+
+  /** The stored classes whose hash code has changed, and may be part of a key's in such a field. */
+  List<Class<?>> within(DeclaredType declared, Field field) {
+    // A view's reference to the collection around it has lost its type arguments.
+    boolean isOuter = field != null && field.getName().startsWith("this$");
+    if (isOuter || declared.raw().isArray() || declared.arguments().isEmpty() || !mayHoldTable(declared)) {
+      return List.of();
+    }
+    Set<Class<?>> keys = new LinkedHashSet<>();
+    declared.arguments().stream()
+        .limit(declared.raw().getName().matches(HAS_MORE_KEYS) ? Long.MAX_VALUE : 1)
+        .filter(key -> key.withArguments().allMatch(part -> part.variable() == null))
+        .forEach(key -> addParts(key, _ -> true, keys));
+    return keys.stream().filter(this::hashesDifferently).toList();
+  }
+
+  /** A view or a multimap has its table in another of the library's collections. */
+  private boolean mayHoldTable(DeclaredType declared) {
+    Set<Class<?>> parts = new LinkedHashSet<>();
+    addParts(
+        new DeclaredType(declared.raw(), List.of(), null),
+        part -> mapping.isOld(part) && isHashed(part),
+        parts);
+    return parts.stream()
+        .filter(HashChanges::isHashed)
+        .anyMatch(part -> fieldsOf(part).anyMatch(field -> field.getType().isArray()));
+  }
+
+  private static boolean isHashed(Class<?> type) {
+    return Stream.of(Collection.class, Map.class).anyMatch(kind -> kind.isAssignableFrom(type))
+        && Stream.of(List.class, Queue.class).noneMatch(kind -> kind.isAssignableFrom(type));
+  }
+
+  /**
+   * Adds the stored classes that fit the type, and what their fields may hold. A type variable is
+   * met at the field that fills it in, and an entity is hashed by its name alone.
+   */
+  private void addParts(DeclaredType type, Predicate<Class<?>> isFollowed, Set<Class<?>> parts) {
+    List<Class<?>> bounds =
+        type.withArguments()
+            .filter(each -> each.variable() == null)
+            .<Class<?>>map(DeclaredType::raw)
+            .toList();
+    for (Class<?> part : successors.keySet()) {
+      if (mapping.isOld(part)
+          && !Entity.class.isAssignableFrom(part)
+          && bounds.stream().anyMatch(bound -> bound.isAssignableFrom(part))
+          && parts.add(part)
+          && !part.isEnum()) {
+        fieldsOf(part)
+            .filter(field -> isFollowed.test(field.getType()))
+            .forEach(field -> addParts(DeclaredType.of(field, part), isFollowed, parts));
+      }
+    }
+  }
+
+  private static Stream<Field> fieldsOf(Class<?> type) {
+    return StoredClasses.fieldsOf(type).values().stream();
+  }
+
+  /** An enum's constant has the hash code of its name. */
+  private boolean hashesDifferently(Class<?> type) {
+    return type.isEnum()
+        ? Stream.of(type.getEnumConstants())
+            .map(Enum.class::cast)
+            .anyMatch(
+                was ->
+                    mapping.next().constantNamed(ConstantChanges.nameOf(was)) instanceof Enum<?> now
+                        && !now.name().equals(was.name()))
+        : !codeChanges.isSameCallback(type, successors.get(type), "hashCode");
+  }
+}
