@@ -13,6 +13,8 @@ That they take two equal results of `List.of` for one is no bug: those lists are
 **A bug of the fix.** In any method that concatenated strings, `e == other` was false of a caught exception `e`, even if it was the other. The analysis gave that exception no source, and "every source is new" holds of none.
 Its handler is now its source.
 
+And such a method did not compile if it compared another entity's field with `==`. The analysis read the field's accessor, which the compiler adds without the sizes of its stack and variables. It now computes those.
+
 **Still open.** A new string that has been passed to another method, or stored, is still the same as any equal one. Boxing is unspecified, so this concerns only strings and `new Integer` and its like.
 We tried both ways out in `Identity.same`:
 

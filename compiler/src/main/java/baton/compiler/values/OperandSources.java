@@ -47,7 +47,8 @@ final class OperandSources {
   OperandSources(Method method) {
     this.method = method;
     try {
-      frames = new Analyzer<>(new Sources()).analyze(method.owner().name, method.node());
+      // A method that the compiler added, such as a field's accessor, has no sizes yet.
+      frames = new Analyzer<>(new Sources()).analyzeAndComputeMaxs(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalStateException("the code of " + method + " is not valid", e);
     }

@@ -66,6 +66,20 @@ class StringIdentityTest {
     assertThat(run("swapped")).isEqualTo("\"false tea true true\"");
   }
 
+  @Test
+  void anotherEntitysFieldMayBeComparedInAMethodThatMakesAString() {
+    Program program =
+        OneWorker.compile(
+            """
+            public class Main {
+              static class Order extends Entity { String state = "PAID"; Order(String key) { super(key); } }
+              @Workflow public static String isPaid(String key) { return key + (new Order(key).state == "PAID"); }
+            }
+            """);
+
+    assertThat(new OneWorker(program, Map.of()).run("isPaid", "[\"a\"]")).isEqualTo("\"atrue\"");
+  }
+
   /** This is in the README's known issues. */
   @Test
   void knownIssueEqualStringsAreTheSameOnceTheNewOneHasBeenPassedOn() {
