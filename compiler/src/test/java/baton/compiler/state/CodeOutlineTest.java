@@ -58,6 +58,17 @@ class CodeOutlineTest {
     assertThat(deploys.read("show", "[]")).isEqualTo(shown);
   }
 
+  @Test
+  void soAreAnonymousCollectionsToWhichTheCompilerNowAddsAMethod() throws IOException {
+    Deploys deploys = new Deploys(resource("collections.jar"));
+    deploys.write("open", "[]");
+    String unchanged = new String(resource("Collections.txt"), UTF_8);
+
+    assertThat(deploys.deploy(unchanged.replace("> 2", "> 3"))).isNotEmpty();
+    assertThat(deploys.deploy(unchanged)).isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo("{1=a} [7]");
+  }
+
   @ParameterizedTest(name = "{1}")
   @CsvSource(
       delimiter = '|',

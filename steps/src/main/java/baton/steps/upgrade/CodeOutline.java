@@ -194,11 +194,27 @@ final class CodeOutline {
         String name = method.methodName().stringValue();
         if (!method.flags().has(AccessFlag.SYNTHETIC)
             && !name.contains("$")
-            && !ADDED_METHOD.matcher(name).matches()) {
+            && !ADDED_METHOD.matcher(name).matches()
+            && !isAddedToACollection(method)) {
           addCodeOf(type, name, method.methodType().stringValue());
         }
       }
     }
+  }
+
+  /**
+   * Later compilers give a collection or an entry a {@code toString} or {@code hashCode} that only
+   * stands for the inherited one. It has no other code, not even a charge for the call.
+   */
+  private static boolean isAddedToACollection(MethodModel method) {
+    List<CodeElement> code =
+        method.code().stream()
+            .flatMap(CodeModel::elementStream)
+            .filter(Instruction.class::isInstance)
+            .toList();
+    return code.size() == 3
+        && code.get(1) instanceof InvokeInstruction call
+        && call.owner().asInternalName().matches("baton/.*/(Printing|Hashes)");
   }
 
   /** The compiler may have moved a method's code to another, and left a gate in its place. */
