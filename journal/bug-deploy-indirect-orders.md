@@ -42,7 +42,8 @@ Code whose wide digest is the same is the same too, so a change in how the compi
 
 **A library's hash table is stored as it lies,** while the JDK's are filled again as they are read. After an edit to a key's `hashCode`, a new component in a record, or a renamed constant, Guava's `ImmutableSet`, `ImmutableMap` and `HashBiMap` no longer found their keys.
 `HashChanges` refuses that, for a stored set or map of the application or a dependency that has an array (`aKeyKeepsItsHashCodeInAHashTableThatIsStoredAsItLies`). It goes by the field's first type argument, and by all of them for a `BiMap`, a `SetMultimap` or a `Table`.
-It does not see a table in a class that is no collection, nor the values of a `BiMap` whose field is declared as a `Map`.
+It does not see a table in a class that is no collection, nor the values of a `BiMap` whose field is declared as a `Map` (`knownIssueAKeyKeepsItsHashCodeInATableThatIsNoCollection`).
+Nothing tells such a table from any other array or number that was computed from a hash code. To be sure, a deploy would have to refuse every new component of a stored record.
 
 ## What is refused for nothing
 

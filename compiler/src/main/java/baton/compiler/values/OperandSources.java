@@ -48,7 +48,8 @@ final class OperandSources {
     this.method = method;
     try {
       // A method that the compiler added, such as a field's accessor, has no sizes yet.
-      frames = new Analyzer<>(new Sources()).analyzeAndComputeMaxs(method.owner().name, method.node());
+      frames =
+          new Analyzer<>(new Sources()).analyzeAndComputeMaxs(method.owner().name, method.node());
     } catch (AnalyzerException e) {
       throw new IllegalStateException("the code of " + method + " is not valid", e);
     }

@@ -302,6 +302,20 @@ class StoredValuesTest {
     assertAccepted(deploys, edited(source, "V(long v) => V(long v, long w) && V(1) => V(1, 0)"));
   }
 
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueAKeyKeepsItsHashCodeInATableThatIsNoCollection() {
+    String source =
+        holding(
+            "record K(int n) { public int hashCode() { return n + 1; } }",
+            "K[]",
+            "new K[8]; held[new K(1).hashCode()] = new K(1)",
+            "held[new K(1).hashCode()]");
+    List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   /** The review cannot tell which of the stored functions a comparator holds. */
   @Test
   void knownIssueAnEditToAFunctionThatNoComparatorHoldsIsAccepted() {

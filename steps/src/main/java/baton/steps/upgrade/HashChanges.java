@@ -29,7 +29,10 @@ record HashChanges(
   List<Class<?>> within(DeclaredType declared, Field field) {
     // A view's reference to the collection around it has lost its type arguments.
     boolean isOuter = field != null && field.getName().startsWith("this$");
-    if (isOuter || declared.raw().isArray() || declared.arguments().isEmpty() || !mayHoldTable(declared)) {
+    if (isOuter
+        || declared.raw().isArray()
+        || declared.arguments().isEmpty()
+        || !mayHoldTable(declared)) {
       return List.of();
     }
     Set<Class<?>> keys = new LinkedHashSet<>();
