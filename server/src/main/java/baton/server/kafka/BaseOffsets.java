@@ -72,8 +72,7 @@ final class BaseOffsets {
     }
     // With room for more, it is its file's last committed batch. The broker chose that file by its
     // name, so if the stream's last record was asked for, this is it. A batch of several records
-    // may
-    // be an older file's, shifted to end there.
+    // may be an older file's, shifted to end there.
     boolean isLastInItsFile = firstBytes + Long.BYTES <= fetchBytes;
     boolean isKnown =
         isLastInItsFile
