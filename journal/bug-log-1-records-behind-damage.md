@@ -58,7 +58,7 @@ Tests: `MenderTest`, `DonorsTest`, `ScrubberTest`, `SecureLogTest.aRequestForRec
    so all its earlier batches are taken too.
 2. **A caller could forge the batch that stands in for the list,** by putting its bytes into a record. If that record was damaged and the list lost, a deposed leader's batch took its place.
    The node now goes by the damaged batch's length, or else by the file's last run of whole batches.
-3. **Settings that bar nobody turned mending off,** such as `max.connections.per.ip=1000`, `advertised.listeners`, or a plain listener on all addresses. The node now goes by what Kafka makes of them.
+3. **Settings that bar nobody turned mending off,** such as `max.connections.per.ip=1000`, `advertised.listeners`, or a plain listener on all addresses. The node now goes by what Kafka makes of them. A negative limit for an address bars it as zero does, which we missed at first.
 4. **A list that was missing came back with holes** (seen on real nodes). Kafka listed only the epochs of the few files that it read, so sound files looked damaged, and the node stopped again.
    With no peer to mend from, it would then have cut them off. A missing list now makes Kafka read every file, as a damaged one does.
    Kafka reads files that lack an index first, such as mended ones, and then lists no earlier epoch. So all the replica's indexes go with its list.

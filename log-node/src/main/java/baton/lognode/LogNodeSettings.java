@@ -68,7 +68,7 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     KafkaConfig config = KafkaConfig.fromProps(forKafka(), false);
     return overrides.stringPropertyNames().stream().anyMatch(name -> name.contains("authorizer"))
         || config.maxConnectionsPerIp() == 0
-        || config.maxConnectionsPerIpOverrides().containsValue(0)
+        || config.maxConnectionsPerIpOverrides().values().stream().anyMatch(max -> max <= 0)
         || !CollectionConverters.asJava(config.listeners()).stream()
             .allMatch(this::admitsAnyCaller);
   }
@@ -116,6 +116,8 @@ public record LogNodeSettings(List<Address> nodes, int self, Path folder, Proper
     kafka.put("min.insync.replicas", "2");
     kafka.put("unclean.leader.election.enable", "false");
     kafka.put("auto.create.topics.enable", "false");
+    // A gap counts as damage, and compaction leaves gaps, as in the topic of consumer groups.
+    kafka.put("log.cleaner.min.compaction.lag.ms", Long.toString(Long.MAX_VALUE));
     // Only this note tells a damaged copy's committed records from the rest, if a peer's disk is
     // old.
     kafka.put("replica.high.watermark.checkpoint.interval.ms", "250");

@@ -8,6 +8,9 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +47,7 @@ class LogNodeSettingsTest {
           false | listeners=BROKER://:9092,CONTROLLER://192.0.2.1:9093
           true  | max.connections.per.ip=0 max.connections.per.ip.overrides=192.0.2.7:10
           true  | max.connections.per.ip.overrides=192.0.2.7:10,192.0.2.8:0
+          true  | max.connections.per.ip.overrides=192.0.2.8:-1
           true  | listeners=BROKER://192.0.2.2:9092,CONTROLLER://192.0.2.1:9093
           true  | MAP=BROKER:SSL,CONTROLLER:PLAINTEXT
           true  | MAP=BROKER:PLAINTEXT,CONTROLLER:SSL
@@ -52,6 +56,15 @@ class LogNodeSettingsTest {
   void accessIsRestrictedOnlyBySettingsThatBarSomebody(boolean isRestricted, String lines)
       throws IOException {
     assertThat(settings("192.0.2.1", lines).mayRestrictAccess()).isEqualTo(isRestricted);
+  }
+
+  /** Kafka makes a compacted topic as soon as any client asks for a consumer group. */
+  @Test
+  void noRecordBecomesOldEnoughToBeCompacted() throws IOException {
+    KafkaConfig kafka = KafkaConfig.fromProps(settings("127.0.0.1", "").forKafka(), false);
+
+    assertThat(new LogConfig(kafka.extractLogConfigMap()).compactionLagMs)
+        .isEqualTo(Long.MAX_VALUE);
   }
 
   private static LogNodeSettings settings(String host, String lines) throws IOException {
