@@ -36,11 +36,13 @@ To charge every attempt was tried, and undone: it aborted a million rows that ma
 So `find`, `Pattern.matches`, a match that succeeds in the end, and the first 32 reads of the last character still do not pay for them (`PatternPricesTest.knownIssue...`).
 
 A collector's groups were free, and four million nested ones filled a heap. Each group of `groupingBy` now pays as an entry of a map, so a request can make about a million.
+At first a map of the application's own class paid for every element, so counting two million into three groups aborted (`LateChargesTest.butNotForJoiningOne`). Only its own code can tell such a map's size, so its groups are free again.
+A match also pays for the ways at the end if the text ended before them. So 300,000 empty rows abort against `id=`, twelve doubly optional fields and a `;`, which they did not before.
 
 These were seen and are left to the quarantine: endless lists of patterns, matchers or digests (to count each matcher as allocated would abort a loop over 300,000 rows), and loops that search a megabyte with a pattern that reads nothing,
 compare megabytes with `CASE_INSENSITIVE_ORDER`, or pass a pattern with a literal of 100 KB.
 So is a request that keeps the copies which calls between entities make. A chain of 300 calls with an argument of 12 MB kills a worker with a heap of 1.2 GB, as it did in 0.2.0.
-A copy pays only in turns. Most are garbage at once, so to count them as allocated would abort ordinary loops. `LateChargesTest.knownIssue...` shows two ways to fill the heap.
+A copy pays only in turns. Most are garbage at once, so to count them as allocated would abort ordinary loops. `LateChargesTest.knownIssue...` shows three ways to fill the heap.
 
 Inspecting, exporting or feeding an entity listed each bit of a dense `BitSet`, which for one of 12 MB is a gigabyte of text on a worker. `inspect` now cuts a set of over 20,000 bits, and the others give one of over three million in Base64 (`PrintedBitsTest`).
 

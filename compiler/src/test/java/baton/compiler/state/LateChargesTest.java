@@ -142,6 +142,16 @@ class LateChargesTest {
             @Workflow public static String fewGroups() {
               return java.util.stream.IntStream.range(0, 15_000).boxed().collect(BY_REMAINDER).toString();
             }
+            static class Own<V> extends TreeMap<Integer, V> {}
+            @Workflow public static String fewOwnGroups() {
+              return java.util.stream.IntStream.range(0, 15_000).boxed().collect(
+                  java.util.stream.Collectors.groupingBy(i -> i % 3, Own::new, java.util.stream.Collectors.counting())).toString();
+            }
+            @Workflow public static int keptOwnGroups() {
+              var inner = java.util.stream.Collectors.groupingBy((Integer i) -> i, Own::new, java.util.stream.Collectors.toSet());
+              return java.util.stream.IntStream.range(0, 15_000).boxed()
+                  .collect(java.util.stream.Collectors.groupingBy(i -> i, Own::new, inner)).size();
+            }
             static class Link extends Entity {
               Link(String key) { super(key); }
               static Link at(int place) { return find(Link.class, "" + place).orElseGet(() -> new Link("" + place)); }
@@ -249,14 +259,15 @@ class LateChargesTest {
     assertThat(bytesAllocatedBy("keptGroups")).isLessThan(TOLERATED_BYTES);
   }
 
-  @Test
-  void butNotForJoiningOne() {
-    assertThat(limitedWorker().run("fewGroups", "[]")).isEqualTo("\"{0=5000, 1=5000, 2=5000}\"");
+  @ParameterizedTest
+  @ValueSource(strings = {"fewGroups", "fewOwnGroups"})
+  void butNotForJoiningOne(String workflow) {
+    assertThat(limitedWorker().run(workflow, "[]")).isEqualTo("\"{0=5000, 1=5000, 2=5000}\"");
   }
 
   /** In the README's known issues. Under the default limits, each can fill a heap of a gigabyte. */
   @ParameterizedTest
-  @ValueSource(strings = {"keptMatchers", "keptCopies"})
+  @ValueSource(strings = {"keptMatchers", "keptOwnGroups", "keptCopies"})
   void knownIssueSomeObjectsAreKeptForFarLessThanTheirSize(String workflow) {
     long bytes = bytesAllocatedBy(workflow);
 

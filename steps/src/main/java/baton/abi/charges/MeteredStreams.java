@@ -75,7 +75,10 @@ public final class MeteredStreams {
         (Collector<CharSequence, ?, String>) collector);
   }
 
-  /** Each new group pays as an entry that is put in a map. */
+  /**
+   * Each new group pays as an entry that is put in a map. Only its own code could tell the size of
+   * an application's map, so its groups are free.
+   */
   @SuppressWarnings("unchecked")
   public static Object grouping(Object collector) {
     var groups = (Collector<Object, Object, Object>) collector;
@@ -85,7 +88,9 @@ public final class MeteredStreams {
         (map, element) -> {
           long size = Allocation.sizeBefore(map);
           accumulator.accept(map, element);
-          Allocation.grew(map, size, Context.current().meter);
+          if (LibrarySizes.isLibrary(map)) {
+            Allocation.grew(map, size, Context.current().meter);
+          }
         },
         groups.combiner(),
         groups.finisher(),
