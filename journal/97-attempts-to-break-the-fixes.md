@@ -17,6 +17,11 @@ Their programs were not kept, except where one showed a bug and became a test. N
 | The review of a deploy | 87 deploys; later about 170 in one process, and 7 on real nodes | [Names](bug-data-2-names-change-meaning.md), [types](bug-data-1-review-follows-types.md) and [orders](bug-deploy-indirect-orders.md) that changed unseen |
 | Lost, old and damaged log disks | 38 random rounds under load; later about 80 variants on real nodes | No lost record in those runs, but [stops](bug-log-9-a-disk-that-disagrees.md). Reading found [losses behind damage](bug-log-1-records-behind-damage.md) |
 | Killing or stalling a cluster with a call token | Three attacks, one of them with about 130 workflows | [Uncharged work](bug-hostile-10-jdk-calls-allocate-for-free.md), of which some is still open, and [one value in many entities](bug-hostile-one-value-in-many-entities.md) |
+| The prices of groups and of failed matches | 19 requests in Java and one in Kotlin, against the code before them, and 1,000 random programs | [Two needless aborts](bug-hostile-10-jdk-calls-allocate-for-free.md), of which one is fixed |
+
+The eight checks with hostile clients ran again at 7e621950: no worker died or was dismissed, and an innocent client waited 8.3 s at most, though the limit on keys leaves three of them little to show.
+Attacks with a call token alone on the five example applications killed no worker either.
+But 200 endless calls [cost a failover](bug-large-allocations-pause-a-worker.md), and posts of calls with 12 MB replies or 20,000 long keys [kept others waiting](bug-hostile-large-rehearsals.md) for 12 to 40 s on a very busy host.
 
 ## The judges would now have found them
 

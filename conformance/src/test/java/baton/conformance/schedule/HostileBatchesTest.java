@@ -1,6 +1,7 @@
 package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
@@ -39,6 +40,9 @@ class HostileBatchesTest {
                 @Workflow public static void open(String key, int length) { new Heap(key, length); }
                 @Workflow public static int churn(String key, int length) {
                   return new byte[length].length + get(Heap.class, key).text().length();
+                }
+                @Workflow public static void openMany(String prefix, int count) {
+                  for (int i = 0; i < count; i++) new Heap(prefix + i, 0);
                 }
                 @Workflow public String text() { return text; }
               }
@@ -116,6 +120,39 @@ class HostileBatchesTest {
     while (cluster.unansweredCount() > 0) {
       assertThat(runBatch()).hasSizeLessThanOrEqualTo(3);
     }
+  }
+
+  /** Expected to fail: this is in the README's known issues. All others wait for such a batch. */
+  @Test
+  void knownIssueOneLargeResultGoesIntoABatchWhole() {
+    tuning =
+        tuning
+            .with("budgetAllocatedBytes", VALUE_BYTES / 2)
+            .with("rehearsedSubBatchBytes", VALUE_BYTES / 10);
+    start();
+    run(List.of(call("open", Call.of("Heap", "open", "h", VALUE_BYTES))));
+
+    long mostBytes = run(List.of(call("read", Call.on("Heap", "h", "text"))));
+
+    assertThatThrownBy(() -> assertThat(mostBytes).isLessThan(VALUE_BYTES / 2))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aSmallRehearsalAsksForNoMoreKeysThanItHasRoomFor() {
+    tuning = tuning.with("budgetAllocatedBytes", 5_000);
+    start();
+    for (int i = 0; i < 20; i++) {
+      cluster.submit(0, call("open" + i, Call.of("Heap", "openMany", i + "k".repeat(1_000), 100)));
+    }
+
+    while (cluster.acrossWorkers(SchedulerCounter.REHEARSALS_ENDED).getSum() == 0) {
+      runBatch();
+    }
+
+    assertThat(cluster.acrossWorkers(SchedulerCounter.PACKET_BYTES_SENT).getSum())
+        .isLessThan(BUDGET_BYTES);
+    assertThat(run(List.of())).isPositive();
   }
 
   @Test

@@ -149,11 +149,18 @@ public final class ObjectFetcher {
     byOwner.forEach(
         (owner, own) -> {
           ByteWriter out = header(QUESTION, lane, id).writeUnsigned(self);
-          out.writeUnsigned(
-              own.getFirst() == names.getFirst() ? maxBytes : maxBytes / byOwner.size());
+          long share = own.getFirst() == names.getFirst() ? maxBytes : maxBytes / byOwner.size();
+          out.writeUnsigned(share);
           out.writeBoolean(isFirstFree && own.getFirst() == names.getFirst());
           out.writeBoolean(wantsBusy);
-          own.forEach(name -> out.writeUnsigned(name.type.number()).writeString(name.key));
+          // Or many rehearsals at once could each send megabytes of keys that they have no room
+          // for.
+          for (ObjectSlot name : own) {
+            out.writeUnsigned(name.type.number()).writeString(name.key);
+            if (out.size() > share) {
+              break;
+            }
+          }
           exchange.sendAtOnce(owner, out);
         });
     return byOwner.size();
