@@ -38,3 +38,18 @@ Each stage has a budget of its own, and cached or borrowed entities still count 
 
 Those deaths came within 7 s. In the one run without, no post had been answered when we stopped it after 20 s. So the counting that the test shows is not the whole cause, and we did not keep the change.
 It would also end a batch at a third as many busy large entities, even where they are only read.
+
+**What the heap holds.** We dumped a worker's heap as it failed under that load, once as it is and once with about a quarter of the usual `budgetBytes`. The heap has 108 MB, and all smaller objects come to about 10 MB.
+
+| MB in arrays of over 200 kB | budget of 13.5 MB | budget of 3.5 MB |
+| --- | --- | --- |
+| entities and loans of the batch and the caches, many both decoded and stored | 33 | 23 |
+| messages: round buffers, frames being read, copies kept for a relay | 14 | 20 |
+| scratch buffers of the encoders, and the last value that each reader or writer saw | 14 | 12 |
+| changes on their way to the store | 8 | 12 |
+| on threads' stacks, and the rest | 7 | 7 |
+
+So nothing piles up, and the budget is not the main term. A batch that holds about seven of these entities needs room for some 37 copies of one, and more than half of those are outside every budget.
+Each buffer on an entity's way has to take a whole one, several have grown to twice that, and there are buffers for each peer. A budget also lets one more entity through for each stage and each peer, so that a batch always advances.
+That is why counting more strictly did not help: with the small budget a worker died in two runs of two. Workers of 512 MB answered all 400 calls, in one run.
+A fix would have to send and encode an entity in pieces, or share and release those buffers. That is no small change, and we did not try it.
