@@ -18,6 +18,7 @@ That leaves those who read the control stream to its end, and outlive the blacko
 | A leader, and *x* was a probe. | It took the next offset for proof that no claim preceded its append. If *y* was a claim, it **acknowledged requests that no reader of the log finds.** | `ControlLogWriter` reads again whatever follows its own last acknowledged append. |
 | An outsider, and *x* was its own claim. | It led a generation that the log does not have, with the same loss. | It leads only if an append of its own was acknowledged at the claim or after it. Otherwise it claims again, as does any outsider that finds a claim gone. |
 | An outsider, and *x* was a snapshot. | It kept that as the target for its disk, in a generation that began from the one before. | It stops as soon as the log or a leader contradicts that snapshot (`LocalSnapshotStore.followIn`), and serves once started again. |
+| The same, if it held that snapshot's delta in memory and next saw a later number. | It applied the dropped delta, and the log's next one on top, so its **disk lacked what lay between the two cuts.** | `HeldDeltas` counts only the latest snapshot's generation as committed. Earlier deltas are read from the log. |
 | A worker's `LogReader`. | It never saw *y*, so its lists and feeds could stay behind for good. | `ControlLogState.readOn` compares the records since the last that a leader has named as committed, and starts afresh if one differs. |
 | A feed, and *x* was a snapshot. | It would go on from another snapshot of that number, and skip or repeat what lies between the two. | It breaks, and its reader resumes at the last mark. |
 
@@ -46,6 +47,6 @@ The list has no checksum, so this trades a record that was never acknowledged fo
 The copies and their lists are the same, since a follower lists only epochs of which it has records, and B must lead. Each history has one lost disk, so a refusal is no answer either.
 The controllers' log does differ, but it says only who was in sync, and A may have been so with *y* and be back on an old disk.
 
-**Test.** `DroppedTailTest` and `ReplacedRecordTest` for the fix. `ReplicaCheckTest.knownIssueARecordThatWasRead...` and `twoHistoriesLeaveTheSameCopies...` for the log.
+**Test.** `DroppedTailTest`, `ReplacedRecordTest` and `RestoreTest.aHeldDeltaIsNotApplied...` for the fix. `ReplicaCheckTest.knownIssueARecordThatWasRead...` and `twoHistoriesLeaveTheSameCopies...` for the log.
 
-**Cost.** A leader reads the log once more after a probe or a rival's claim. A worker whose claim timed out claims again, though the first may have landed. Each poll of a feed fetches the last control record again. None of these was measured.
+**Cost.** A leader reads the log once more after a probe or a rival's claim. A worker whose claim timed out claims again, though the first may have landed. A disk that is still behind at a generation's first snapshot reads the earlier deltas from the log. Each poll of a feed fetches the last control record again. None of these was measured.

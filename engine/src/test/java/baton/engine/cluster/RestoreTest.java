@@ -13,6 +13,7 @@ import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.Chunk;
+import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -184,6 +186,32 @@ class RestoreTest {
     assertThat(localStore.lowestWatermark(others)).isZero();
   }
 
+  /** An outsider read the first, and was cut off while the log had another in its place. */
+  @Test
+  void aHeldDeltaIsNotAppliedIfTheLogHasDroppedItsSnapshot() {
+    Snapshot first = Snapshot.first(7, 0);
+    List<Chunk> early = chunksOf((byte) 1);
+    snapshot = writeAfter(first, 0, early);
+    startWanting(new BitSet());
+    localStore.hold(new HeldDelta(0, 1, owned, early.stream().map(Chunk::bytes).toList()));
+    runFor(10);
+
+    Snapshot inItsPlace = writeAfter(first, 9, chunksOf((byte) 2));
+    localStore.followIn(9, writeAfter(inItsPlace, 9, List.of()));
+    readFails = _ -> false;
+    localStore.want(owned, new BitSet());
+    runFor(40);
+
+    assertThat(localStore.lowestWatermark(owned)).isEqualTo(2);
+    assertThat(written.getLast().value()).containsExactly(2);
+  }
+
+  private static List<Chunk> chunksOf(byte value) {
+    Chunk.Packer packer = new Chunk.Packer();
+    packer.addHot(new Change(new byte[] {0, 0, 0}, new byte[] {value}));
+    return packer.take();
+  }
+
   private void startAsStandbyOf(BitSet partitions) {
     readFails = _ -> false;
     localStore.want(BitSet.valueOf(new long[] {1 << 8}), partitions);
@@ -219,23 +247,28 @@ class RestoreTest {
       packer.addHot(new Change(new byte[] {0, 0, name}, value));
       latest.put(name, value);
     }
-    List<SnapshotPart> parts = Chunk.appendAll(log, STATE, packer.take());
+    return writeAfter(Snapshot.first(7, 0), 0, packer.take());
+  }
+
+  private Snapshot writeAfter(Snapshot previous, long generation, List<Chunk> chunks) {
+    long number = previous.number() + 1;
+    List<SnapshotPart> parts = Chunk.appendAll(log, STATE, chunks);
     BlobRef index =
         Blobs.write(
             log,
             Streams.CATALOG,
-            SnapshotIndex.CODEC.encode(new SnapshotIndex(1, Snapshot.first(7, 0), parts)));
+            SnapshotIndex.CODEC.encode(new SnapshotIndex(number, previous, parts)));
     Snapshot.Base none = Snapshot.Base.EMPTY;
     return new Snapshot(
         7,
         7,
-        1,
+        number,
+        generation,
+        number,
         0,
-        1,
         0,
         0,
-        0,
-        List.of(index),
+        Stream.concat(Stream.of(index), previous.recentIndexes().stream()).toList(),
         none.streamOffsets(),
         none,
         none,

@@ -25,7 +25,12 @@ final class HeldDeltas {
     deltas.add(delta);
   }
 
+  /**
+   * An outsider may have read a snapshot that the log then dropped, and missed the one that a later
+   * generation cut in its place. So only the latest generation's deltas count as committed.
+   */
   void snapshotCommitted(Snapshot snapshot) {
+    generationOfCommitted.values().removeIf(generation -> generation != snapshot.generation());
     generationOfCommitted.put(snapshot.number(), snapshot.generation());
     generationOfCommitted.headMap(snapshot.number() - REACH).clear();
     deltas.removeIf(delta -> delta.number() < snapshot.number() - REACH);
