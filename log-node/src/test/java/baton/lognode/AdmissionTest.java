@@ -151,13 +151,20 @@ class AdmissionTest {
   @Test
   void aPeerThatComesBackOldJustAfterItAnsweredIsNoticed() throws Exception {
     own = at(50, false);
-    AtomicInteger questions = new AtomicInteger();
+    AtomicInteger oldAnswers = new AtomicInteger();
     StatusServer.serve(
         settings.statusServer(1),
         Optional.empty(),
-        () -> questions.incrementAndGet() == 1 ? at(90, true) : at(40, true));
+        () -> {
+          // It is old from the last question on, however many came before that.
+          if (oldAnswers.get() == 0 && !admission.isAboutToRun()) {
+            return at(90, true);
+          }
+          oldAnswers.incrementAndGet();
+          return at(40, true);
+        });
     StatusServer.serve(settings.statusServer(2), Optional.empty(), () -> at(90, true));
-    assertThat(isAdmittedBefore(() -> questions.get() > 4)).isFalse();
+    assertThat(isAdmittedBefore(() -> oldAnswers.get() > 3)).isFalse();
   }
 
   @Test
