@@ -17,6 +17,10 @@ A map that moves counts only if it has a borrowed entry. We compared 1,080 rando
 This turned about 70 aborts into commits, and added no difference. With it or without, 61 replies differed, each after a `put` into a map. In those that we read, another entity had stored an entry
 from a copy of that map, and the entry kept its old value. Java [leaves that unspecified](../docs/java-corners.md#what-java-leaves-unspecified).
 
+A second reader found a result that depended on placement. The copy of an entry stayed frozen if it came back to the entity that had lent it, whether or not that entity held the map.
+But a frame that has travelled lends in no entity's name, so the same copy then thawed: a later change aborted on one worker, and committed on two.
+The copy now stays frozen for that reason only if the entity holds the original or its map. `deliverAndTakeBack` in `values/stored-entries` shows it.
+
 **Still open.** A copy of an entry does not say which map it is from. So it stays frozen if its map has moved, if it was taken from a copy of the map, or if the request has stored a copy of any map or set.
 So does whatever lies beneath it, or beneath a cache that was computed on a copy. That costs an abort, not a wrong answer. To be exact, each entry would have to carry its map's name, and a map that moves would need one.
 `StoredEntriesTest.knownIssueAnEntryStaysFrozenForItsOnlyHolderIfTheCopyOfAnyMapIsStoredToo` shows it.

@@ -77,6 +77,43 @@ public class Main extends Boxes {
     }
   }
 
+  static class Courier extends Entity {
+    Map.Entry<String, Parcel> entry;
+
+    Courier(String key) {
+      super(key);
+    }
+
+    /** The frame travels if the first call is remote, and then makes the map in no entity. */
+    void deliver(Depot to) {
+      to.drop();
+      Map<String, Parcel> load = new HashMap<>(Map.of("x", new Parcel()));
+      to.keep(load.entrySet().iterator().next());
+    }
+
+    void keep(Map.Entry<String, Parcel> given) {
+      entry = given;
+    }
+
+    int scan() {
+      return ++entry.getValue().scans;
+    }
+  }
+
+  @Workflow
+  public static void deliverAndTakeBack(String key) {
+    Courier courier = new Courier(key);
+    Depot depot = new Depot(key);
+    courier.deliver(depot);
+    courier.keep(depot.entry);
+    depot.keep(null);
+  }
+
+  @Workflow
+  public static int scan(String key) {
+    return Entity.get(Courier.class, key).scan();
+  }
+
   @Workflow
   public static void ship(String how) {
     new Depot(how + " to").takeFrom(new Depot(how + " from"), how);
@@ -117,4 +154,6 @@ public class Main extends Boxes {
   // > Main.ship ["seen and given away"]
   // > shares Main.change ["seen and given away", false]
   // > shares Main.change ["seen and given away", true]
+  // > Main.deliverAndTakeBack ["c"]
+  // > Main.scan ["c"]
 }
