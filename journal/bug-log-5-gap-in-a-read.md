@@ -28,6 +28,8 @@ and one from a trimmed offset failed. Such an answer is now emptied, which makes
 At first two coincidences passed, and both gave wrong records on real nodes: a file's last batch of several records, shifted so that it ends exactly where the stream does, and a lone batch that no other replica could give.
 Neither is believed now (`UntrustedBrokerTest.nobodyTakesOneReplicasWord...`). The stream's last record still needs no second replica, or a worker that can reach only the leader would stop: the broker picks the file by its name, and that record ends it.
 The cost is that a read waits until two replicas give a file's last batch, or a batch of several records at the end of the control stream. Those are rare, since a leader appends one record at a time.
+At the stream's end that took about 200 ms, with a node down or frozen too. At first such a batch could never be read from a topic that had been reduced to one replica.
+Workers refuse that topic, but a backup may have to read it, so its replica is believed (`UntrustedBrokerTest.theOnlyReplicaNeedsNoSecond`).
 
 A follower that was catching up also copied such a batch, if it came last in an answer, since Kafka allows gaps. The next batch then followed it in that copy, and would have confirmed it to any reader.
 Followers now refuse an answer that leaves a gap, and ask again, as they do after a wrong checksum (`TruncationGuard`, `UntrustedBrokerTest.aFollowerDoesNotCopy...`). The same holds if the leader's index skips records.

@@ -16,11 +16,13 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -125,7 +127,7 @@ class UntrustedBrokerTest {
   /** Four records end the first file, so no answer shows a neighbour of their batch. */
   @Test
   void nobodyTakesOneReplicasWordForTheLastBatchOfAFile() throws Exception {
-    appendOneBatchAndBeginAFile();
+    appendOneBatchAndBeginAFile("baton");
     nodes.awaitEqualCopies();
     int leader = leader();
 
@@ -147,7 +149,7 @@ class UntrustedBrokerTest {
     nodes.awaitInSync(0, 1, 2);
     nodes.signal(laggard, "STOP");
     nodes.awaitInSync(0, 1);
-    appendOneBatchAndBeginAFile();
+    appendOneBatchAndBeginAFile("baton");
     append();
     flipInFirstFile(leader(), Long.BYTES - 1);
     nodes.signal(laggard, "CONT");
@@ -159,17 +161,34 @@ class UntrustedBrokerTest {
     assertThat(new Segment(firstFile(laggard)).check().damaged()).isFalse();
   }
 
-  private void appendOneBatchAndBeginAFile() {
+  /** No worker accepts such a topic, but a backup may have to read one. */
+  @Test
+  void theOnlyReplicaNeedsNoSecond() throws Exception {
+    try (Admin admin =
+        Admin.create(Map.of("bootstrap.servers", nodes.settings().bootstrapServers()))) {
+      var topic = new NewTopic("single", Streams.COUNT, (short) 1);
+      topic.configs(Map.of("min.insync.replicas", "1", "retention.ms", "-1", "segment.ms", "1000"));
+      admin.createTopics(List.of(topic)).all().get();
+    }
+    appendOneBatchAndBeginAFile("single");
+
+    try (KafkaLog single = new KafkaLog(nodes.settings("single", new Properties()))) {
+      assertThat(texts(patiently(() -> single.readFrom(STREAM, 1))))
+          .containsExactly("b", "c", "d", "e");
+    }
+  }
+
+  private void appendOneBatchAndBeginAFile(String topic) {
     var text = new StringSerializer();
     Map<String, Object> settings = clientSettings();
     settings.put("linger.ms", 60_000);
     try (var producer = new KafkaProducer<>(settings, text, text)) {
       for (String record : List.of("a", "b", "c", "d")) {
-        var _ = producer.send(new ProducerRecord<>("baton", STREAM, 0L, null, record));
+        var _ = producer.send(new ProducerRecord<>(topic, STREAM, 0L, null, record));
       }
       producer.flush();
       // A later date begins a new file.
-      var _ = producer.send(new ProducerRecord<>("baton", STREAM, 10_000L, null, "e"));
+      var _ = producer.send(new ProducerRecord<>(topic, STREAM, 10_000L, null, "e"));
     }
   }
 

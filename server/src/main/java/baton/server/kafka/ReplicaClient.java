@@ -137,7 +137,8 @@ final class ReplicaClient implements AutoCloseable {
       answers.removeIf(answer -> answer.isOver);
     }
     if (unchecked.size() == 1) {
-      return List.of();
+      // Workers refuse a topic with one replica, but a backup may have to read it.
+      return view.replicaIds.size() == 1 ? unchecked.getFirst() : List.of();
     }
     throw new LogUnavailable("no log node has record " + offset + " of stream " + stream);
   }
