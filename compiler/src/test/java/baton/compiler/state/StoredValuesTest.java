@@ -246,10 +246,10 @@ class StoredValuesTest {
         .isEmpty();
   }
 
-  private static Supplier<byte[]> jarOf020(String source, String unlistedConstant) {
+  private static Supplier<byte[]> jarOf020(String source, String... unlistedConstants) {
     Deploys compiled = new Deploys(source);
     compiled.forgetCallbacks();
-    compiled.forgetPart(unlistedConstant);
+    List.of(unlistedConstants).forEach(compiled::forgetPart);
     return compiled::jar;
   }
 
@@ -270,6 +270,67 @@ class StoredValuesTest {
     assertRefused(
         opened(source).deploy(edited(source, "a.compareTo(b) => b.compareTo(a)")),
         "By has changed how it compares");
+  }
+
+  @Test
+  void anOrderIsTheSameThoughAnOlderCompilerGaveItAnotherNarrowDigest() {
+    String source =
+        holding(
+            "static <T extends Comparable<T>> int compare(T a, T b) { return a.compareTo(b); }",
+            "Set<Long>",
+            "new TreeSet<>(Main::compare); held.add(1L)",
+            "held");
+    Deploys deploys = opened(source);
+    deploys.changeNarrowDigests();
+
+    assertRefused(
+        deploys.deploy(edited(source, "a.compareTo(b) => b.compareTo(a)")), "how it compares");
+    assertAccepted(deploys, source);
+  }
+
+  /** Guava's {@code MinMaxPriorityQueue} is made like this. */
+  @Test
+  void aCollectionKeepsItsOrderThoughItsComparatorLiesOneObjectDeeper() {
+    String source =
+        holding(
+            """
+            record K(long n) implements Comparable<K> { public int compareTo(K k) { return Long.compare(n, k.n); } }
+            record Heap(Comparator<K> order) {}
+            static class Least extends AbstractCollection<K> {
+              final List<K> all = new ArrayList<>(); final Heap heap = new Heap(Comparator.naturalOrder());
+              public boolean add(K k) { all.add(k); all.sort(heap.order()); return true; }
+              public Iterator<K> iterator() { return all.iterator(); }
+              public int size() { return all.size(); }
+            }
+            """,
+            "Collection<K>",
+            "new Least(); held.add(new K(1))",
+            "held");
+    Deploys deploys = opened(source);
+
+    assertRefused(
+        deploys.deploy(edited(source, "(n, k.n) => (k.n, n)")), "K has changed how it compares");
+    assertAccepted(deploys, edited(source, "5, 30 => 6, 30"));
+  }
+
+  @Test
+  void oneJarOf020DoesNotChangeTheBodyOfAConstantThatAnotherComparesWith() {
+    String source =
+        holding(
+            """
+            enum By implements Comparator<Long> { ONE { public int compare(Long a, Long b) { return a.compareTo(b); } } }
+            record K(long n) implements Comparable<K> { public int compareTo(K k) { return By.ONE.reversed().compare(n, k.n); } }
+            """,
+            "Set<K>",
+            "new TreeSet<>(); held.add(new K(1))",
+            "held");
+    Deploys deploys = opened(source);
+    deploys.forgetCallbacks();
+
+    assertRefused(
+        deploys.deploy(jarOf020(edited(source, "a.compareTo(b) => b.compareTo(a)"))),
+        "compiled both this jar");
+    assertThat(deploys.deploy(jarOf020(edited(source, "5, 30 => 6, 30")))).isEmpty();
   }
 
   /** Guava's {@code ImmutableSet} is made like this. */
