@@ -45,6 +45,12 @@ Code whose wide digest is the same is the same too, so a change in how the compi
 It does not see a table in a class that is no collection, nor the values of a `BiMap` whose field is declared as a `Map` (`knownIssueAKeyKeepsItsHashCodeInATableThatIsNoCollection`).
 Nothing tells such a table from any other array or number that was computed from a hash code. To be sure, a deploy would have to refuse every new component of a stored record.
 
+**Two such keys were still lost:** one in a generic class's `Set<T>`, and one whose `hashCode` reads an ordinal that a new constant moved. The fields of a generic class are now read with the arguments of each field that holds it, and such an ordinal counts (`soItDoesInAGenericHolderAndIfItHashesAnOrdinal`).
+A first version also refused a new component in the values of Guava's `ImmutableListMultimap`, because of its cached inverse, so transient fields are skipped.
+A table in a field of the type `Object`, or behind a generic interface that is no collection, is still missed (`knownIssueAKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt`). Its type says nothing of the keys, and the libraries' own classes have such fields, so any stored class would have to count.
+
+`anOrderIsTheSameThoughAnOlderCompilerGaveItAnotherNarrowDigest`, `aCollectionKeepsItsOrderThoughItsComparatorLiesOneObjectDeeper` and `oneJarOf020DoesNotChangeTheBodyOfAConstantThatAnotherComparesWith` show the rules above for narrow digests, `MinMaxPriorityQueue` and constants with bodies.
+
 ## What is refused for nothing
 
 The review knows which classes were ever stored, but not which object holds which. So where a comparison goes through a function, a `Comparable` or a library's comparator, an edit to any stored one is refused.

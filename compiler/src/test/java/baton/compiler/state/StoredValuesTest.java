@@ -31,6 +31,18 @@ class StoredValuesTest {
       }
       """;
 
+  /** Guava's {@code ImmutableSet} is made like this. */
+  private static final String SLOTS =
+      """
+      static class Slots<E, T> extends AbstractSet<E> {
+        final Object[] table = new Object[8]; final T tag;
+        Slots(E only, T tag) { table[only.hashCode() & 7] = only; this.tag = tag; }
+        public boolean contains(Object o) { return o.equals(table[o.hashCode() & 7]); }
+        public Iterator<E> iterator() { return Collections.emptyIterator(); }
+        public int size() { return 1; }
+      }
+      """;
+
   /** The item holds the value in a field that it inherits, and whose type is a variable. */
   private static String holding(String declarations, String type, String value, String shown) {
     return SHOP.formatted(declarations, type, value, shown, "");
@@ -276,9 +288,12 @@ class StoredValuesTest {
   void anOrderIsTheSameThoughAnOlderCompilerGaveItAnotherNarrowDigest() {
     String source =
         holding(
-            "static <T extends Comparable<T>> int compare(T a, T b) { return a.compareTo(b); }",
-            "Set<Long>",
-            "new TreeSet<>(Main::compare); held.add(1L)",
+            """
+            record K(long n) implements Comparable<K> { public int compareTo(K k) { return (int) (n - k.n); } }
+            static <T extends Comparable<T>> int compare(T a, T b) { return a.compareTo(b); }
+            """,
+            "Set<K>",
+            "new TreeSet<>(Main::compare); held.add(new K(1))",
             "held");
     Deploys deploys = opened(source);
     deploys.changeNarrowDigests();
@@ -319,10 +334,10 @@ class StoredValuesTest {
         holding(
             """
             enum By implements Comparator<Long> { ONE { public int compare(Long a, Long b) { return a.compareTo(b); } } }
-            record K(long n) implements Comparable<K> { public int compareTo(K k) { return By.ONE.reversed().compare(n, k.n); } }
+            static final Comparator<Long> ORDER = By.ONE.reversed();
             """,
-            "Set<K>",
-            "new TreeSet<>(); held.add(new K(1))",
+            "Set<Long>",
+            "new TreeSet<>(ORDER); held.add(1L)",
             "held");
     Deploys deploys = opened(source);
     deploys.forgetCallbacks();
@@ -333,21 +348,12 @@ class StoredValuesTest {
     assertThat(deploys.deploy(jarOf020(edited(source, "5, 30 => 6, 30")))).isEmpty();
   }
 
-  /** Guava's {@code ImmutableSet} is made like this. */
   @Test
   void aKeyKeepsItsHashCodeInAHashTableThatIsStoredAsItLies() {
     String source =
         holding(
-            """
-            enum S { DRAFT } record Id(long n) {} record K(Id id, S s) {} record V(long v) {}
-            static class Slots<E, T> extends AbstractSet<E> {
-              final Object[] table = new Object[8]; final T tag;
-              Slots(E only, T tag) { table[only.hashCode() & 7] = only; this.tag = tag; }
-              public boolean contains(Object o) { return o.equals(table[o.hashCode() & 7]); }
-              public Iterator<E> iterator() { return Collections.emptyIterator(); }
-              public int size() { return 1; }
-            }
-            """,
+            SLOTS
+                + "enum S { DRAFT } record Id(long n) {} record K(Id id, S s) {} record V(long v) {}",
             "Slots<K, V>",
             "new Slots<>(new K(new Id(1), S.DRAFT), new V(1))",
             "held.contains(new K(new Id(1), S.DRAFT))");
@@ -361,6 +367,44 @@ class StoredValuesTest {
         "Id has changed its hash code",
         "S has changed its hash code");
     assertAccepted(deploys, edited(source, "V(long v) => V(long v, long w) && V(1) => V(1, 0)"));
+  }
+
+  @Test
+  void soItDoesInAGenericHolderAndIfItHashesAnOrdinal() {
+    String source =
+        holding(
+            SLOTS
+                + """
+                enum S { DRAFT } record V(long v) {} record Box<A, T>(A label, Set<T> keys, Box<A, T> next) {}
+                record K(S s) { public int hashCode() { return s.ordinal() + 1; } }
+                """,
+            "Box<V, K>",
+            "new Box<>(new V(1), new Slots<>(new K(S.DRAFT), 0), null)",
+            "held.keys().contains(new K(S.DRAFT))");
+    Deploys deploys = opened(source);
+
+    assertRefused(deploys.deploy(edited(source, "+ 1; => + 2;")), "K has changed its hash code");
+    assertRefused(
+        deploys.deploy(edited(source, "{ DRAFT => { NEW, DRAFT")), "S has changed its hash code");
+    assertAccepted(
+        deploys,
+        edited(
+            source,
+            "V(long v) => V(long v, long w) && V(1) => V(1, 0) && DRAFT } => DRAFT, OLD }"));
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueAKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt() {
+    String source =
+        holding(
+            SLOTS + "record K(int n) { public int hashCode() { return n + 1; } }",
+            "Object",
+            "new Slots<>(new K(1), 0)",
+            "((Set<?>) held).contains(new K(1))");
+    List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
+
+    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   /** This is in the README's known issues. */

@@ -95,6 +95,11 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments, TypeVariable<?> 
     return new DeclaredType(component.raw.arrayType(), List.of(component), null);
   }
 
+  /** What that field may hold in the objects of this type. */
+  DeclaredType typeOf(Field field) {
+    return orErased(() -> of(field.getGenericType(), bindings()), () -> of(field.getType()));
+  }
+
   /** The same type seen as one of its supertypes, such as an {@code ArrayList} as a list. */
   DeclaredType as(Class<?> supertype) {
     if (raw.isArray() && supertype.isArray()) {

@@ -3,7 +3,9 @@ package baton.steps.upgrade;
 import baton.Entity;
 import baton.abi.codec.StoredClasses;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +31,33 @@ record HashChanges(
   List<Class<?>> within(DeclaredType declared, Field field) {
     // A view's reference to the collection around it has lost its type arguments.
     boolean isOuter = field != null && field.getName().startsWith("this$");
-    if (isOuter
-        || declared.raw().isArray()
-        || declared.arguments().isEmpty()
-        || !mayHoldTable(declared)) {
-      return List.of();
-    }
     Set<Class<?>> keys = new LinkedHashSet<>();
-    declared.arguments().stream()
-        .limit(declared.raw().getName().matches(HAS_MORE_KEYS) ? Long.MAX_VALUE : 1)
-        .filter(key -> key.withArguments().allMatch(part -> part.variable() == null))
-        .forEach(key -> addParts(key, _ -> true, keys));
-    return keys.stream().filter(this::hashesDifferently).toList();
+    if (!isOuter) {
+      addKeys(declared, keys, new HashSet<>());
+    }
+    boolean hashesOrdinals = keys.stream().anyMatch(this::hashesAnOrdinal);
+    return keys.stream().filter(key -> hashesDifferently(key, hashesOrdinals)).toList();
+  }
+
+  /** Only here is it known what a generic class holds in a field such as a {@code Set<T>}. */
+  private void addKeys(DeclaredType declared, Set<Class<?>> keys, Set<Class<?>> opened) {
+    Class<?> raw = declared.raw();
+    if (raw.isArray() || declared.arguments().isEmpty()) {
+      return;
+    }
+    if (mayHoldTable(declared)) {
+      declared.arguments().stream()
+          .limit(raw.getName().matches(HAS_MORE_KEYS) ? Long.MAX_VALUE : 1)
+          .filter(key -> key.withArguments().allMatch(part -> part.variable() == null))
+          .forEach(key -> addParts(key, _ -> true, keys));
+    }
+    if (mapping.isOld(raw) && !isCollection(raw) && opened.add(raw)) {
+      // Guava marks its cached views transient, such as a multimap's inverse.
+      fieldsOf(raw)
+          .filter(field -> !field.isSynthetic() && !Modifier.isTransient(field.getModifiers()))
+          .flatMap(field -> declared.typeOf(field).withArguments())
+          .forEach(held -> addKeys(held, keys, opened));
+    }
   }
 
   /** A view or a multimap has its table in another of the library's collections. */
@@ -56,8 +73,12 @@ record HashChanges(
   }
 
   private static boolean isHashed(Class<?> type) {
-    return Stream.of(Collection.class, Map.class).anyMatch(kind -> kind.isAssignableFrom(type))
+    return isCollection(type)
         && Stream.of(List.class, Queue.class).noneMatch(kind -> kind.isAssignableFrom(type));
+  }
+
+  private static boolean isCollection(Class<?> type) {
+    return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
   }
 
   /**
@@ -87,15 +108,20 @@ record HashChanges(
     return StoredClasses.fieldsOf(type).values().stream();
   }
 
+  private boolean hashesAnOrdinal(Class<?> type) {
+    return CodeOutline.ofCallback(type, "hashCode", mapping.old().classes()).contains("ordinal");
+  }
+
   /** An enum's constant has the hash code of its name. */
-  private boolean hashesDifferently(Class<?> type) {
+  private boolean hashesDifferently(Class<?> type, boolean hashesOrdinals) {
     return type.isEnum()
         ? Stream.of(type.getEnumConstants())
             .map(Enum.class::cast)
             .anyMatch(
                 was ->
                     mapping.next().constantNamed(ConstantChanges.nameOf(was)) instanceof Enum<?> now
-                        && !now.name().equals(was.name()))
+                        && (!now.name().equals(was.name())
+                            || (hashesOrdinals && now.ordinal() != was.ordinal())))
         : !codeChanges.isSameCallback(type, successors.get(type), "hashCode");
   }
 }
