@@ -97,11 +97,13 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [A cache that was slightly too small kept almost nothing](bug-cache-thrashes.md)
 - [A claim gave up while Kafka was still failing over](bug-claim-gives-up-too-soon.md)
 - [A log node stayed out of sync after its clock had jumped](bug-controller-clock-jump.md)
+- [No deploy could pass over an anonymous collection that 0.2.0 had stored](bug-deploy-anonymous-collections.md)
 - [A deploy could change the order of a stored sorted collection through a callback](bug-deploy-indirect-orders.md)
 - [A deploy with a long review could never pass](bug-deploy-long-reviews.md)
 - [A rename changed the type of pending effects](bug-deploy-renamed-effect.md)
 - [K43: a full log node ended with a `ClassCastException`](bug-full-log-disk.md)
 - [Small collections took several times the heap that the cache counted](bug-heap-estimate-of-collections.md)
+- [Partly open: a post of calls with thousands of long keys slows everybody](bug-hostile-large-rehearsals.md)
 - [A request that stored one value in many entities filled the heap](bug-hostile-one-value-in-many-entities.md)
 - [`==` was true of a string and a new one that equals it](bug-identity-of-strings.md)
 - [Two reversals of one comparator were not equal](bug-java-reversed-comparators.md)
@@ -109,7 +111,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [Open: a post of calls that each allocate much can cost a failover](bug-large-allocations-pause-a-worker.md)
 - [Opening a store took one large record on each core](bug-large-records-at-a-start.md)
 - [The last log node took five minutes to stop](bug-last-log-node-does-not-stop.md)
+- [A consumer group stopped every log node](bug-log-compaction-looks-like-damage.md)
 - [An even number of log nodes could wait for ever after a blackout](bug-log-even-number-of-nodes.md)
+- [A later log folder beside copies that were put back and have run](bug-log-later-folder-beside-old-copies.md)
 - [A blackout can drop a record that was read but never acknowledged](bug-log-read-but-never-acknowledged.md)
 - [The last voter could lead an epoch that had had a leader](bug-log-sole-voter-leads-an-epoch-again.md)
 - [A new client was evicted to make room for older, silent connections](bug-newcomer-evicted-for-older-connections.md)

@@ -10,4 +10,6 @@ We shortened the topic's `segment.ms` to see it. By default it takes a week.
 
 **Test.** `LogNodeSettingsTest.noRecordBecomesOldEnoughToBeCompacted`. On real nodes, the same client then stopped none.
 
-**Cost.** Such topics grow. One that sets its own `min.compaction.lag.ms` is still compacted, and does not belong on a log node.
+**Cost.** Such topics grow.
+
+**Still open.** A topic that sets its own `min.compaction.lag.ms` is still compacted, and a folder may have been compacted under 0.2.0. Either still stops the log nodes (`ScrubberTest.knownIssueTheGapsOfAnotherTopic...`). No fix was tried.

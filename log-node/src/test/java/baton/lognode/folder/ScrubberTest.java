@@ -291,6 +291,16 @@ class ScrubberTest {
   }
 
   @Test
+  void knownIssueTheGapsOfAnotherTopicThatWasCompactedCountAsDamage() throws Exception {
+    replica = Files.move(replica, root.resolve("__consumer_offsets-0"));
+    write(0, twoBatchesFrom(0));
+    write(8, twoBatchesFrom(8));
+    folder.raiseSuspicion();
+    boolean isTrusted = isTrustedAfterRepair();
+    assertThatThrownBy(() -> assertThat(isTrusted).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void aCutThatTheOperatorHasAcceptedDoesNotComeBack() throws Exception {
     byte[] bytes = twoBatchesFrom(0);
     bytes[bytes.length - 1] ^= 1;
