@@ -38,7 +38,7 @@ class CompatibilityTest {
   Path folder;
 
   static List<String> releases() {
-    return List.of("0.2.0");
+    return List.of("0.2.0", "0.2.1");
   }
 
   @ParameterizedTest
