@@ -177,11 +177,14 @@ public final class Worker {
       Catalogue readWith,
       Consumer<SubmissionReply[]> replies,
       BooleanSupplier isAwaited) {
-    if (room() > 0 && !submissions.isEmpty() && !admission.shedsLoad(submissions.size())) {
-      admission.admit(client, submissions, readWith, replies, isAwaited);
-    } else {
+    if (room() <= 0 || submissions.isEmpty()) {
       telemetry.count("submissions_refused", submissions.size());
       replies.accept(new SubmissionReply[submissions.size()]);
+    } else if (admission.shedsLoad(submissions.size())) {
+      telemetry.count("submissions_refused", submissions.size());
+      admission.shed(submissions.size(), replies);
+    } else {
+      admission.admit(client, submissions, readWith, replies, isAwaited);
     }
   }
 

@@ -47,6 +47,11 @@ public final class AdmissionQueue {
   /** A group may always hold this much in replies, however much the others hold. */
   private static final int ASSURED_REPLY_BYTES = 1 << 20;
 
+  /** Refusals beyond this many are not put off. */
+  private static final int MAX_LATE_REFUSALS = 1_024;
+
+  private record LateRefusal(long dueMillis, Runnable answer) {}
+
   private static final SubmissionReply QUARANTINED =
       new SubmissionReply(SubmissionReply.Status.QUARANTINED, 0, 0, new byte[0]);
 
@@ -58,6 +63,7 @@ public final class AdmissionQueue {
   private final LinkedHashMap<Long, ArrayDeque<SubmissionGroup.QueuedSubmission>> queues =
       new LinkedHashMap<>();
 
+  private final ArrayDeque<LateRefusal> lateRefusals = new ArrayDeque<>();
   private final DrainRate drainRate = new DrainRate();
   private long overloadedUntilMillis = Long.MIN_VALUE;
   private int queuedCount;
@@ -128,6 +134,20 @@ public final class AdmissionQueue {
       noteOverload();
     }
     return sheds;
+  }
+
+  /**
+   * Tells a client to retry what was shed. A long post hears so only after as long as it might have
+   * queued. Or else a client that resends at once has it parsed again and again, by the processors
+   * that should be working off the backlog.
+   */
+  public void shed(int count, Consumer<SubmissionReply[]> callback) {
+    Runnable answer = () -> callback.accept(new SubmissionReply[count]);
+    if (count > TURN_COUNT && lateRefusals.size() < MAX_LATE_REFUSALS) {
+      lateRefusals.add(new LateRefusal(clock.realMillis() + settings.maxQueueMillis(), answer));
+    } else {
+      answer.run();
+    }
   }
 
   /** {@code client} is any number that tells its connection from the others. */
@@ -210,6 +230,8 @@ public final class AdmissionQueue {
       noteOverload();
     }
     handBackWhile(queue -> hasTimedOut(queue) || isAbandoned(queue));
+    // With nothing queued, there is no backlog to spare the processors for.
+    answerRefusalsDueBy(queues.isEmpty() ? Long.MAX_VALUE : clock.realMillis());
   }
 
   /** Queues again everything that is in a batch, or deferred. */
@@ -226,6 +248,7 @@ public final class AdmissionQueue {
   /** Tells every waiting client to try elsewhere. No batch may be holding any. */
   public void handBackAll() {
     handBackWhile(_ -> true);
+    answerRefusalsDueBy(Long.MAX_VALUE);
   }
 
   /**
@@ -356,6 +379,12 @@ public final class AdmissionQueue {
   private boolean isAbandoned(ArrayDeque<SubmissionGroup.QueuedSubmission> queue) {
     return waitMillis(queue) > settings.maxQueueMillis() / 2
         && !queue.getFirst().group().isAwaited();
+  }
+
+  private void answerRefusalsDueBy(long millis) {
+    while (!lateRefusals.isEmpty() && lateRefusals.peek().dueMillis() <= millis) {
+      lateRefusals.remove().answer().run();
+    }
   }
 
   private void noteOverload() {

@@ -147,6 +147,40 @@ class AdmissionQueueTest {
     assertThat(admission.queuedCount()).as("two seconds' worth").isBetween(1, 500);
   }
 
+  @Test
+  void aLongPostThatIsShedHearsSoOnlyAfterAPause() {
+    List<Integer> refused = new ArrayList<>();
+    admit(250);
+    admission.shed(1_500, replies -> refused.add(replies.length));
+    admission.shed(1, replies -> refused.add(replies.length));
+    admission.shed(100, replies -> refused.add(replies.length));
+
+    nanos += (settings.admission().maxQueueMillis() - 1) * 1_000_000L;
+    admission.tick();
+    assertThat(refused).containsExactly(1, 100);
+
+    nanos += 1_000_000L;
+    admission.tick();
+    assertThat(refused).containsExactly(1, 100, 1_500);
+  }
+
+  @Test
+  void thePauseEndsWithTheBacklogOrWithTheWorker() {
+    List<SubmissionReply[]> refusals = new ArrayList<>();
+    admit(250);
+    admission.shed(200, refusals::add);
+    assertThat(refusals).isEmpty();
+    admission.take(250);
+    admission.tick();
+    assertThat(refusals).hasSize(1);
+
+    admit(250);
+    admission.shed(200, refusals::add);
+    admission.handBackAll();
+    assertThat(refusals).hasSize(2);
+    assertThat(refusals.getLast()).hasSize(200).containsOnlyNulls();
+  }
+
   /** The flood takes each place as soon as it is free. */
   @ParameterizedTest
   @CsvSource({"10, 1", "40, 1", "50, 1", "250, 1", "1, 10", "1, 250"})
