@@ -41,3 +41,33 @@ A post is now refused unparsed if the queue is full when it arrives, or when a p
 
 **The run that was 27% slower than 0.2.0** is not explained. It was one run of each on a shared host, and its other two overloaded spells were within 4% of 0.2.0.
 The likeliest fix to blame is that of [recovery-5](bug-recovery-5-abandoned-calls.md), through those refusals. But the same mix was 23% slower flat out too, where nothing should be refused. No comparison was repeated.
+
+## Posts that were shed, and resent at once
+
+**How it showed.** In the check's plan `smoke` on four cores, 48 clients send posts of 1,500 calls to three workers for 3 s, and the spell lasts until all are answered. In its first 3 s about 250 requests a second ran,
+where 0.2.0 ran 1,741 and 2,078. A walk waited 38 to 50 s, where it had waited 27 and 29 s. On seven cores it waited 13 s.
+
+**Cause.** The fix of [recovery-5](bug-recovery-5-abandoned-calls.md). Workers that were already behind shed most posts, each after parsing it and with a "retry" for every call, and clients resent them within 0.2 s.
+One record has 1,271 such posts, or 1.9 million calls refused, for 53,000 that ran. That took the processors, which the clients share, so the queues drained slowly and the shedding went on. 0.2.0 refused no post in that way.
+
+**Fix.** A post of over 128 calls that is shed hears so after `maxQueueMillis`, or once the queue is empty or the worker retires. Single calls, short posts and a full queue are refused at once, as before.
+
+**Test.** `AdmissionQueueTest.aLongPostThatIsShedHearsSoOnlyAfterAPause`, and the test after it.
+
+**Cost.** Such a client tries another worker up to 2 s later, and its post counts against the memory for requests meanwhile.
+
+These are all the runs of that spell alone, in their order, on the same four cores. The host has 32, and its load average was between 44 and 84.
+
+| | posts shed | ran in the first 8 s | a checkout waited | a walk waited |
+| --- | --- | --- | --- | --- |
+| without the pause | 1,243 | 2,437 | 40 s | 47 s |
+| with it | 231 | 7,119 | 25 s | 35 s |
+| 0.2.0 | 0 | 21,226 | 24 s | 25 s |
+| with it | 234 | 13,220 | 22 s | 30 s |
+| without | 116 | 19,322 | 17 s | 25 s |
+| with it | 188 | 15,298 | 20 s | 26 s |
+| without | 1,113 | 4,565 | 33 s | 38 s |
+| with it | 260 | 9,384 | 27 s | 39 s |
+
+**What is left.** Without the pause, two runs of three fell into the cycle, and the third was the best of all. With it none did, but the start is still slower than that of 0.2.0, and **P13 was still broken in two runs of four.**
+Checkouts now wait about as long as they did, and walks longer. The pause of batches for overdue requests may be why. It was not measured by itself.

@@ -15,7 +15,8 @@ quarters of that time against a single call, and single calls likewise against a
 
 **Test.** `AdmissionQueueTest`.
 
-**Cost.** Under overload, patient clients also get 503s where they used to wait for up to 8 s.
+**Cost.** Under overload, patient clients also get 503s where they used to wait for up to 8 s. Clients that resent long posts at once then kept the workers busy refusing them,
+so [those refusals now come after a pause](bug-overload-long-waits.md#posts-that-were-shed-and-resent-at-once).
 
 ## Long reads
 
