@@ -42,14 +42,23 @@ Code whose wide digest is the same is the same too, so a change in how the compi
 
 **A library's hash table is stored as it lies,** while the JDK's are filled again as they are read. After an edit to a key's `hashCode`, a new component in a record, or a renamed constant, Guava's `ImmutableSet`, `ImmutableMap` and `HashBiMap` no longer found their keys.
 `HashChanges` refuses that, for a stored set or map of the application or a dependency that has an array (`aKeyKeepsItsHashCodeInAHashTableThatIsStoredAsItLies`). It goes by the field's first type argument, and by all of them for a `BiMap`, a `SetMultimap` or a `Table`.
-It does not see a table in a class that is no collection, nor the values of a `BiMap` whose field is declared as a `Map` (`knownIssueAKeyKeepsItsHashCodeInATableThatIsNoCollection`).
-Nothing tells such a table from any other array or number that was computed from a hash code. To be sure, a deploy would have to refuse every new component of a stored record.
 
 **Two such keys were still lost:** one in a generic class's `Set<T>`, and one whose `hashCode` reads an ordinal that a new constant moved. The fields of a generic class are now read with the arguments of each field that holds it, and such an ordinal counts (`soItDoesInAGenericHolderAndIfItHashesAnOrdinal`).
-A first version also refused a new component in the values of Guava's `ImmutableListMultimap`, because of its cached inverse, so transient fields are skipped.
-A table in a field of the type `Object`, or behind a generic interface that is no collection, is still missed (`knownIssueAKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt`). Its type says nothing of the keys, and the libraries' own classes have such fields, so any stored class would have to count.
+A first version also refused a new component in the values of Guava's `ImmutableListMultimap`, because of its cached inverse, so a library's transient fields are skipped.
 
 `anOrderIsTheSameThoughAnOlderCompilerGaveItAnotherNarrowDigest`, `aCollectionKeepsItsOrderThoughItsComparatorLiesOneObjectDeeper` and `oneJarOf020DoesNotChangeTheBodyOfAConstantThatAnotherComparesWith` show the rules above for narrow digests, `MinMaxPriorityQueue` and constants with bodies.
+
+**A table whose keys no type names was missed:** in a field of the type `Object`, behind a generic interface, in a transient field of a generic class, or in a generic class that another holds twice with different arguments. So were the values of a `BiMap` in a field of the type `Map`.
+Once a library's table is stored, every stored class now counts as a key if a field may hold a table or a generic class that its type does not name. The libraries' own classes have such fields, and are left out. A jar does not say which those are, so we take any package that has a stored table and no entity.
+A `Map`'s values count once a `BiMap` is stored. In a class that is no collection, an array counts as a table if the class asks for a hash code other than to compute its own.
+The tests are `aKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt`, `aKeyKeepsItsHashCodeBehindAnInterfaceAndAsTheValueOfABiMap` and `aKeyKeepsItsHashCodeInATableThatIsNoCollection`.
+
+## What is still missed
+
+The rule for classes that are no collections needs an array of the keys in the class that hashes them. It does not see a Bloom filter, a list of buckets, or a table that leaves the hashing to another class (`knownIssueAKeyKeepsItsHashCodeInANumberThatWasComputedFromIt`).
+We tried to count every stored class as soon as one with stored fields asks for a hash code. That refused a new component in the values of a plain `HashMap`, because its entity took a shard from a string's hash code.
+And it still accepted a new hash code for the keys of a Bloom filter, whose class is never stored. A stored number does not show what it was computed from, so a deploy would have to refuse a new component in every record, stored or not.
+By reading, a table is also missed in an `Object` field of a class that we take for a library's, and in a generic class that holds itself with its arguments swapped.
 
 ## What is refused for nothing
 

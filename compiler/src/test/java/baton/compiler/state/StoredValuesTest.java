@@ -393,29 +393,90 @@ class StoredValuesTest {
             "V(long v) => V(long v, long w) && V(1) => V(1, 0) && DRAFT } => DRAFT, OLD }"));
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueAKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt() {
+  void aKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt() {
     String source =
         holding(
             SLOTS + "record K(int n) { public int hashCode() { return n + 1; } }",
             "Object",
             "new Slots<>(new K(1), 0)",
             "((Set<?>) held).contains(new K(1))");
-    List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
 
-    assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);
+    assertRefused(
+        opened(source).deploy(edited(source, "n + 1 => n + 2")), "K has changed its hash code");
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueAKeyKeepsItsHashCodeInATableThatIsNoCollection() {
+  void aKeyKeepsItsHashCodeInATableThatIsNoCollection() {
     String source =
         holding(
             "record K(int n) { public int hashCode() { return n + 1; } }",
             "K[]",
             "new K[8]; held[new K(1).hashCode()] = new K(1)",
             "held[new K(1).hashCode()]");
+
+    assertRefused(
+        opened(source).deploy(edited(source, "n + 1 => n + 2")), "K has changed its hash code");
+  }
+
+  @Test
+  void aKeyKeepsItsHashCodeInAGenericTableThatIsNoCollection() {
+    String source =
+        holding(
+            """
+            record K(int n) { public int hashCode() { return n + 1; } }
+            static class Seen<E> { Object[] slots = new Object[8]; void add(E e) { slots[Objects.hashCode(e)] = e; } }
+            """,
+            "Seen<K>",
+            "new Seen<>(); held.add(new K(1))",
+            "1");
+
+    assertRefused(
+        opened(source).deploy(edited(source, "n + 1 => n + 2")), "K has changed its hash code");
+  }
+
+  @Test
+  void aKeyKeepsItsHashCodeBehindAnInterfaceAndAsTheValueOfABiMap() {
+    String source =
+        withFields(
+            SLOTS
+                + """
+                record A(int a) {} record B(int b) {} record C(int c) {}
+                static class OneBiMap<K, V> extends AbstractMap<K, V> {
+                  final Object[] byValue = new Object[8];
+                  OneBiMap(V value) { byValue[value.hashCode() & 7] = value; }
+                  public Set<Map.Entry<K, V>> entrySet() { return Set.of(); }
+                }
+                static class Box<T> { transient Set<T> keys; Box(T key) { keys = new Slots<>(key, 0); } }
+                record Two<S, T>(Box<S> first, Box<T> second) {}
+                interface Index<T> {} record Indexed<T>(Set<T> keys) implements Index<T> {}
+                """,
+            """
+            Map<String, A> map = new OneBiMap<>(new A(1));
+            Two<String, B> two = new Two<>(new Box<>(""), new Box<>(new B(1)));
+            Index<C> index = new Indexed<>(new Slots<>(new C(1), 0));
+            """,
+            "1");
+
+    assertRefused(
+        opened(source)
+            .deploy(
+                source.replaceAll(
+                    "(int [abc]\\)) \\{", "$1 { public int hashCode() { return 7; }")),
+        "A has changed its hash code, but Main$Item.map",
+        "B has changed its hash code, but Main$Item.two",
+        "C has changed its hash code, but Main$Item.index");
+  }
+
+  /** This is in the README's known issues. */
+  @Test
+  void knownIssueAKeyKeepsItsHashCodeInANumberThatWasComputedFromIt() {
+    String source =
+        holding(
+            "record K(int n) { public int hashCode() { return n + 1; } }",
+            "BitSet",
+            "new BitSet(); held.set(new K(1).hashCode())",
+            "held.get(new K(1).hashCode())");
     List<String> obstacles = opened(source).deploy(edited(source, "n + 1 => n + 2"));
 
     assertThatThrownBy(() -> assertThat(obstacles).isNotEmpty()).isInstanceOf(AssertionError.class);

@@ -70,6 +70,9 @@ final class CodeOutline {
   /** Where in the words the last exception handler began. */
   private int handlerStart = Integer.MAX_VALUE;
 
+  /** Whether any of the code that was read asks for a hash code. */
+  private boolean hashes;
+
   /** The classes whose methods and constants are read too, where the code uses them. */
   private final List<Class<?>> followed;
 
@@ -121,6 +124,18 @@ final class CodeOutline {
       outline.addInherited(internalNameOf(type), "baton$hashCode"::equals);
     }
     return outline.words;
+  }
+
+  /** Whether a method of the class asks for a hash code, other than to compute its own. */
+  static boolean asksForHashCodes(Class<?> type) {
+    if (!(type.getClassLoader() instanceof JarLoader jar)) {
+      return false;
+    }
+    CodeOutline outline = new CodeOutline(jar::entry, List.of());
+    outline.addInherited(
+        internalNameOf(type),
+        name -> !name.contains("hashCode") && !ADDED_METHOD.matcher(name).matches());
+    return outline.hashes;
   }
 
   /** Of each method through which the JDK can call those classes, with all that it runs. */
@@ -376,6 +391,7 @@ final class CodeOutline {
   private void addCall(InvokeInstruction call) {
     String owner = call.owner().asInternalName();
     String name = call.name().stringValue().replaceAll("\\$(body|split|sure)", "");
+    hashes |= name.equals("hashCode") || (owner.endsWith("/Hashes") && name.matches("of|hash"));
     if (isCharge(call)) {
       if (name.matches("bytes|turns|instructions")) {
         dropLast(CONSTANT); // The price.

@@ -34,6 +34,11 @@ record HashChanges(
     Set<Class<?>> keys = new LinkedHashSet<>();
     if (!isOuter) {
       addKeys(declared, keys, new HashSet<>());
+      if (hidesTable(declared, field)) {
+        addParts(DeclaredType.of(Object.class), _ -> true, keys);
+      } else if (mayBeIndexedByHash(field)) {
+        addParts(DeclaredType.of(declared.raw()), _ -> true, keys);
+      }
     }
     boolean hashesOrdinals = keys.stream().anyMatch(this::hashesAnOrdinal);
     return keys.stream().filter(key -> hashesDifferently(key, hashesOrdinals)).toList();
@@ -47,17 +52,79 @@ record HashChanges(
     }
     if (mayHoldTable(declared)) {
       declared.arguments().stream()
-          .limit(raw.getName().matches(HAS_MORE_KEYS) ? Long.MAX_VALUE : 1)
+          .limit(hasMoreKeys(raw) ? Long.MAX_VALUE : 1)
           .filter(key -> key.withArguments().allMatch(part -> part.variable() == null))
           .forEach(key -> addParts(key, _ -> true, keys));
     }
     if (mapping.isOld(raw) && !isCollection(raw) && opened.add(raw)) {
       // Guava marks its cached views transient, such as a multimap's inverse.
       fieldsOf(raw)
-          .filter(field -> !field.isSynthetic() && !Modifier.isTransient(field.getModifiers()))
+          .filter(field -> !field.isSynthetic())
+          .filter(field -> !Modifier.isTransient(field.getModifiers()) || !isOfLibrary(raw))
           .flatMap(field -> declared.typeOf(field).withArguments())
           .forEach(held -> addKeys(held, keys, opened));
+      opened.remove(raw); // It may occur again, with other arguments.
     }
+  }
+
+  /** A field of the type {@code Map} may hold a {@code BiMap}. */
+  private boolean hasMoreKeys(Class<?> raw) {
+    return raw.getName().matches(HAS_MORE_KEYS)
+        || storedAs(raw)
+            .filter(type -> type.getName().matches(HAS_MORE_KEYS))
+            .anyMatch(type -> isTable(type) || !isCollection(type));
+  }
+
+  /**
+   * Whether the field may hold a table whose keys its type does not name, as {@code Object} does. A
+   * library's fields and a collection's array are left out: the field that holds them names those.
+   */
+  private boolean hidesTable(DeclaredType declared, Field field) {
+    Class<?> raw = declared.raw();
+    return field != null
+        && declared.variable() == null
+        && !isCollection(raw)
+        && !(field.getType().isArray() && isCollection(field.getDeclaringClass()))
+        && storedAs(Object.class).anyMatch(HashChanges::isTable)
+        && !isOfLibrary(field.getDeclaringClass())
+        && !isOfLibrary(raw)
+        && storedAs(raw).anyMatch(type -> type != raw && (isTable(type) || isGeneric(type)));
+  }
+
+  /** A class that is no collection may use an array as a table, if it asks for hash codes. */
+  private boolean mayBeIndexedByHash(Field field) {
+    return field != null
+        && !isCollection(field.getDeclaringClass())
+        && subtypesOf(field.getDeclaringClass())
+            .anyMatch(
+                holder ->
+                    DeclaredType.of(field, holder).raw().isArray()
+                        && CodeOutline.asksForHashCodes(holder));
+  }
+
+  /** A jar does not say which classes are a library's. We take a table's package for one. */
+  private boolean isOfLibrary(Class<?> type) {
+    Predicate<Class<?>> isBeside = other -> other.getPackageName().equals(type.getPackageName());
+    return storedAs(Object.class).filter(isBeside).anyMatch(HashChanges::isTable)
+        && subtypesOf(Entity.class).noneMatch(isBeside);
+  }
+
+  private Stream<Class<?>> storedAs(Class<?> bound) {
+    return successors.keySet().stream().filter(mapping::isOld).filter(bound::isAssignableFrom);
+  }
+
+  private Stream<Class<?>> subtypesOf(Class<?> bound) {
+    return mapping.old().classes().stream().filter(bound::isAssignableFrom);
+  }
+
+  private static boolean isGeneric(Class<?> type) {
+    return fieldsOf(type)
+        .flatMap(field -> DeclaredType.of(field, type).withArguments())
+        .anyMatch(held -> held.variable() != null);
+  }
+
+  private static boolean isTable(Class<?> type) {
+    return isHashed(type) && fieldsOf(type).anyMatch(field -> field.getType().isArray());
   }
 
   /** A view or a multimap has its table in another of the library's collections. */
@@ -67,9 +134,7 @@ record HashChanges(
         new DeclaredType(declared.raw(), List.of(), null),
         part -> mapping.isOld(part) && isHashed(part),
         parts);
-    return parts.stream()
-        .filter(HashChanges::isHashed)
-        .anyMatch(part -> fieldsOf(part).anyMatch(field -> field.getType().isArray()));
+    return parts.stream().anyMatch(HashChanges::isTable);
   }
 
   private static boolean isHashed(Class<?> type) {
