@@ -53,6 +53,10 @@ Once a library's table is stored, every stored class now counts as a key if a fi
 A `Map`'s values count once a `BiMap` is stored. In a class that is no collection, an array counts as a table if the class asks for a hash code other than to compute its own.
 The tests are `aKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt`, `aKeyKeepsItsHashCodeBehindAnInterfaceAndAsTheValueOfABiMap` and `aKeyKeepsItsHashCodeInATableThatIsNoCollection`.
 
+**Those rules refused two ordinary deploys.** A `switch` on a string asks for its hash code, so a record in that entity's array could get no new component. A string's or a number's hash code no longer counts (`anArrayIsNoTableForTheHashCodeOfAStringOrANumber`).
+And a first use of `ImmutableMap.of` was said to change the hash code of a stored `ImmutableList`, once that counted as a key, because the code that it may call had grown. The hash code of a library's collection or entry follows from its elements, so its own code is no longer compared (`aLibrarysSetKeepsItsHashCodeThoughMoreOfTheLibraryIsUsed`).
+An edit to the `hashCode` of such a collection, in a package that we take for a library's, is therefore missed.
+
 ## What is still missed
 
 The rule for classes that are no collections needs an array of the keys in the class that hashes them. It does not see a Bloom filter, a list of buckets, or a table that leaves the hashing to another class (`knownIssueAKeyKeepsItsHashCodeInANumberThatWasComputedFromIt`).

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.abi.run.Compatibility;
+import baton.compiler.Compiler;
+import baton.compiler.application.Application;
+import baton.compiler.application.ApplicationReader;
 import baton.steps.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -466,6 +469,49 @@ class StoredValuesTest {
         "A has changed its hash code, but Main$Item.map",
         "B has changed its hash code, but Main$Item.two",
         "C has changed its hash code, but Main$Item.index");
+  }
+
+  @Test
+  void anArrayIsNoTableForTheHashCodeOfAStringOrANumber() {
+    String source =
+        holding(
+            "record Line(int n) {}",
+            "Line[]",
+            "new Line[] {new Line(1)}",
+            "switch (key()) { case \"a\" -> held[0].n(); default -> Long.hashCode(2); }");
+    Deploys deploys = opened(source);
+
+    assertThat(deploys.deploy(edited(source, "int n) => int n, int m) && Line(1) => Line(1, 0)")))
+        .isEmpty();
+    assertThat(deploys.read("show", "[]")).isEqualTo("1");
+  }
+
+  @Test
+  void aLibrarysSetKeepsItsHashCodeThoughMoreOfTheLibraryIsUsed() {
+    String library =
+        """
+        package lib;
+        public abstract class Few extends java.util.AbstractSet<Object> {
+          final Object[] table = new Object[8];
+          abstract int sum();
+          public int hashCode() { return sum(); }
+          public int size() { return 0; }
+          public java.util.Iterator<Object> iterator() { return java.util.Collections.emptyIterator(); }
+          public static class One extends Few { int sum() { return 1; } }
+        }
+        """;
+    String source =
+        "package shop; import baton.*; " + holding("", "Object", "new lib.Few.One()", "1 + 1");
+    Deploys deploys = new Deploys(Compiler.compile(ApplicationReader.fromSources(source, library)));
+    assertThat(deploys.write("open", "[]")).isEqualTo("null");
+    // A jar has only those classes of a library that its application uses.
+    Application next =
+        ApplicationReader.fromSources(
+            edited(source, "1 + 1 => new lib.Two().hashCode()"),
+            library,
+            "package lib; public class Two extends Few { int sum() { return 2; } }");
+
+    assertThat(deploys.deploy(() -> Compiler.compile(next))).isEmpty();
   }
 
   /** This is in the README's known issues. */

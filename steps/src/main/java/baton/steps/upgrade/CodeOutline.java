@@ -57,6 +57,8 @@ final class CodeOutline {
   private static final Pattern BOOKKEEPING =
       Pattern.compile("baton/abi/(run|values|journal|meter)/.*");
   private static final Pattern NUMBERED = Pattern.compile(".*\\$[0-9]+");
+  private static final Pattern FIXED_HASH_CODE =
+      Pattern.compile("java/lang/(String|Long|Integer|Short|Byte|Character|Boolean|Double|Float)");
   private static final String EXECUTION = "baton/abi/run/Execution";
   private static final String BARRIERS = "baton/abi/values/Barriers";
   private static final String CONSTANT = "constant ";
@@ -391,7 +393,10 @@ final class CodeOutline {
   private void addCall(InvokeInstruction call) {
     String owner = call.owner().asInternalName();
     String name = call.name().stringValue().replaceAll("\\$(body|split|sure)", "");
-    hashes |= name.equals("hashCode") || (owner.endsWith("/Hashes") && name.matches("of|hash"));
+    // A string's or a number's cannot change, and every switch on a string asks for one.
+    hashes |=
+        (name.equals("hashCode") && !FIXED_HASH_CODE.matcher(owner).matches())
+            || (owner.endsWith("/Hashes") && name.matches("of|hash"));
     if (isCharge(call)) {
       if (name.matches("bytes|turns|instructions")) {
         dropLast(CONSTANT); // The price.

@@ -187,6 +187,18 @@ record HashChanges(
                     mapping.next().constantNamed(ConstantChanges.nameOf(was)) instanceof Enum<?> now
                         && (!now.name().equals(was.name())
                             || (hashesOrdinals && now.ordinal() != was.ordinal())))
-        : !codeChanges.isSameCallback(type, successors.get(type), "hashCode");
+        : !hashesByContract(type)
+            && !codeChanges.isSameCallback(type, successors.get(type), "hashCode");
+  }
+
+  /**
+   * The hash code of a library's collection follows from its elements. Its code is not compared,
+   * since what that may call grows with each class of the library that the application uses.
+   */
+  private boolean hashesByContract(Class<?> type) {
+    return (isCollection(type)
+            || Map.Entry.class.isAssignableFrom(type)
+            || type.getName().matches("com.google.common.collect.*(Multimap|Table|Entry|Cell)"))
+        && isOfLibrary(type);
   }
 }
