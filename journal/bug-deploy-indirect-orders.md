@@ -57,6 +57,8 @@ The tests are `aKeyKeepsItsHashCodeInAFieldWhoseTypeDoesNotNameIt`, `aKeyKeepsIt
 And a first use of `ImmutableMap.of` was said to change the hash code of a stored `ImmutableList`, once that counted as a key, because the code that it may call had grown. The hash code of a library's collection or entry follows from its elements, so its own code is no longer compared (`aLibrarysSetKeepsItsHashCodeThoughMoreOfTheLibraryIsUsed`).
 An edit to the `hashCode` of such a collection, in a package that we take for a library's, is therefore missed.
 
+**The review followed every path through generic classes that hold each other.** With seven of them it took a second, and with nine it had not ended after half a minute. Each type is now opened once for a field (`genericClassesThatHoldEachOtherAreReviewed`).
+
 ## What is still missed
 
 The rule for classes that are no collections needs an array of the keys in the class that hashes them. It does not see a Bloom filter, a list of buckets, or a table that leaves the hashing to another class (`knownIssueAKeyKeepsItsHashCodeInANumberThatWasComputedFromIt`).

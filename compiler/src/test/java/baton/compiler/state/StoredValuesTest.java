@@ -1,5 +1,6 @@
 package baton.compiler.state;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +11,11 @@ import baton.compiler.application.ApplicationReader;
 import baton.steps.program.Program;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -469,6 +473,20 @@ class StoredValuesTest {
         "A has changed its hash code, but Main$Item.map",
         "B has changed its hash code, but Main$Item.two",
         "C has changed its hash code, but Main$Item.index");
+  }
+
+  /** A review that followed every path through these classes would never end. */
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void genericClassesThatHoldEachOtherAreReviewed() {
+    List<String> types = IntStream.range(0, 14).mapToObj(i -> "G" + i + "<T>").toList();
+    String fields =
+        types.stream().map(type -> type + " f" + types.indexOf(type) + ";").collect(joining());
+    String classes =
+        types.stream().map(type -> "static class " + type + "{" + fields + "}").collect(joining());
+    String source = holding(classes, "G0<String>", "new G0<>()", "1 + 1");
+
+    assertThat(opened(source).deploy(edited(source, "1 + 1 => 3"))).isEmpty();
   }
 
   @Test

@@ -33,7 +33,7 @@ record HashChanges(
     boolean isOuter = field != null && field.getName().startsWith("this$");
     Set<Class<?>> keys = new LinkedHashSet<>();
     if (!isOuter) {
-      addKeys(declared, keys, new HashSet<>());
+      addKeys(declared, keys, new HashSet<>(), new HashSet<>());
       if (hidesTable(declared, field)) {
         addParts(DeclaredType.of(Object.class), _ -> true, keys);
       } else if (mayBeIndexedByHash(field)) {
@@ -45,7 +45,8 @@ record HashChanges(
   }
 
   /** Only here is it known what a generic class holds in a field such as a {@code Set<T>}. */
-  private void addKeys(DeclaredType declared, Set<Class<?>> keys, Set<Class<?>> opened) {
+  private void addKeys(
+      DeclaredType declared, Set<Class<?>> keys, Set<Class<?>> opened, Set<DeclaredType> seen) {
     Class<?> raw = declared.raw();
     if (raw.isArray() || declared.arguments().isEmpty()) {
       return;
@@ -56,13 +57,15 @@ record HashChanges(
           .filter(key -> key.withArguments().allMatch(part -> part.variable() == null))
           .forEach(key -> addParts(key, _ -> true, keys));
     }
-    if (mapping.isOld(raw) && !isCollection(raw) && opened.add(raw)) {
+    // Each type is opened once, since classes that hold each other have very many paths.
+    if (mapping.isOld(raw) && !isCollection(raw) && !opened.contains(raw) && seen.add(declared)) {
+      opened.add(raw);
       // Guava marks its cached views transient, such as a multimap's inverse.
       fieldsOf(raw)
           .filter(field -> !field.isSynthetic())
           .filter(field -> !Modifier.isTransient(field.getModifiers()) || !isOfLibrary(raw))
           .flatMap(field -> declared.typeOf(field).withArguments())
-          .forEach(held -> addKeys(held, keys, opened));
+          .forEach(held -> addKeys(held, keys, opened, seen));
       opened.remove(raw); // It may occur again, with other arguments.
     }
   }
