@@ -72,5 +72,5 @@ These are all the runs of that spell alone, in their order, on the same four cor
 **What is left.** Without the pause, two runs of three fell into the cycle, and the third was the best of all. With it none did, but the start is still slower than that of 0.2.0, and **P13 was still broken in two runs of four.**
 Checkouts now wait about as long as they did, and walks longer. The pause of batches for overdue requests may be why. It was not measured by itself.
 
-**Still open.** A refusal that is put off keeps its post. The server's budget counts that only while its connection is open, so clients that hang up can have a worker keep all that it parses in `maxQueueMillis`, up to 1,024 posts
-(`SheddingTest.knownIssueThePostIsLetGoOnceItsConnectionHasClosed`). We have not seen that fill a heap.
+**A bug of that fix.** A refusal that is put off keeps its post, which the server's budget counts only while its connection is open. So clients that hung up could have a worker keep all that it parsed in `maxQueueMillis`.
+Such a refusal is now given at the next tick (`SheddingTest.thePostIsLetGoOnceItsConnectionHasClosed`).

@@ -182,7 +182,7 @@ public final class Worker {
       replies.accept(new SubmissionReply[submissions.size()]);
     } else if (admission.shedsLoad(submissions.size())) {
       telemetry.count("submissions_refused", submissions.size());
-      admission.shed(submissions.size(), replies);
+      admission.shed(submissions.size(), replies, isAwaited);
     } else {
       admission.admit(client, submissions, readWith, replies, isAwaited);
     }

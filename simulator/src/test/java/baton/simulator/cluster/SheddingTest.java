@@ -3,7 +3,6 @@ package baton.simulator.cluster;
 import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
@@ -48,13 +47,12 @@ class SheddingTest extends ClusterFixture {
     assertThat(answers).hasSize(1);
   }
 
-  /** This is in the README's known issues. */
   @Test
-  void knownIssueThePostIsLetGoOnceItsConnectionHasClosed() {
+  void thePostIsLetGoOnceItsConnectionHasClosed() {
     isAwaited = false;
     eventLoop.runFor(1_500 * MILLI);
 
-    assertThatThrownBy(() -> assertThat(answers).hasSize(1)).isInstanceOf(AssertionError.class);
+    assertThat(answers).hasSize(1);
   }
 
   private void stallAndFill() {

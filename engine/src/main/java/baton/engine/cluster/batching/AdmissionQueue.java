@@ -50,7 +50,7 @@ public final class AdmissionQueue {
   /** Refusals beyond this many are not put off. */
   private static final int MAX_LATE_REFUSALS = 1_024;
 
-  private record LateRefusal(long dueMillis, Runnable answer) {}
+  private record LateRefusal(long dueMillis, BooleanSupplier isAwaited, Runnable answer) {}
 
   private static final SubmissionReply QUARANTINED =
       new SubmissionReply(SubmissionReply.Status.QUARANTINED, 0, 0, new byte[0]);
@@ -141,10 +141,11 @@ public final class AdmissionQueue {
    * queued. Or else a client that resends at once has it parsed again and again, by the processors
    * that should be working off the backlog.
    */
-  public void shed(int count, Consumer<SubmissionReply[]> callback) {
+  public void shed(int count, Consumer<SubmissionReply[]> callback, BooleanSupplier isAwaited) {
     Runnable answer = () -> callback.accept(new SubmissionReply[count]);
     if (count > TURN_COUNT && lateRefusals.size() < MAX_LATE_REFUSALS) {
-      lateRefusals.add(new LateRefusal(clock.realMillis() + settings.maxQueueMillis(), answer));
+      lateRefusals.add(
+          new LateRefusal(clock.realMillis() + settings.maxQueueMillis(), isAwaited, answer));
     } else {
       answer.run();
     }
@@ -381,9 +382,15 @@ public final class AdmissionQueue {
         && !queue.getFirst().group().isAwaited();
   }
 
+  /** One whose client has gone is due at once, since no budget counts its post any longer. */
   private void answerRefusalsDueBy(long millis) {
-    while (!lateRefusals.isEmpty() && lateRefusals.peek().dueMillis() <= millis) {
-      lateRefusals.remove().answer().run();
+    for (int left = lateRefusals.size(); left > 0; left--) {
+      LateRefusal refusal = lateRefusals.remove();
+      if (refusal.dueMillis() <= millis || !refusal.isAwaited().getAsBoolean()) {
+        refusal.answer().run();
+      } else {
+        lateRefusals.add(refusal);
+      }
     }
   }
 

@@ -151,9 +151,9 @@ class AdmissionQueueTest {
   void aLongPostThatIsShedHearsSoOnlyAfterAPause() {
     List<Integer> refused = new ArrayList<>();
     admit(250);
-    admission.shed(1_500, replies -> refused.add(replies.length));
-    admission.shed(1, replies -> refused.add(replies.length));
-    admission.shed(100, replies -> refused.add(replies.length));
+    admission.shed(1_500, replies -> refused.add(replies.length), () -> true);
+    admission.shed(1, replies -> refused.add(replies.length), () -> true);
+    admission.shed(100, replies -> refused.add(replies.length), () -> true);
 
     nanos += (settings.admission().maxQueueMillis() - 1) * 1_000_000L;
     admission.tick();
@@ -168,14 +168,14 @@ class AdmissionQueueTest {
   void thePauseEndsWithTheBacklogOrWithTheWorker() {
     List<SubmissionReply[]> refusals = new ArrayList<>();
     admit(250);
-    admission.shed(200, refusals::add);
+    admission.shed(200, refusals::add, () -> true);
     assertThat(refusals).isEmpty();
     admission.take(250);
     admission.tick();
     assertThat(refusals).hasSize(1);
 
     admit(250);
-    admission.shed(200, refusals::add);
+    admission.shed(200, refusals::add, () -> true);
     admission.handBackAll();
     assertThat(refusals).hasSize(2);
     assertThat(refusals.getLast()).hasSize(200).containsOnlyNulls();
