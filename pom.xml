@@ -13,25 +13,25 @@
 
   <!-- Each module may use only those above it. -->
   <modules>
-    <module>api</module>
-    <module>steps</module>
-    <module>compiler</module>
-    <module>engine</module>
-    <module>server</module>
-    <module>simulator</module>
-    <module>client</module>
-    <module>testkit</module>
-    <module>maven-plugin</module>
-    <module>command</module>
-    <module>log-node</module>
-    <module>cli</module>
+    <module>sdk/api</module>
+    <module>runtime/steps</module>
+    <module>tools/compiler</module>
+    <module>runtime/engine</module>
+    <module>runtime/server</module>
+    <module>verification/simulator</module>
+    <module>sdk/client</module>
+    <module>sdk/testkit</module>
+    <module>sdk/maven-plugin</module>
+    <module>tools/command</module>
+    <module>runtime/log-node</module>
+    <module>tools/cli</module>
     <module>examples/kestrel</module>
     <module>examples/transfers</module>
     <module>examples/tpcc</module>
     <module>examples/chains</module>
     <module>examples/loops</module>
     <module>examples/workloads</module>
-    <module>conformance</module>
+    <module>verification/conformance</module>
     <module>benchmarks</module>
   </modules>
 

@@ -55,7 +55,7 @@ seed, in which they formed and came through two joins and an old disk.
 ## At 70% of peak
 
 The first five freezes of the hot worker at that load all missed: none got its p99 back, and in four the
-worst stall, of 2 to 4 s, came about 12 to 15 s **after** the fault. [The numbers](../docs/results/failover/README.md).
+worst stall, of 2 to 4 s, came about 12 to 15 s **after** the fault. [The numbers](results/failover/README.md).
 
 - **Wrong guess: the disk.** New standbys write a gigabyte then, and the log syncs to the same disk. But
   in a stall one engine thread was running and the others were idle.
@@ -77,7 +77,7 @@ hottest keys are now counted before anything is lent.
 ## On a machine of its own
 
 With [`failover.sh`](../benchmarks/failover.sh) and the workers' own timings, at 115,000 and 140,000 requests a second
-([the numbers](../docs/results/failover/README.md)). From the first suspicion:
+([the numbers](results/failover/README.md)). From the first suspicion:
 
 | step | took |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 **Superseded.** This is about the first scheduler, which [deferral replaced](62-deferral.md). Its commands work at aed3503.
 
-**To repeat it:** At aed3503, `benchmarks/breakdown.py --workers 4 --in-flight 30000`, with the profiles and rates in [the raw output](../docs/results/one-host/past-the-peak.txt).
+**To repeat it:** At aed3503, `benchmarks/breakdown.py --workers 4 --in-flight 30000`, with the profiles and rates in [the raw output](results/one-host/past-the-peak.txt).
 
 ## The problem
 
@@ -84,7 +84,7 @@ So a backlog made batches slower, and itself longer. At worst repair overran its
 | **Limit the batch, by counted work and measured time** (`SizeLadder`, 4924284) | Only the leader needs the answer, so it may use a clock. |
 
 The limit doubles until a rung is dearer in both, and applies only while the favourite policy repairs. Four workers on eight busy
-cores, in turn, committed a second ([output](../docs/results/one-host/past-the-peak.txt)):
+cores, in turn, committed a second ([output](results/one-host/past-the-peak.txt)):
 
 | offered | 20,000 | 30,000 | 80,000 |
 | --- | --- | --- | --- |

@@ -77,7 +77,7 @@ The target was 2. It is met like for like by CPU time (by the wall clock, 2.2 an
 **missed against a bare Java call**.
 
 After [search loops got quicker](41-a-second-thread.md), one noisy run at 4a84ec7 gave 1.7 and 2.1, or about 1.45 with the receipt
-([output](../docs/results/one-host/compiled-code.txt)).
+([output](results/one-host/compiled-code.txt)).
 
 A second look, at 3dc0caa and a load of 20 to 40, gave 2.4 for both sizes (937 against 2,234 ns, and 1,944 against 4,601). In a profile of the
 compiled checkout with 1,000 buyers, 27% is the application's own scan for seats, and 26% is the host finding entities by key in a hash table, which

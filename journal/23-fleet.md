@@ -2,11 +2,11 @@
 
 **Partly superseded.** Its figures are those of the first scheduler, which [deferral replaced](62-deferral.md). [The two side by side](71-two-schedulers.md) has later ones.
 
-**To repeat it:** `bin/baton bench --urls ...` on [several hosts](../benchmarks/README.md#several-hosts). The files in [docs/results/fleet](../docs/results/fleet) give the commits and flags.
+**To repeat it:** `bin/baton bench --urls ...` on [several hosts](../benchmarks/README.md#several-hosts). The files in [journal/results/fleet](results/fleet) give the commits and flags.
 
 Every figure here is from one run on rented virtual machines: 4 cores for each worker, with traffic through a
 user-space tunnel that uses those cores too. Their processors differ by up to a factor of two. The raw output
-is in [docs/results/fleet](../docs/results/fleet).
+is in [journal/results/fleet](results/fleet).
 
 ## The hot worker, on 8 machines
 

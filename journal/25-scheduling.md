@@ -12,7 +12,7 @@ checkouts on 128 workers. A round costs milliseconds there.
 
 Figures written **a / b / c** are counts from `bin/baton study`: rounds, calls for each transaction, and work on the
 critical path for each transaction. A serial checkout makes 7.0 calls. The full tables are in
-[docs/results/scheduling](../docs/results/scheduling/README.md). Timed runs had 4 workers on a host that was **very
+[journal/results/scheduling](results/scheduling/README.md). Timed runs had 4 workers on a host that was **very
 busy** (load 65 to 115 on 32 cores), lasted 6 s, and were made once unless two figures are given. Trust their rounds
 more than their times.
 
@@ -123,14 +123,14 @@ and that is what limits the main job. It makes the best policy for `tpcc` 3.5 ti
 like `user.123` would have all of them on one worker, and no rule that is stored can be changed later. A hint that the
 programmer gives would avoid that last fault; it was not built.
 
-Much later we timed the two in turn, three short runs each ([output](../docs/results/scheduling/placement-timed.txt)). Checkout sold
+Much later we timed the two in turn, three short runs each ([output](results/scheduling/placement-timed.txt)). Checkout sold
 178, 168 and 229 thousand a second with lending, and 163, 208 and 194 with placement, which is no difference that those runs can show.
 `tpcc` did 30, 47 and 50 thousand against 17, 20 and 44.
 
 ## Our wrong guesses
 
 1. *"A huddled checkout will cost the hot worker 8 µs."* It cost about 15. Eight four-core machines sold 99,679/s at
-   overload, and 113,512/s after a946064 (one run each; [raw output](../docs/results/fleet)).
+   overload, and 113,512/s after a946064 (one run each; [raw output](results/fleet)).
 2. *"An object that the guess only read can be copied."* That spoiled 1 batch in 183, because a buyer shared by two
    declined checkouts is written only late. An object with few readers now counts as written if its class ever was.
 3. *"That 5 s stall is a trial of repair first."* It was a worker evicted as silent while it was being profiled.

@@ -2,12 +2,12 @@
 
 **Partly superseded.** Its figures are those of the first scheduler, which [deferral replaced](62-deferral.md). [The two side by side](71-two-schedulers.md) has later ones.
 
-**To repeat it:** `benchmarks/breakdown.py`, at the commits and with the flags in [the raw output](../docs/results/one-host/steps.txt).
+**To repeat it:** `benchmarks/breakdown.py`, at the commits and with the flags in [the raw output](results/one-host/steps.txt).
 
 The aim was 200,000 sold a second at a p99 of 250 ms on one 32-core host, log and load included. This page ends at e6c822b,
 which **missed it**: three runs at scale 1 sold 171,400 a second at a p99 of 178 to 243 ms, and the peak was 199,000.
 [A second thread](41-a-second-thread.md) has the steps that then just reached it. [Performance](../docs/performance.md) has every figure, and
-[docs/results/one-host](../docs/results/one-host) the output.
+[journal/results/one-host](results/one-host) the output.
 
 ## The first attempt
 
@@ -20,7 +20,7 @@ not full. A round lasts as long as its busiest worker's engine thread, so the wo
 ## The steps outside the scheduler
 
 Most were measured once, with four or eight workers, on a machine that was busy with other work. The scheduler changed
-meanwhile, so no figure for the whole job isolates one of them ([output](../docs/results/one-host/steps.txt)).
+meanwhile, so no figure for the whole job isolates one of them ([output](results/one-host/steps.txt)).
 
 | step | commit | what it changed |
 | --- | --- | --- |

@@ -36,14 +36,14 @@ Two wrong guesses showed only on real processes (4 workers, 5,000 requests a sec
 - **A probation of 10 s was too short.** The throttled worker came back while still throttled. One that was dismissed
   must now show 2 s without being held up, or wait 160 s.
 
-After both ([output](../docs/results/failover/slow-workers.txt)), a worker stopped for 80 ms in every 100 went in 4.2 s,
+After both ([output](results/failover/slow-workers.txt)), a worker stopped for 80 ms in every 100 went in 4.2 s,
 stayed out, and was back 2.6 s after it got well. The starved thread went in 3.8 s. It came back once while still
 starved, since an outsider's thread has little to do, and went again in 4.2 s. The wait before each such trial is four
 times the last, from 4 s to 17 minutes. Slow disks and processors were tried only in the simulator.
 
 ## Cuts
 
-"Now" is on one host, with real processes and a firewall, three trials each ([output](../docs/results/failover/worker-cuts.txt)).
+"Now" is on one host, with real processes and a firewall, three trials each ([output](results/failover/worker-cuts.txt)).
 There were four workers, so the split left one. `EvictionTest` has the same with five. None was repeated on separate machines.
 
 | fault | before, on machines | what changed | now |

@@ -3,7 +3,7 @@
 **To repeat it:** `sudo benchmarks/faults/run.py outages --faults stalls --rate 6000 --seconds 24` on one host. The runs on 128 machines need [such a cluster](../benchmarks/README.md#several-hosts).
 
 [The first runs](23-fleet.md) sold 201,000 a second with a p99 of 2 to 8 s, because every 10 to 20 s all sales stopped for a
-second or two. We had five suspects and no proof. The raw lines are in [stalls.txt](../docs/results/fleet/stalls.txt).
+second or two. We had five suspects and no proof. The raw lines are in [stalls.txt](results/fleet/stalls.txt).
 
 ## First an instrument
 

@@ -24,7 +24,7 @@ Steps were compared on one thread that plays all the workers in turn. **Path** a
 and **work** all of them, in µs for each request. That harness and the timing of rounds were scratch code, and are not
 kept; `bin/baton study` counts the same rounds and calls. The host was busy, and the same code varied by half as a
 neighbour came and went, so old and new ran side by side. Real clusters then ran on a quiet 32-core AMD EPYC machine, for
-10 s at each rate, once each, audited ([output](../docs/results/one-host/rounds-timed.txt)).
+10 s at each rate, once each, audited ([output](results/one-host/rounds-timed.txt)).
 
 ## Checkout
 

@@ -42,7 +42,7 @@ hung after the second slow disk.
 ## Numbers
 
 The longest time with no answer, for a fault of 10 s on each log node in turn. Four workers, on a host that was busy with other
-work (a load of 5 to 45 on 32 cores). Every run passed the history checker. [Raw output](../docs/results/failover/log-trouble.txt).
+work (a load of 5 to 45 on 32 cores). Every run passed the history checker. [Raw output](results/failover/log-trouble.txt).
 
 | fault | before, `8929541` | after, `2d980d9` |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ Workers give up on a connection attempt after 0.7 s, but the log nodes still had
 attempt, so after a cut heals a log node can stay away for seconds. If another is split off then, nobody has a majority.
 
 Nine splits 12 s apart, as in the stall, cost 4.0 to 7.6 s. So we put them 2 s apart
-([output](../docs/results/failover/splits.txt)).
+([output](results/failover/splits.txt)).
 
 | an attempt lasts | from the split to a new controller, where one was needed | stalls in nine splits |
 | --- | --- | --- |

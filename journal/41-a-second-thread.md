@@ -2,7 +2,7 @@
 
 **Superseded.** This is about the first scheduler, which [deferral replaced](62-deferral.md). Its commands work at aed3503.
 
-**To repeat it:** At aed3503, `benchmarks/breakdown.py` gives the end result. The code that timed [each step](../docs/results/one-host/second-thread.txt) was not kept.
+**To repeat it:** At aed3503, `benchmarks/breakdown.py` gives the end result. The code that timed [each step](results/one-host/second-thread.txt) was not kept.
 
 ## The problem
 
@@ -11,7 +11,7 @@ After [a cheaper batch](34-a-cheaper-batch.md), one host sold 171,000 a second w
 looked for several gains of a few per cent.
 
 Runs on this hardware differ by more than that: the same code took 4.17 and 4.77 µs in two runs. So the variants **took turns
-within one run**, every 1.5 s on all workers at once ([output](../docs/results/one-host/second-thread.txt)).
+within one run**, every 1.5 s on all workers at once ([output](results/one-host/second-thread.txt)).
 
 ## What we tried
 
@@ -52,7 +52,7 @@ started by hand sleeps unless told otherwise. Only work of a millisecond or more
 ## Where that leaves us
 
 At 4a84ec7, three runs at scale 1 sold 201,042, 200,999 and 198,486 a second, at a p99 of 184, 244 and 1,270 ms
-([output](../docs/results/one-host/final.txt)). In turn with e6c822b under overload, it sold 213 to 217 thousand against 184 to 205.
+([output](results/one-host/final.txt)). In turn with e6c822b under overload, it sold 213 to 217 thousand against 184 to 205.
 That is less than the rows above add up to. Meanwhile [the index left the heap](45-flat-memory.md), and job threads went from 13 to 18 µs a
 sale to 18 to 26, on cores that the engines share.
 

@@ -2,7 +2,7 @@
 
 **Superseded.** This is about the first scheduler, which [deferral replaced](62-deferral.md). Its commands work at aed3503.
 
-**To repeat it:** There is no command, since the code behind [the raw output](../docs/results/scheduling/aftermath.txt) was not kept.
+**To repeat it:** There is no command, since the code behind [the raw output](results/scheduling/aftermath.txt) was not kept.
 
 ## The problem
 
@@ -42,7 +42,7 @@ new generation inherits it (185808b).
 | `FERRY` | 73 to 40 | 158 to 209 | 358 to 125 |
 | `LARGE_HOT` | 72 to 45 | 122 to 196 | 314 to 249 |
 
-The path leaves out what the extra rounds cost on a network ([output](../docs/results/scheduling/aftermath.txt)). `express`, `pick`,
+The path leaves out what the extra rounds cost on a network ([output](results/scheduling/aftermath.txt)). `express`, `pick`,
 `stadium`, `transfers`, `chains` and `tpcc` counted the same rounds and work as before.
 
 The first two such batches are still slow, and so is the first replay after every worker has restarted, since nobody remembers the size.

@@ -42,7 +42,7 @@ Both now go in bounded steps.
 ## What it gave
 
 Four workers, ten minutes at 15,000 requests a second, so each gained about 18 million writes. Old and new ran side by side
-on the same cores, and both audits passed ([output](../docs/results/one-host/memory.txt)). MB at the start, and after nine minutes:
+on the same cores, and both audits passed ([output](results/one-host/memory.txt)). MB at the start, and after nine minutes:
 
 | | before (887afe0) | after (39d06e5) |
 | --- | --- | --- |

@@ -9,7 +9,7 @@ store's index in files.
 
 **Result: one wrong answer and one outage, both fixed** (findings 1 and 2). After the last of those fixes, 11,392,895 requests
 had no wrong, lost, repeated or stale answer. The last commit checked is `fe8397d`, and on separate machines `4a84ec7`. No
-run was repeated to make it pass, and none is left out. [The raw output](../docs/results/independent-check) is kept.
+run was repeated to make it pass, and none is left out. [The raw output](results/independent-check) is kept.
 
 ## How
 

@@ -74,7 +74,7 @@ worker, so its p99 is the third worst call.
 ## Floods of handshakes
 
 A client can replay one recorded greeting for nothing, and each costs the worker a signature. The port for peers is worse, since
-the engine's own thread serves it. With 3,000 greetings a second offered to one worker, [one run each](../docs/results/known-bugs/handshake-flood.txt):
+the engine's own thread serves it. With 3,000 greetings a second offered to one worker, [one run each](results/known-bugs/handshake-flood.txt):
 
 | flooded | a client's worst call on one connection, before | now | on new connections, before | now |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Compiling an application with its libraries
 
-**To repeat it:** `mvn -pl conformance -am test -Dtest=LibrariesTest` for the libraries in the build. [The results](../docs/results/libraries/README.md) cover the rest, which ran through `bin/baton differ --app CLASSES --requests FILE`.
+**To repeat it:** `mvn -pl conformance -am test -Dtest=LibrariesTest` for the libraries in the build. [The results](results/libraries/README.md) cover the rest, which ran through `bin/baton differ --app CLASSES --requests FILE`.
 
 **The problem.** An outside check of 58 small applications that use common libraries found that 20 compiled, none of them with a real use of a library. An unused commons-lang3 gave
 220 errors, and with Guava on the class path the compiler had not finished after 15 minutes. It resolved each call to every subclass, made every enum and every override a root, and
@@ -69,7 +69,7 @@ The second was expanded by Lombok's `delombok` first, because the checker runs n
 
 ## More libraries
 
-A third set has 65 cases in the style of business code, on about 30 libraries ([raw output](../docs/results/libraries/README.md)). 29 agreed, and two crashed the compiler. Now 43 agree. None gave a wrong reply at any point.
+A third set has 65 cases in the style of business code, on about 30 libraries ([raw output](results/libraries/README.md)). 29 agreed, and two crashed the compiler. Now 43 agree. None gave a wrong reply at any point.
 
 | cause | met in | what was done |
 | --- | --- | --- |

@@ -36,7 +36,7 @@ with their host: in `exchange` a request uses 0.31 kept copies and 0.09 loans, a
 ## Tuning, on nine machines of four cores
 
 Single runs, flat out from 400 clients, unchecked, with the first 30% of the load as a warm-up. The machines differ by up to a factor of two, and
-the same run varies by about a fifth, so small differences mean nothing. [The raw lines](../docs/results/deferral) are kept.
+the same run varies by about a fifth, so small differences mean nothing. [The raw lines](results/deferral) are kept.
 
 ```sh
 bin/baton mix exchange --urls http://a:8080,http://b:8080,... --warmup 0.3 --no-check

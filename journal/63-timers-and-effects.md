@@ -78,7 +78,7 @@ until its answer had committed, so the bound on connections also bounded the ans
 
 Until now the network was cut only in the simulator, and `faults check` knew nothing of wakes and answers. `run.py holds --cuts` adds eight cuts of 8 s, with nftables:
 the leader, another worker, or the leader and a log node from the rest; the leader or all workers from the log; the workers from each other; and the replies of the log or of the
-payment server. Clients reach every worker throughout. The first run passed: 46,500 holds, and 28,502 charges taken for 25,988 orders and 2,514 refunds ([output](../docs/results/timers-and-data/holds.txt)).
+payment server. Clients reach every worker throughout. The first run passed: 46,500 holds, and 28,502 charges taken for 25,988 orders and 2,514 refunds ([output](results/timers-and-data/holds.txt)).
 
 The checker now merges the feed's wakes and answers with the replies, by position. That alone would miss a lost timer, since the serial run then lacks the wake too and every reply agrees.
 So the history says where the faults had ended, and whatever the serial run has due there must be tried afterwards. A delivery is looked up at the position in its ID.
@@ -96,7 +96,7 @@ The order of wakes and answers still comes from Baton's own feed. An application
 ## The heap, and lateness, on a quiet host
 
 We had not checked what the 190 MB were. If they are [the store's recent slots](45-flat-memory.md), they stop at a sixteenth of the heap, whatever the keys are for. So we
-varied the heap and the number of timers ([output](../docs/results/timers-and-data/timers.txt)). The figures are the largest worker's.
+varied the heap and the number of timers ([output](results/timers-and-data/timers.txt)). The figures are the largest worker's.
 
 | `run.py pending-speed timers` | live heap in MB, at each quarter of the timers | over 1 s late | first reply after a kill, with few and with all |
 | --- | --- | --- | --- |
@@ -125,6 +125,6 @@ and those filled the owner's room for wakes, so **no other timer fired**.
 | Each class also has a queue of its own there, like a client | 2.6 s beside another cluster, and 0.9 s alone |
 
 With everything on five cores, the other kinds took innocent calls from a p99 of 39 ms to between 127 and 659, and no innocent wake's p99 passed 465 ms
-([output](../docs/results/timers-and-data/hostile.txt)). Looping wakes still share the one thread for rehearsals with other long requests, which was not measured.
+([output](results/timers-and-data/hostile.txt)). Looping wakes still share the one thread for rehearsals with other long requests, which was not measured.
 
 A cursor for each class would have been simpler, but every page of the index would be read once for each class. An even share of the room would slow an application that has many classes and one busy one.

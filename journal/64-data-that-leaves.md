@@ -56,7 +56,7 @@ A timer in memory would never fire on a cluster that restarts more often than it
 A stream that nobody writes any more has no receipts to move its mark, so the offsets of the new files go into the leader's marks, and from there into snapshots.
 
 `benchmarks/leaving.py forget` erases a person just after a base, with `keepRepliesSeconds=5` and so a period of a minute. It then sends nothing, and restarts every node after a minute, which brings one step forward.
-The email left the last file after 106 s, and with `keepFeedSeconds=60` after 157 s. A reader followed the feed throughout ([output](../docs/results/timers-and-data/erasure.txt)).
+The email left the last file after 106 s, and with `keepFeedSeconds=60` after 157 s. A reader followed the feed throughout ([output](results/timers-and-data/erasure.txt)).
 The bound of four periods in [the documents](../docs/data.md#erasing) is by reasoning. With `purgeSeconds=3`, `faults run` passed all ten faults.
 What a periodic purge costs a busy cluster was not measured.
 
@@ -82,7 +82,7 @@ one runner it takes 15 s, and writes the same files.
 ## A backup at the full rate
 
 On a quiet 32-core host, six workers were offered 130,000 requests a second, of which they sold 122,000. That is about three quarters of that host's peak, and near the most
-that it holds while it writes a base. Runs with and without a backup alternate, and a backup is now stopped when its run ends ([output](../docs/results/timers-and-data/backups.txt)).
+that it holds while it writes a base. Runs with and without a backup alternate, and a backup is now stopped when its run ends ([output](results/timers-and-data/backups.txt)).
 
 | the backup | p99 in ms without | with | the medians' ratio |
 | --- | --- | --- | --- |

@@ -38,7 +38,7 @@ Three workers and three log nodes ran on 8 cores of a busy machine, under `bin/b
   A sale costs [over 60 µs](../docs/performance.md). The main job was not run against the commit before: the machine's load was 70 on 32 cores, and 0.03% would not have shown.
 - `promtool check metrics` 2.42 has nothing to say of Baton's metrics. It dislikes three of Micrometer's names: `jvm_compilation_time_ms_total`, `process_cpu_time_ns_total` and
   `system_cpu_count`. We first kept them, since other people's dashboards know them, but then the check could never be clean. They are now
-  `jvm_compilation_seconds_total`, `process_cpu_seconds_total` and `system_cpus`, and it [prints nothing](../docs/results/libraries/promtool.txt). The second `baton_calls_total` had already become `baton_entity_calls_total`; a test now holds that.
+  `jvm_compilation_seconds_total`, `process_cpu_seconds_total` and `system_cpus`, and it [prints nothing](results/libraries/promtool.txt). The second `baton_calls_total` had already become `baton_entity_calls_total`; a test now holds that.
 
 ## What else was decided
 
@@ -57,7 +57,7 @@ that answers a sampled request tells every member the context for that position.
 At first that message left with the reply, and so together with the effect. Every delivery waited up to 50 ms for one, which an unsampled effect never gets. Announcing each sampled request on arrival would have let an effect wait only while
 one is in flight, but on a busy cluster one always is. Now the message leaves as soon as the request has run, before its batch is logged, and nothing waits. A batch may be lost and its positions given out again, so the key has the time too.
 
-| three workers, 6,000 requests from 24 clients, a tenth sampled ([raw output](../docs/results/libraries/spans.txt)) | from the reply to an unsampled effect, p50 | sampled effects with their context |
+| three workers, 6,000 requests from 24 clients, a tenth sampled ([raw output](results/libraries/spans.txt)) | from the reply to an unsampled effect, p50 | sampled effects with their context |
 | --- | --- | --- |
 | with the wait | 65 ms | 600 of 600 |
 | without | 15 ms | 600 of 600 |

@@ -48,7 +48,7 @@ small requests. We could not make the test fail again; `MemoryBudgetTest` has th
 ## Large entities
 
 Budgets looked at the clock only between visits, and within a visit nothing counted [the walks over whole entities](52-pricing-the-jdk.md#what-is-still-charged-too-little).
-`benchmarks/large_entities.py` has entities of 400,000 small arrays. [One run each](../docs/results/known-bugs/large-entities.txt), on `baton dev`:
+`benchmarks/large_entities.py` has entities of 400,000 small arrays. [One run each](results/known-bugs/large-entities.txt), on `baton dev`:
 
 | one request that | others waited, before | now | it took itself |
 | --- | --- | --- | --- |

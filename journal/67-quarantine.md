@@ -57,7 +57,7 @@ likeliest for a whole workflow's reads. A killer first took every worker. And ne
 | **Hold a workflow after three crashes that found it over 16 MB** | chosen. The meter marks the note before it allows that memory, for one more comparison at each charge |
 | **Refuse requests over 16 MB while a worker that has gone has not reported** | chosen. The price is that such requests also wait up to 20 s after any other failover, and after a worker leaves |
 
-`benchmarks/poison_requests.py` repeats the first experiment. [One run each](../docs/results/known-bugs/killers.txt), of 50 s:
+`benchmarks/poison_requests.py` repeats the first experiment. [One run each](results/known-bugs/killers.txt), of 50 s:
 
 | IDs | deaths, at | the other client waited up to |
 | --- | --- | --- |

@@ -15,7 +15,7 @@ scheduler's campaign also crashed only between batches, and never made a request
   and pin another entity's list, or call beneath streams. In the scheduler's campaign it also crashes within batches and cramps memory.
   These are new flags, and not a share of the old seeds, so that those stay as they were.
 
-We expected it to break the scheduler, and it has not ([the results](../docs/results/campaigns)). Wrong assumptions were rarer than we
+We expected it to break the scheduler, and it has not ([the results](results/campaigns)). Wrong assumptions were rarer than we
 thought, 131 in 500 seeds, since hopping finds most keys. So half of these clusters now hop only once or twice.
 
 The usual campaign did find something, in 5 of 100,000 seeds (the first is 7650). A rehearsal counted all that its request had allocated as memory that it

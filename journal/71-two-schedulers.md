@@ -2,7 +2,7 @@
 
 **To repeat it:** `bin/baton mix onsale:2500000 --urls ... --warmup 0.3 --no-check`, and likewise for the other mixes, against a cluster of each commit.
 
-Repair is 6c2e9c7, and deferral is 4d66de2 unless a row says otherwise. [The raw output](../docs/results/deferral) has every run, the
+Repair is 6c2e9c7, and deferral is 4d66de2 unless a row says otherwise. [The raw output](results/deferral) has every run, the
 failed ones too. [The page before](62-deferral.md) has the design.
 
 ## Mixed traffic on nine machines of four cores
@@ -38,7 +38,7 @@ bin/baton mix onsale:2500000 --urls ... --warmup 0.3 --no-check --rate HALF_THE_
 Beside 40,000 checkouts a second, a report of 1,000 calls and a forecast of 30 million turns each second moved the p99 from 83 to 86 ms. In `raffle` and
 `raffle-long`, whose keys cannot be guessed, every request ended, after at most seven attempts and 4.8 s.
 
-On one 32-core host, from a cold start, [an outside checker's suite](../docs/results/deferral/one-host-suite.txt) found every reply right, but **passed only six of its seven mixes:**
+On one 32-core host, from a cold start, [an outside checker's suite](results/deferral/one-host-suite.txt) found every reply right, but **passed only six of its seven mixes:**
 `shop` was silent for 1.8 s. Other tenants held that machine up, its control most of all. Against a control from a quiet host, `festival`, `exchange`, `shop` and `social` would
 miss their shares of the pure rate as well. There the long jobs moved the p99 of checkouts from 78 to 143 ms.
 

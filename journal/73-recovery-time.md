@@ -14,7 +14,7 @@ a log node went with them, and 9.65 s after a power loss. The workers' output of
 | the replay | 0.35 | loading the code and the replay; the first batch | 1.3; 0.7 |
 
 Everything below was measured with all nodes on four cores of a host that other work kept busy. It shows what changed, and is no measure of
-separate machines. [The raw output](../docs/results/failover/recovery/) has the commands.
+separate machines. [The raw output](results/failover/recovery/) has the commands.
 
 ## A log node that goes with the workers
 

@@ -6,7 +6,7 @@
 
 After [the last round](55-cheaper-storage.md) a sale still added about 550 bytes to the stores, and we wanted 350. Background jobs, which are nearly all
 storage, took 16 to 20 µs of a sale at scale 1. Opening a store could take 14 s for each gigabyte. And nobody had run for an hour with expiry on.
-The raw output is in [docs/results/storage](../docs/results/storage).
+The raw output is in [journal/results/storage](results/storage).
 
 ## Where the bytes were
 
@@ -108,7 +108,7 @@ So it is promoted garbage, which its heap of 1 GB bounds. We left that alone, an
 
 ## Reads
 
-Five reads of the hot event for each checkout cost 26%, 29% and 11% of the sales on two workers ([output](../docs/results/storage/reads.txt)). Nothing here was aimed at that, and our attempt to profile it caught only the driver.
+Five reads of the hot event for each checkout cost 26%, 29% and 11% of the sales on two workers ([output](results/storage/reads.txt)). Nothing here was aimed at that, and our attempt to profile it caught only the driver.
 
 ## What we got wrong
 

@@ -46,7 +46,7 @@ now public. Writing a record's component as JSON has one more cast. Three calls 
 implementation at run time: the owner of a map's entry, the entries of a moved map, and the count of hops in `toArray`.
 `run` moved whole, so `baton.abi` also holds the classes that implement the frozen ones, and the list below says which are which.
 
-`bin/baton hops checkout` ran ten times on each side, in turn, on a busy host ([raw output](../docs/results/frozen-names/hops.txt)).
+`bin/baton hops checkout` ran ten times on each side, in turn, on a busy host ([raw output](results/frozen-names/hops.txt)).
 It shows no difference, but the noise would hide one of 10%. The hops and the bytes of the messages are the same.
 
 | CPU for a checkout, median (range) | before, e3319204 | after, f0fe6556 |

@@ -118,7 +118,7 @@ with seeds 1, 2 and 41, nor for the faults of `log-trouble` (303), `outages` (26
 The mixes' generators now share `benchmarks/mixes/traffic.py`. With seeds 1 and 7, thirteen print the same bytes as before, and five
 the same but for spaces. The comparison caught one mistake of ours: moving `key=` behind the arguments had swapped two draws in `raffle`.
 
-Then we ran every scenario, most of them shortened, with two or three clusters at once on four cores. [The output](../docs/results/one-fault-harness/runs.txt)
+Then we ran every scenario, most of them shortened, with two or three clusters at once on four cores. [The output](results/one-fault-harness/runs.txt)
 has the commands. No judge found a wrong answer.
 
 | run | faults | result |

@@ -1,12 +1,12 @@
 # One host again
 
-**To repeat it:** [The results](../docs/results/speed/one-host.txt) give the command of each run.
+**To repeat it:** [The results](results/speed/one-host.txt) give the command of each run.
 
 ## The problem
 
 After the work on storage and the scheduler, the defaults for one host were still those chosen for the first scheduler. The targets were
 twice the sales of 6c2e9c7 on one worker, and on 32 cores a peak of 100 times PostgreSQL, and 200,000 a second at scale 1 with a p99 of
-120 ms, 45 µs of CPU a sale and 32 GB. [The results](../docs/results/speed/one-host.txt) have every run and its command.
+120 ms, 45 µs of CPU a sale and 32 GB. [The results](results/speed/one-host.txt) have every run and its command.
 
 ## What we tried
 

@@ -46,7 +46,7 @@ now carries the lag. That changes a message between workers, so the protocol's v
 Counting the partitions without a current standby was the other option. It would need a new query of the local store on the engine thread, where the lag is a gauge that exists.
 
 It was tried on three workers and three log nodes at 1,500 checkouts a second, while a log node was killed and a worker was killed and wiped
-([output and commands](../docs/results/status/under-faults.txt)). The first run showed two mistakes in the draft:
+([output and commands](results/status/under-faults.txt)). The first run showed two mistakes in the draft:
 
 - Both survivors lacked 51 snapshots as standbys, and the verdict did not mention it. Now a lag above five snapshots fails. Five is a guess: a healthy cluster showed 0 at this low rate, and nothing was measured at a high one.
 - With all log nodes dead it printed "down, 12 of 12 in sync", since nobody was left to update the count. Now a node that is down shows none.

@@ -14,7 +14,7 @@ bin/baton bench --urls ... --scale 0.1 --bulk 100 --rate 320000 --in-flight 1000
 benchmarks/phases.py http://a:8080,http://b:8080,...
 ```
 
-[The raw output](../docs/results/speed) has the runs on separate machines. Those differ by a factor of two, and the same twelve took 30 ms for a batch in one minute and 80 to 130 ms
+[The raw output](results/speed) has the runs on separate machines. Those differ by a factor of two, and the same twelve took 30 ms for a batch in one minute and 80 to 130 ms
 ten minutes later, when a fifth of their time was stolen. **So only runs that took turns compare, and the first three rows below did not.**
 
 ## What we tried
@@ -55,7 +55,7 @@ their young generations at the same pace, so they collect in waves, and in such 
 the event slowed likewise. We take that to be the example's own search through sections that picks have left nearly full, but did not profile it. **One overloaded run of `festival` was silent for 14.5 s, and we do not know why.** It began just after
 we had killed another driver, the workers' logs were lost, and a repeat was silent for 0.5 s.
 
-At d22eae9, on 128 slower machines, three audited runs had a p99 of 391 to 451 ms. On one 32-core host [the peak did not move](../docs/results/speed/final-commit.txt): 173,000 to 212,000, against
+At d22eae9, on 128 slower machines, three audited runs had a p99 of 391 to 451 ms. On one 32-core host [the peak did not move](results/speed/final-commit.txt): 173,000 to 212,000, against
 194,000 to 218,000 for 6c2e9c7. Nor did `exchange` and `social` gain, presumably since they mostly use cached loans.
 
 ## A thousand workers

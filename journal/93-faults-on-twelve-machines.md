@@ -3,7 +3,7 @@
 **To repeat it:** `bin/baton bench --urls ... --fault outside@8`, with the flags below. The faults themselves are caused from outside it.
 
 Twelve workers and three log nodes on machines of four cores, at 150,000 requests a second, which is three fifths of their peak. Each fault is a single run of pure checkouts.
-[The output](../docs/results/speed/faults.txt) has every second.
+[The output](results/speed/faults.txt) has every second.
 
 ```sh
 bin/baton aot      # on every node

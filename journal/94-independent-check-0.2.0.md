@@ -8,7 +8,7 @@ hot work that moves between workers, the stored form, restarts, purges by time a
 
 **Result: no wrong, lost, repeated or stale answer, and no silence of over 1.5 s without a fault.** That is over 7,786,130 request IDs at the final commit,
 `d22eae99`, of which 3,387,393 ran on separate machines, and 16,071,321 at six commits before it. No run was repeated to make it pass.
-[The raw output](../docs/results/independent-check-0.2.0) has every run that had load.
+[The raw output](results/independent-check-0.2.0) has every run that had load.
 
 ## How
 

@@ -63,4 +63,4 @@ and listed smaller things that had no reproduction. This page gives each a verdi
 | [Some reads of a hot object lengthen its huddle](70-reads.md) | Stands. It costs only time. |
 | Three loosened tests | `FeedAndBackupTest` waits for two bases again. `EvictionTest` has its 3 s and late appends again, [but for one case](bug-claim-gives-up-too-soon.md). |
 | `EvictionTest` holds only for its seed, seed 3940 no longer needs its fix, and CI runs 20 random programs where it ran 30 | Stand. |
-| What had never been run, such as the container files, or a Kafka of your own under faults | Stands, but for [the fault scenarios](../docs/results/fault-scenarios/README.md). |
+| What had never been run, such as the container files, or a Kafka of your own under faults | Stands, but for [the fault scenarios](results/fault-scenarios/README.md). |

@@ -1,6 +1,6 @@
 # A log node stayed out of sync after its clock had jumped
 
-**How it showed.** In [the check of the promises](../docs/results/promise-checks/README.md), the clock of the log node that was the controller went a day ahead for 3 s, and back.
+**How it showed.** In [the check of the promises](results/promise-checks/README.md), the clock of the log node that was the controller went a day ahead for 3 s, and back.
 The node recovered. When it later became the controller again, it left the in-sync replicas, said nothing, and had not returned after 120 s. No answer was wrong, but the log was one fault from an outage.
 The plan `table` showed it with the seeds 1013 and 1019, and 0.2.0 has it too. It comes at once if the controllers are frozen in turn after the jump, until that node leads again.
 

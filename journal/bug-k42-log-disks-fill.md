@@ -1,6 +1,6 @@
 # K42: the log nodes' disks filled
 
-**How it showed.** In [a run of faults](../docs/results/speed/faults.txt), log disks of 8 GB were full after 48 million sales, and the cluster stopped. No base had been written and no delta trimmed, since the state only grew.
+**How it showed.** In [a run of faults](results/speed/faults.txt), log disks of 8 GB were full after 48 million sales, and the cluster stopped. No base had been written and no delta trimmed, since the state only grew.
 
 **Cause.** The disks were too small for the state. It is still so that a growing state gets no base, and that is right: its deltas are the state, so a base would add a second copy and let nothing go until a third.
 

@@ -22,7 +22,7 @@ At first a wrong password then showed only as too few answers. `SecureLogTest` n
 
 **Test.** `UntrustedBrokerTest.aDeposedLeadersEndIsNotTakenForThePresent` on real nodes, `LogReaderTest` and `ReplicaQuorumTest`.
 
-The splits in quick succession that once stopped the log may have been this. [Fifteen more](../docs/results/failover/splits.txt) each stalled it for under 6 s of their 14. That stop was rare, so this is no proof.
+The splits in quick succession that once stopped the log may have been this. [Fifteen more](results/failover/splits.txt) each stalled it for under 6 s of their 14. That stop was rare, so this is no proof.
 
 **Cost.** Three round trips for each look at the log by a backup, export, list or feed. These now fail where only one log node can be reached.
 

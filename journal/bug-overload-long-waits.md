@@ -1,6 +1,6 @@
 # P11, P13: long waits on a cold cluster under heavy conflict
 
-**How it showed.** In [the checks of the promises](../docs/results/promise-checks/README.md), 48 clients posted 600 calls each to five cold workers, with no fault. Walks, which find each key in the last
+**How it showed.** In [the checks of the promises](results/promise-checks/README.md), 48 clients posted 600 calls each to five cold workers, with no fault. Walks, which find each key in the last
 entity, waited 33 to 37 s, plain checkouts 28 to 31 s, and once no client was answered for 6 s. 0.2.0 did the same.
 
 **Cause.** The workers' counters showed three.

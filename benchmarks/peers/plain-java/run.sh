@@ -9,7 +9,7 @@ classes=$(mktemp -d)
 trap 'rm -rf "$classes"' EXIT
 
 "$JAVA_HOME/bin/javac" -d "$classes" "$home/benchmarks/peers/plain-java/PlainCheckouts.java" \
-  -sourcepath "$home/api/src/main/java:$home/examples/kestrel/src/main/java"
+  -sourcepath "$home/sdk/api/src/main/java:$home/examples/kestrel/src/main/java"
 "$JAVA_HOME/bin/java" "-Xms${HEAP:-8g}" "-Xmx${HEAP:-8g}" -XX:+UseParallelGC -XX:+AlwaysPreTouch \
   -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders \
   -cp "$classes" PlainCheckouts "${1:-400000}" "${2:-2000000}"

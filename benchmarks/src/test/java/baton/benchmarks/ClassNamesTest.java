@@ -39,9 +39,12 @@ class ClassNamesTest {
   }
 
   private static List<Path> sources() throws IOException {
-    List<Path> modules = new ArrayList<>(List.of(HOME.resolve("examples/workloads")));
-    try (Stream<Path> folders = Files.list(HOME)) {
-      folders.filter(folder -> Files.exists(folder.resolve("pom.xml"))).forEach(modules::add);
+    List<Path> modules =
+        new ArrayList<>(List.of(HOME.resolve("examples/workloads"), HOME.resolve("benchmarks")));
+    for (String group : List.of("sdk", "runtime", "tools", "verification")) {
+      try (Stream<Path> folders = Files.list(HOME.resolve(group))) {
+        folders.forEach(modules::add);
+      }
     }
     List<Path> sources = new ArrayList<>();
     for (Path module : modules) {

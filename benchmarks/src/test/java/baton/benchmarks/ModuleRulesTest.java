@@ -30,18 +30,18 @@ class ModuleRulesTest {
   /** Each may use only those before it. */
   private static final List<Module> PRODUCT =
       List.of(
-          new Module("api", "baton"),
-          new Module("steps", "baton.[steps|abi].."),
-          new Module("compiler", "baton.compiler.."),
-          new Module("engine", "baton.engine.."),
-          new Module("server", "baton.server.."),
-          new Module("simulator", "baton.simulator.."),
-          new Module("client", "baton.client.."),
-          new Module("testkit", "baton.testkit.."),
-          new Module("maven-plugin", "baton.maven.."),
-          new Module("command", "baton.command.."),
-          new Module("log-node", "baton.lognode.."),
-          new Module("cli", "baton.cli.."));
+          new Module("sdk/api", "baton"),
+          new Module("runtime/steps", "baton.[steps|abi].."),
+          new Module("tools/compiler", "baton.compiler.."),
+          new Module("runtime/engine", "baton.engine.."),
+          new Module("runtime/server", "baton.server.."),
+          new Module("verification/simulator", "baton.simulator.."),
+          new Module("sdk/client", "baton.client.."),
+          new Module("sdk/testkit", "baton.testkit.."),
+          new Module("sdk/maven-plugin", "baton.maven.."),
+          new Module("tools/command", "baton.command.."),
+          new Module("runtime/log-node", "baton.lognode.."),
+          new Module("tools/cli", "baton.cli.."));
 
   private static final List<String> APPLICATIONS_AND_DRIVERS =
       List.of(

@@ -12,16 +12,16 @@ class PackageCyclesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "engine",
-        "server",
-        "simulator",
-        "client",
-        "maven-plugin",
-        "command",
-        "log-node",
-        "cli",
+        "runtime/engine",
+        "runtime/server",
+        "verification/simulator",
+        "sdk/client",
+        "sdk/maven-plugin",
+        "tools/command",
+        "runtime/log-node",
+        "tools/cli",
         "examples/workloads",
-        "conformance",
+        "verification/conformance",
         "benchmarks"
       })
   void noPackageDependsOnItselfThroughOthers(String module) {

@@ -1,0 +1,164 @@
+package baton.cli;
+
+import static baton.cli.DevProcess.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.command.Launcher;
+import baton.engine.batch.BatchPart;
+import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Payload;
+import baton.server.filelog.FileLogView;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Makes this version's log and backup for {@link CompatibilityTest}, once for each release:
+ *
+ * <pre>mvn -pl tools/cli -am test -Dtest=CompatibilityData -Dbaton.compatibility.write=true</pre>
+ */
+@Timeout(300)
+@EnabledIfSystemProperty(named = "baton.compatibility.write", matches = "true")
+class CompatibilityData {
+  static final Path FOLDER =
+      Path.of(System.getProperty("baton.home"), "tools/cli/src/test/resources/compatibility");
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final List<String> history = new ArrayList<>();
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void write() throws Exception {
+    Path kept = FOLDER.resolve(Launcher.VERSION.substring("baton ".length()));
+    assertThat(kept).as("what a release has written is never replaced").doesNotExist();
+    Path data = folder.resolve("data");
+    List<String> source = Files.readAllLines(FOLDER.resolve("Library.java"));
+    Path application = Files.createDirectory(folder.resolve("app"));
+
+    Files.write(
+        application.resolve("Library.java"),
+        source.stream().filter(line -> !line.endsWith("// second deploy")).toList());
+    try (var dev = new DevProcess(application, data, "--set=minBytesBetweenBases=1024")) {
+      writeBase(dev, data);
+    }
+    Files.write(application.resolve("Library.java"), source);
+    try (var dev = new DevProcess(application, data)) {
+      writeDeltas(dev, data);
+    }
+    try (var dev = new DevProcess(application, data, "--set=snapshotMillis=3600000")) {
+      writeInput(dev);
+    }
+    checkContents(logState(data));
+
+    assertThat(Commands.run("backup", "--log", data, "-o", folder.resolve("backup")).status())
+        .isZero();
+    Files.deleteIfExists(folder.resolve("backup/lock"));
+    copyFiles(data.resolve("log"), kept.resolve("log"));
+    copyFiles(folder.resolve("backup"), kept.resolve("backup"));
+    Files.write(kept.resolve("history.jsonl"), history);
+  }
+
+  static void copyFiles(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    try (Stream<Path> files = Files.list(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private void writeBase(DevProcess dev, Path data) throws Exception {
+    record(dev, "Library", "found");
+    for (String member : List.of("ada", "bob", "cy")) {
+      record(dev, "Member", "join", member);
+    }
+    for (String reminder : List.of("overdue", "distant", "letter", "gone", "gone-late")) {
+      record(dev, "Reminder", "create", reminder);
+    }
+    record(dev, "Reminder/overdue", "schedule", "2001-01-01T00:00:00Z");
+    record(dev, "Reminder/distant", "schedule", "2999-01-01T00:00:00Z");
+    record(dev, "Reminder/letter", "write", 2);
+    record(dev, "Library", "lend", "ada", "Emma", 0);
+    record(dev, "Library", "lend", "ada", "", 0);
+    long position = record(dev, "Library", "lend", "ada", "Élan vital", 0);
+    Await.until(
+        () -> {
+          record(dev, "Library/main", "loans");
+          return logState(data).snapshot().orElseThrow().base().number() > 0;
+        });
+    awaitSnapshot(data, position);
+  }
+
+  private void writeDeltas(DevProcess dev, Path data) throws Exception {
+    awaitSnapshot(data, record(dev, "Library", "lend", "ada", "Ulysses", 10));
+    record(dev, "Library", "lend", "bob", "", 0);
+    awaitSnapshot(data, record(dev, "Reminder/gone", "remove"));
+  }
+
+  private void writeInput(DevProcess dev) throws Exception {
+    record(dev, "Library", "lend", "bob", "Kim", 0);
+    record(dev, "Library", "lend", "bob", "", 0);
+    record(dev, "Reminder/gone-late", "remove");
+    // These conflict, and some do more work than a batch allows, so some are struck and deferred.
+    record(
+        dev,
+        IntStream.range(0, 8)
+            .mapToObj(
+                i -> request("together-" + i, "Library", "lend", "cy", "Dune", i % 2 * 3_000_000))
+            .toList());
+  }
+
+  private static void checkContents(ControlLogState log) {
+    assertThat(log.code().orElseThrow().ancestors()).as("earlier deploys").isNotEmpty();
+    Snapshot snapshot = log.snapshot().orElseThrow();
+    assertThat(snapshot.number() - snapshot.base().number()).as("deltas").isGreaterThan(1);
+    assertThat(log.manifests())
+        .flatMap(manifest -> manifest.parts())
+        .flatMap(part -> BatchPart.decode(((Payload.InlinePayload) part).bytes()).strikes())
+        .as("logged calls that were struck")
+        .isNotEmpty();
+  }
+
+  /** Returns the position. */
+  private long record(DevProcess dev, String target, String method, Object... arguments)
+      throws Exception {
+    // Dated IDs are stored differently from others, so both kinds are used.
+    String format = history.size() % 2 == 0 ? "request-%d" : "019b76da-a800-7000-8000-%012d";
+    JsonNode request = request(format.formatted(history.size()), target, method, arguments);
+    return record(dev, List.of(request)).at("/0/position").asLong();
+  }
+
+  private JsonNode record(DevProcess dev, List<? extends JsonNode> requests) throws Exception {
+    JsonNode replies = dev.call(requests);
+    for (int i = 0; i < requests.size(); i++) {
+      assertThat(replies.get(i).has("position")).as("%s", replies.get(i)).isTrue();
+      history.add(JSON.writeValueAsString(List.of(requests.get(i), replies.get(i))));
+    }
+    return replies;
+  }
+
+  private static void awaitSnapshot(Path data, long position) throws Exception {
+    Await.until(() -> logState(data).snapshot().orElseThrow().position() > position);
+  }
+
+  private static ControlLogState logState(Path data) throws IOException {
+    try (FileLogView log = new FileLogView(data.resolve("log"))) {
+      return ControlLogState.read(log);
+    }
+  }
+}
