@@ -14,6 +14,7 @@ import baton.testkit.state.StateText;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +23,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /** Runs the uncompiled classes. It has no limit but that on keys, and refuses no sharing. */
 final class PlainTestkit extends Testkit {
+  /** All that it takes to run a transaction again. The work finds its entities by their keys. */
+  private record Transaction(
+      String requestId, String randomSeed, Facts facts, Class<?> target, Supplier<Reply> work) {}
+
   private final PlainApplication application;
   private final Arguments arguments;
   private final Results results = new Results();
-  private final World world = new World();
+  private final List<Transaction> committed = new ArrayList<>();
+  private World world;
 
   /** Each effect as it was when it was sent. */
   private final Map<World.Sent, String> bodies = new IdentityHashMap<>();
@@ -37,6 +42,12 @@ final class PlainTestkit extends Testkit {
   PlainTestkit(PlainApplication application) {
     this.application = application;
     this.arguments = new Arguments(application::entityClass);
+    emptyTheWorld();
+  }
+
+  private void emptyTheWorld() {
+    world = new World();
+    bodies.clear();
     world.onSend(sent -> bodies.put(sent, results.write(sent.effect(), sent.effect().getClass())));
   }
 
@@ -44,22 +55,24 @@ final class PlainTestkit extends Testkit {
   public Reply run(String requestId, Facts facts, Call call) {
     Method workflow = application.workflow(call);
     return transact(
-        requestId,
-        facts.random(requestId),
-        facts,
-        workflow.getDeclaringClass(),
-        () -> isRead(call) ? read(workflow, call) : invoke(workflow, call));
+        new Transaction(
+            requestId,
+            requestId,
+            facts,
+            workflow.getDeclaringClass(),
+            () -> isRead(call) ? read(workflow, call) : invoke(workflow, call)));
   }
 
   @Override
   public Reply run(String requestId, Facts facts, InternalCall call) {
     Class<? extends Entity> type = application.entityClass(call.typeName());
     return transact(
-        World.internalRequestId(facts.position()),
-        facts.random(requestId),
-        facts,
-        type,
-        () -> Entity.find(type, call.key()).map(entity -> invoke(entity, call)).orElse(Reply.GAP));
+        new Transaction(
+            World.internalRequestId(facts.position()),
+            requestId,
+            facts,
+            type,
+            () -> Entity.find(type, call.key()).map(each -> invoke(each, call)).orElse(Reply.GAP)));
   }
 
   @Override
@@ -90,32 +103,72 @@ final class PlainTestkit extends Testkit {
     }
   }
 
-  private Reply transact(
-      String requestId,
-      RandomGenerator random,
-      Facts facts,
-      Class<?> target,
-      Supplier<Reply> work) {
-    world.beginRequest(requestId, Instant.ofEpochMilli(facts.timeMillis()), random);
-    world.setPosition(facts.position());
-    World outer = world.enter();
+  private Reply transact(Transaction transaction) {
+    Rollback rollback = Rollback.begin();
     Reply reply = null;
-    // A library finds its services by way of the thread.
-    ClassLoader outerLoader = Thread.currentThread().getContextClassLoader();
-    Thread.currentThread().setContextClassLoader(target.getClassLoader());
-    try (Rollback rollback = Rollback.begin()) {
-      try {
-        reply = WorkerDefaults.during(work);
-        if (world.abort() != null) {
-          reply = Reply.aborted(world.abort().getClass().getName(), world.abort().getMessage());
-        }
-        return reply;
-      } finally {
-        if (reply == null || !reply.committed()) {
-          rollback.restore();
-          world.undoRequest();
+    try {
+      reply = perform(transaction);
+      return reply;
+    } finally {
+      rollback.close();
+      if (reply != null && reply.committed()) {
+        committed.add(transaction);
+      } else {
+        undo(transaction, rollback);
+      }
+    }
+  }
+
+  /** Undoes in place where that is exact, since a replay takes as long as all earlier requests. */
+  private void undo(Transaction aborted, Rollback rollback) {
+    boolean isExact =
+        inside(
+            aborted,
+            () -> {
+              rollback.restore();
+              world.undoRequest();
+              return rollback.isExact();
+            });
+    if (!isExact) {
+      replay();
+    }
+  }
+
+  private void replay() {
+    emptyTheWorld();
+    for (Transaction transaction : committed) {
+      try (Rollback _ = Rollback.begin()) {
+        Reply reply = perform(transaction);
+        if (!reply.committed()) {
+          throw new IllegalStateException(
+              "the application is not deterministic: %s had committed, but its replay %s"
+                  .formatted(transaction.requestId(), reply));
         }
       }
+    }
+  }
+
+  private Reply perform(Transaction transaction) {
+    Facts facts = transaction.facts();
+    world.beginRequest(
+        transaction.requestId(),
+        Instant.ofEpochMilli(facts.timeMillis()),
+        facts.random(transaction.randomSeed()));
+    world.setPosition(facts.position());
+    Reply reply = inside(transaction, transaction.work());
+    return world.abort() == null
+        ? reply
+        : Reply.aborted(world.abort().getClass().getName(), world.abort().getMessage());
+  }
+
+  /** Gives this thread what the application's code expects of it, for as long as the work takes. */
+  private <T> T inside(Transaction transaction, Supplier<T> work) {
+    World outer = world.enter();
+    // A library finds its services by way of the thread.
+    ClassLoader outerLoader = Thread.currentThread().getContextClassLoader();
+    Thread.currentThread().setContextClassLoader(transaction.target().getClassLoader());
+    try {
+      return WorkerDefaults.during(work);
     } finally {
       outer.enter();
       Thread.currentThread().setContextClassLoader(outerLoader);

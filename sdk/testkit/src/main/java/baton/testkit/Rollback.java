@@ -57,6 +57,9 @@ public final class Rollback implements AutoCloseable {
    */
   private final List<Runnable> viewRestorers = new ArrayList<>();
 
+  /** The collections that could be read when they were saved. */
+  private final List<Collection<?>> validCollections = new ArrayList<>();
+
   private boolean isRestoring;
   private boolean hasRefilled;
 
@@ -108,6 +111,19 @@ public final class Rollback implements AutoCloseable {
       }
     } finally {
       close();
+    }
+  }
+
+  /**
+   * Whether {@link #restore} has put everything back. The JDK lets nobody undo a list's count of
+   * changes, so a stored {@code subList} may have become invalid for good.
+   */
+  boolean isExact() {
+    try {
+      validCollections.forEach(Collection::iterator);
+      return true;
+    } catch (ConcurrentModificationException invalidSubList) {
+      return false;
     }
   }
 
@@ -194,6 +210,9 @@ public final class Rollback implements AutoCloseable {
       return;
     }
     before.forEach(this::reach);
+    if (Fields.isJdk(collection)) {
+      validCollections.add(collection);
+    }
     boolean isView = VIEW.matcher(collection.getClass().getName()).matches();
     (isView ? viewRestorers : containerRestorers)
         .add(

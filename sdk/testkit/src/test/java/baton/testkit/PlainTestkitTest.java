@@ -2,7 +2,6 @@ package baton.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
 import java.time.Instant;
@@ -128,28 +127,33 @@ class PlainTestkitTest {
     assertThat(books.state()).isEqualTo(before);
   }
 
-  /** Expected to fail: this is in the README's known issues. */
   @Test
-  void knownIssueAStoredSubListStaysInvalidAfterAnAbortThatChangedItsList() {
+  void aStoredSubListIsValidAfterAnAbortThatChangedItsList() {
     String source =
         """
         import java.util.*;
         public class Queue extends baton.Entity {
           final List<Integer> all = new ArrayList<>(List.of(1, 2, 3));
           final List<Integer> front = all.subList(0, 2);
+          final String origin = baton.Request.id() + baton.Request.random().nextLong();
           Queue(String key) { super(key); }
           @baton.Workflow public static void open() { new Queue("q"); }
+          @baton.Workflow public void raise() { all.set(0, all.get(0) + 10); }
           @baton.Workflow public void fail() { all.add(4); throw new IllegalStateException("no"); }
           @baton.Workflow public String front() { return front.toString(); }
         }
         """;
     Testkit queues = new PlainApplication(ApplicationReader.fromSources(source)).newTestkit();
     queues.run(Call.of("Queue", "open"));
-    assertThat(queues.run(Call.on("Queue", "q", "fail")).committed()).isFalse();
-    String reply = queues.run(Call.on("Queue", "q", "front")).toString();
-    assertThatThrownBy(() -> assertThat(reply).contains("[1, 2]"))
-        .isInstanceOf(AssertionError.class);
-    assertThat(reply).contains("ConcurrentModificationException");
+    for (String expected : List.of("[11, 2]", "[21, 2]")) {
+      queues.run(Call.on("Queue", "q", "raise"));
+      var before = queues.state();
+
+      assertThat(queues.run(Call.on("Queue", "q", "fail")).committed()).isFalse();
+
+      assertThat(queues.run(Call.on("Queue", "q", "front")).result().asText()).isEqualTo(expected);
+      assertThat(queues.state()).isEqualTo(before);
+    }
   }
 
   @BeforeEach
