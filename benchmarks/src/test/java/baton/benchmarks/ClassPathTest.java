@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.jar.JarFile;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the built {@code bin/baton} puts on the class path of each kind of node. */
+@Tag("processes")
 class ClassPathTest {
   private static final String[] DEVELOPMENT_TOOLS = {
     "baton-simulator", "baton-conformance", "baton-benchmarks", "baton-workloads", "jmh"

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("processes")
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class ReadmeTest {
   private static final Path HOME = Path.of(System.getProperty("baton.home"));

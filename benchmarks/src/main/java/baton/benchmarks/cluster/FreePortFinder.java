@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 /** Finds room for a cluster, below the ports that the kernel hands to outgoing connections. */
 public final class FreePortFinder {
   private static final int BLOCK = 1_000;
-  private static final int LOWEST = 10_000;
-  private static final int BLOCKS = 22;
+  private static final int LOWEST = Integer.getInteger("baton.ports.from", 10_000);
+  private static final int BLOCKS = (Integer.getInteger("baton.ports.to", 32_000) - LOWEST) / BLOCK;
 
   private FreePortFinder() {}
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.benchmarks.Invocation;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Starts worker and Kafka processes with {@code bin/baton}, which {@code bin/test} builds first.
  */
+@Tag("processes")
 class RealClusterTest {
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")

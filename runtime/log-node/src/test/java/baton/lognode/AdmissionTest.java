@@ -47,12 +47,14 @@ import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.raft.ReplicaKey;
 import org.apache.kafka.raft.UnattachedState;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("processes")
 @Timeout(60)
 class AdmissionTest {
   @TempDir Path root;

@@ -17,12 +17,14 @@ import org.apache.kafka.common.internals.PartitionStates;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.PartitionFetchState;
 import org.apache.kafka.server.ReplicaState;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("processes")
 @Timeout(300)
 class ClockJumpTest {
   private static final Duration DAY = Duration.ofDays(1);

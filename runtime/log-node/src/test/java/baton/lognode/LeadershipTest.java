@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Walks through every state of a small model of one stream: three brokers, Kafka's rules for
  * elections, and every order of appends, copying, deaths, fencing, harm to disks and restarts.
  */
+@Tag("processes")
 @Timeout(300)
 class LeadershipTest {
   private static final StreamId STREAM = new StreamId("topic", 0);

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
  * and late answers. A cut needs no step of its own, since no step is ever forced: any two nodes may
  * decide without the third, and any node may take another for down.
  */
+@Tag("processes")
 @Timeout(300)
 class PledgeTest {
   private static final List<Integer> NODES = List.of(0, 1, 2);

@@ -9,12 +9,14 @@ import baton.server.kafka.Topic;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("processes")
 @Timeout(300)
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class SlowLogTest {

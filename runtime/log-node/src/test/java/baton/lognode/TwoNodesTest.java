@@ -17,6 +17,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Restarts while a third node is down: a sample, on real nodes, of what {@link PledgeTest} tries in
  * full. {@code -Dbaton.seed=N} and {@code -Dbaton.rounds=N} choose another.
  */
+@Tag("processes")
 @Timeout(600)
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class TwoNodesTest {

@@ -8,9 +8,11 @@ import baton.steps.Limits;
 import baton.steps.program.Program;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
+@Tag("campaign")
 class SmallLimitsTest {
   private static final Program PROGRAM =
       Testkit.compile(

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * could not upgrade: fix the code, and leave the kept files alone. {@link CompatibilityData} made
  * them.
  */
+@Tag("processes")
 @Timeout(120)
 class CompatibilityTest {
   private static final ObjectMapper JSON = new ObjectMapper();

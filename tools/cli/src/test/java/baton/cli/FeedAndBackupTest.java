@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -52,6 +53,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The feed, lists, exports, backups and restores, on real processes with the log in files. */
+@Tag("processes")
 @Timeout(300)
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class FeedAndBackupTest {

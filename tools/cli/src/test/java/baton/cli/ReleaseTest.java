@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Builds a release from a copy of the sources, and uses it once that copy is gone. */
+@Tag("processes")
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class ReleaseTest {
   @TempDir Path folder;

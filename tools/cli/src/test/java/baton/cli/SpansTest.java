@@ -37,6 +37,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
  * A caller's trace through a real process, to the receiver of an effect and to a collector, which
  * reads it with the protocol's own classes.
  */
+@Tag("processes")
 @Timeout(120)
 class SpansTest {
   private static final String SAMPLED = "4bf92f3577b34da6a3ce929d0e0e4736";

@@ -23,12 +23,14 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Timers and effects through a real process, real HTTP, the Java client and the commands. */
+@Tag("processes")
 @Timeout(300)
 class TimersAndEffectsTest {
   private static final ObjectMapper JSON = new ObjectMapper();

@@ -13,10 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** The short form of {@code bin/baton differ}. */
+@Tag("campaign")
 class DifferentialTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 

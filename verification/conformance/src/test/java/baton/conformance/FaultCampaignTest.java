@@ -7,9 +7,11 @@ import baton.conformance.seeds.CampaignResults;
 import baton.conformance.seeds.Seeds;
 import baton.simulator.cluster.Fault;
 import java.util.Locale;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
+@Tag("campaign")
 class FaultCampaignTest {
   private static final String RARE_PATHS =
       """

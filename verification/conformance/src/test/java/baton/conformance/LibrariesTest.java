@@ -31,6 +31,7 @@ import java.util.Map;
 import org.apache.commons.logging.LogFactory;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 /** Applications with dependencies, against their plain runs. */
+@Tag("campaign")
 class LibrariesTest {
   private static final Path SOURCES = Path.of("src/test/resources/libraries");
 

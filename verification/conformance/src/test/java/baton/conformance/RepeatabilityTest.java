@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * The corpus and random programs give the same text in JVMs whose identity hashes and salts differ.
  */
+@Tag("campaign")
 class RepeatabilityTest {
   @Test
   @EnabledIfSystemProperty(named = "baton.long", matches = "true")

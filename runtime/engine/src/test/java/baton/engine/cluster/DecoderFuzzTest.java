@@ -29,11 +29,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Damaged input, past its checksum, either decodes or is called malformed. Nothing else may happen.
  */
+@Tag("campaign")
 class DecoderFuzzTest {
   private static final int INPUT_COUNT = 1_000_000;
   private static final BitSet PARTITIONS = BitSet.valueOf(new long[] {0xF0F0, 0, 3});

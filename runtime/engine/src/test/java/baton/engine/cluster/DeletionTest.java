@@ -35,12 +35,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * An owner creates and deletes keys, and logs deltas and bases. Another worker follows it through
  * crashes, old disks, absences, lost copies and failed reads, and must end with the same keys.
  */
+@Tag("campaign")
 class DeletionTest {
   private static final int SEEDS = Boolean.getBoolean("baton.long") ? 3_000 : 100;
   private static final int NAMES = 30;

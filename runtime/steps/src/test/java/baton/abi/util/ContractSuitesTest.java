@@ -45,12 +45,14 @@ import java.util.stream.Stream;
 import junit.framework.TestFailure;
 import junit.framework.TestResult;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 
 /**
  * Runs guava-testlib's suites for the collection interfaces on the stand-ins. Those for sorted
  * collections go through every view of every view, so the default run takes only their first level.
  */
+@Tag("campaign")
 @SuppressWarnings("unchecked")
 class ContractSuitesTest {
   private static final boolean IS_LONG = Boolean.getBoolean("baton.long");

@@ -12,11 +12,13 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator sees of a worker that records no stack traces, like those of a cluster. */
+@Tag("processes")
 @EnabledIfSystemProperty(named = "baton.long", matches = "true")
 class WatchingTest {
   private static final String GROUP =

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Makes chains of random edits to a stored model, and leaves most objects untouched from one deploy
  * to the next. Each deploy is refused, or every object reads back as it did when it was made.
  */
+@Tag("campaign")
 class RandomDeploysTest {
   private static final int SEEDS =
       Integer.getInteger("baton.seeds", Boolean.getBoolean("baton.long") ? 20 : 3);

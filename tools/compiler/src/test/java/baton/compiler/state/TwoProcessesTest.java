@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs what could show an identity hash or the JVM's salt in two processes, in which those differ.
  * Each case is run once so that its exception is the reply, and once so that it is caught.
  */
+@Tag("processes")
 class TwoProcessesTest {
   private static final String REFUSED = "baton.Unsupported";
   private static final String SOURCE =

@@ -11,11 +11,13 @@ import java.lang.classfile.MethodModel;
 import java.lang.reflect.Constructor;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows that the campaign can fail, by running it on an engine with one method emptied. */
+@Tag("campaign")
 class PlantedBugsTest {
   private static final int FEW_SEEDS = 20;
   private static final int MANY_SEEDS = 200;

@@ -10,9 +10,11 @@ import baton.simulator.batch.CrashExposure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
+@Tag("campaign")
 class ScheduleCampaignTest {
   private static final List<SchedulerCounter> RARE_PATHS =
       Stream.of(SchedulerCounter.values())

@@ -22,12 +22,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Replies are kept for two seconds, and the simulated disks drop each record as early as they may.
  * {@link LogOracle} fails at an ID that takes effect twice, and at a horizon that goes back.
  */
+@Tag("campaign")
 class ExpiryTest {
   private static final int SEEDS = Boolean.getBoolean("baton.long") ? 1_000 : 12;
   private static final long EPOCH_MILLIS = 1_700_000_000_000L;

@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""Runs the compiled JUnit tests side by side, in several JVMs. bin/test builds them first, and then calls this.
+
+Each class that uses a tag is slow, so it gets a JVM of its own. The other classes of a module share one.
+"""
+import argparse
+import os
+import queue
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree import ElementTree
+
+HOME = Path(__file__).resolve().parent.parent
+REPORTS = HOME / "target/test-reports"
+CORES_PER_LANE = 3
+MAX_LANES = 10
+# Each lane has ports of its own, since a test finds a port free long before a node binds it.
+FIRST_PORT, PORTS_PER_LANE = 2_000, 2_000
+HANG_SECONDS = 30 * 60
+JVM_OPTIONS = ["-ea", "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--enable-native-access=ALL-UNNAMED",
+               "-XX:-OmitStackTraceInFastThrow", "-XX:+UseParallelGC", f"-Dbaton.home={HOME}"]
+
+
+@dataclass(frozen=True)
+class Job:
+    """The test classes that one JVM runs."""
+
+    name: str
+    module: Path
+    classes: list[str]
+    starts_processes: bool
+
+
+@dataclass(frozen=True)
+class Result:
+    job: Job
+    seconds: float
+    passed: int
+    failed: int
+    skipped: int
+
+
+def all_modules() -> list[Path]:
+    return [HOME / str(module.text) for module in ElementTree.parse(HOME / "pom.xml").findall("{*}modules/{*}module")]
+
+
+def jobs_of(module: Path, quick_only: bool) -> list[Job]:
+    sources = module / "src/test/java"
+    jobs, untagged = [], []
+    for source in sorted(sources.rglob("*Test.java")):
+        name = ".".join(source.relative_to(sources).with_suffix("").parts)
+        text = source.read_text(encoding="utf-8")
+        if "@Tag(" not in text:
+            untagged.append(name)
+        elif not quick_only:
+            jobs.append(Job(source.stem, module, [name], '@Tag("processes")' in text))
+    return jobs + ([Job(module.name, module, untagged, False)] if untagged else [])
+
+
+def port_options(lane: int) -> list[str]:
+    first = FIRST_PORT + lane * PORTS_PER_LANE
+    return [f"-Dbaton.ports.from={first}", f"-Dbaton.ports.to={first + PORTS_PER_LANE}"]
+
+
+def command_of(job: Job, properties: list[str]) -> list[str]:
+    target = job.module / "target"
+    class_path = [target / "test-classes", target / "classes", (target / "test-class-path").read_text(encoding="utf-8")]
+    # Tests in memory yield to those of real processes, since only those have deadlines.
+    priority = [] if job.starts_processes else ["nice"]
+    return [*priority, os.environ["JAVA_HOME"] + "/bin/java", *JVM_OPTIONS, *properties,
+            "-cp", os.pathsep.join(map(str, class_path)), "org.junit.platform.console.ConsoleLauncher", "execute",
+            "--disable-banner", "--disable-ansi-colors", "--details=summary", "--fail-if-no-tests",
+            f"--reports-dir={REPORTS / job.name}", *(f"--select-class={name}" for name in job.classes)]
+
+
+def run(job: Job, lanes: queue.Queue[int], properties: list[str]) -> Result:
+    folder = REPORTS / job.name
+    folder.mkdir(parents=True)
+    lane, start = lanes.get(), time.monotonic()
+    ports = port_options(lane)
+    environment = {**os.environ, "BATON_JAVA_OPTS": " ".join(ports)}
+    try:
+        with open(folder / "output.txt", "wb") as output:
+            status = subprocess.run(command_of(job, properties + ports), cwd=job.module, env=environment, stdin=subprocess.DEVNULL,
+                                    stdout=output, stderr=subprocess.STDOUT, timeout=HANG_SECONDS).returncode
+    except subprocess.TimeoutExpired:
+        status = -1
+    finally:
+        lanes.put(lane)
+    suites = [ElementTree.parse(report).getroot().attrib for report in folder.glob("TEST-*.xml")]
+    tests, failures, errors, skipped = (sum(int(suite[count]) for suite in suites) for count in ("tests", "failures", "errors", "skipped"))
+    # A JVM that dies or hangs writes no report, and counts as one failure.
+    failed = max(failures + errors, int(status != 0))
+    return Result(job, time.monotonic() - start, tests - failures - errors - skipped, failed, skipped)
+
+
+def show(result: Result) -> None:
+    output = REPORTS / result.job.name / "output.txt"
+    print(f"{'FAILED' if result.failed else 'ok':6} {result.seconds:4.0f} s {result.passed:6} tests  {result.job.name}", flush=True)
+    if result.failed:
+        print(output.read_text(encoding="utf-8", errors="replace")[-20_000:], f"All its output is in {output}\n", sep="\n", flush=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("module", nargs="?", help="run only this module's classes that use no tag")
+    parser.add_argument("-D", dest="properties", action="append", default=[], metavar="NAME=VALUE", help="a property for the tests")
+    flags = parser.parse_args()
+    modules = [module for module in all_modules() if flags.module in (None, module.name)]
+    jobs = [job for module in modules for job in jobs_of(module, quick_only=flags.module is not None)]
+    # Real processes take longest, so they start first.
+    jobs.sort(key=lambda job: not job.starts_processes)
+
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    lanes: queue.Queue[int] = queue.Queue()
+    for lane in range(max(1, min(MAX_LANES, cores // CORES_PER_LANE))):
+        lanes.put(lane)
+    shutil.rmtree(REPORTS, ignore_errors=True)
+    properties = ["-D" + text for text in flags.properties]
+    results = []
+    with ThreadPoolExecutor(lanes.qsize()) as pool:
+        for future in as_completed([pool.submit(run, job, lanes, properties) for job in jobs]):
+            results.append(future.result())
+            show(results[-1])
+
+    failed = sum(result.failed for result in results)
+    if failed:
+        print("Failed:", *(result.job.name for result in results if result.failed))
+    print(f"{sum(result.passed for result in results)} passed, {failed} failed, {sum(result.skipped for result in results)} skipped")
+    return int(failed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
