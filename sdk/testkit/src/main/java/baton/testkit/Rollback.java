@@ -120,7 +120,9 @@ public final class Rollback implements AutoCloseable {
    */
   boolean isExact() {
     try {
-      validCollections.forEach(Collection::iterator);
+      for (Collection<?> collection : validCollections) {
+        var _ = collection.iterator();
+      }
       return true;
     } catch (ConcurrentModificationException invalidSubList) {
       return false;
