@@ -1,6 +1,7 @@
 package baton.lognode;
 
 import baton.command.Flags;
+import baton.command.KafkaProperties;
 import baton.command.PeerFiles;
 import baton.command.UsageException;
 import baton.server.kafka.status.LogNodePorts;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import kafka.server.KafkaConfig;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
@@ -76,7 +78,7 @@ public final class LogCommand implements Callable<Integer> {
     if (!nodes.contains(address)) {
       throw new UsageException("--address " + address + " must be one of the nodes in --log.");
     }
-    Properties kafka = Flags.properties(overrides);
+    Properties kafka = KafkaProperties.read(overrides, KafkaConfig.configDef());
     if (peerFiles != null) {
       peerFiles.forLogNode().forEach(kafka::putIfAbsent);
     }

@@ -1,5 +1,8 @@
 package baton.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -69,7 +72,9 @@ public final class ClientSettings {
 
   /** Trusts the certificates in this PEM file, in place of the JDK's own. */
   public ClientSettings withTrusted(Path certificates) throws IOException {
-    try (InputStream pem = Files.newInputStream(certificates)) {
+    // The JDK skips a certificate that follows a byte-order mark. This charset keeps all bytes.
+    String text = Files.readString(certificates, ISO_8859_1).replace("\u00EF\u00BB\u00BF-", "-");
+    try (InputStream pem = new ByteArrayInputStream(text.getBytes(ISO_8859_1))) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
       for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {

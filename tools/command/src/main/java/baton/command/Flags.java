@@ -2,19 +2,20 @@ package baton.command;
 
 import baton.server.net.Address;
 import java.io.IOException;
-import java.io.Reader;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Checks on flags that the commands which run nodes have in common. */
 public final class Flags {
+  /** A colon before the first slash ends a scheme or a host, unless it is within a time of day. */
+  private static final Pattern NOT_LOCAL = Pattern.compile("[^/]*((?<!\\d):|:(?!\\d))|~|-$");
+
   private Flags() {}
 
   /** Reads {@code HOST:PORT}. */
@@ -26,9 +27,32 @@ public final class Flags {
     }
   }
 
+  /**
+   * Reads a local path. Whatever other tools take for another place is refused, since it would
+   * otherwise become a folder of that name in the working directory.
+   */
+  public static Path path(String text) {
+    if (text.isEmpty()) {
+      throw new UsageException("A path is empty; write . for the working directory.");
+    } else if (NOT_LOCAL.matcher(text).lookingAt()) {
+      throw new UsageException(
+          "'%s' is not a path on this host, and Baton takes no URL, remote host, ~ or - for one; write ./%s if you mean a file of that name."
+              .formatted(text, text));
+    }
+    return Path.of(text);
+  }
+
   /** As {@code --log} and Kafka take them. */
   public static String joined(List<Address> addresses) {
     return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+
+  static Path convertPath(String text) {
+    try {
+      return path(text);
+    } catch (UsageException wrong) {
+      throw new TypeConversionException(wrong.getMessage().replaceFirst("\\.$", ""));
+    }
   }
 
   /** Reads a port number. */
@@ -62,16 +86,5 @@ public final class Flags {
             "Cannot listen on " + first.plusPorts(i) + ": " + refused.getMessage() + ".", refused);
       }
     }
-  }
-
-  /** Settings with secrets come from a file, never from a flag. No file means no settings. */
-  public static Properties properties(Path file) throws IOException {
-    Properties properties = new Properties();
-    if (file != null) {
-      try (Reader reader = Files.newBufferedReader(file)) {
-        properties.load(reader);
-      }
-    }
-    return properties;
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -122,6 +123,7 @@ public final class Launcher {
   public static CommandLine commandLine(Object command) {
     return new CommandLine(command)
         .registerConverter(Address.class, Flags::address)
+        .registerConverter(Path.class, Flags::convertPath)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionStrategy(Launcher::execute)

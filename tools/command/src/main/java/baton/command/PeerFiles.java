@@ -2,7 +2,6 @@ package baton.command;
 
 import baton.server.net.PeerTls;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import picocli.CommandLine.Option;
@@ -51,10 +50,10 @@ public final class PeerFiles {
     var _ = load(); // Its complaint about a bad file is plainer than Kafka's.
     Properties kafka = new Properties();
     kafka.put("ssl.keystore.type", "PEM");
-    kafka.put("ssl.keystore.certificate.chain", Files.readString(certificate));
-    kafka.put("ssl.keystore.key", Files.readString(key));
+    kafka.put("ssl.keystore.certificate.chain", TextFiles.read(certificate));
+    kafka.put("ssl.keystore.key", TextFiles.read(key));
     kafka.put("ssl.truststore.type", "PEM");
-    kafka.put("ssl.truststore.certificates", Files.readString(authority));
+    kafka.put("ssl.truststore.certificates", TextFiles.read(authority));
     // As between workers, the authority's signature is what counts, and not a host's name.
     kafka.put("ssl.endpoint.identification.algorithm", "");
     return kafka;

@@ -1,9 +1,9 @@
 package baton.command;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Reads tokens from a file or the environment. Never from a flag, which any user could see. */
 public final class TokenFiles {
@@ -12,6 +12,16 @@ public final class TokenFiles {
   public static final String MONITOR_VARIABLE = "BATON_MONITOR_TOKEN";
 
   public static final String EFFECT_VARIABLE = "BATON_EFFECT_SECRET";
+
+  /**
+   * A token begins as Base64 can, but not as another language's comment or as NAME=value. It has no
+   * quote or comma, and does not end as a label or a statement does.
+   */
+  private static final Pattern BARE_TOKEN =
+      Pattern.compile("(?!//|--|/\\*|[A-Za-z_]+=[^=])[\\w+/-][^\"',]*(?<![:;])");
+
+  /** Beside random tokens, this is a heading, and must not become a password. */
+  private static final Pattern WORD = Pattern.compile("[A-Za-z_.-]{1,31}");
 
   private TokenFiles() {}
 
@@ -28,22 +38,44 @@ public final class TokenFiles {
     return file != null || System.getenv(variable) != null;
   }
 
-  /** The source is what a complaint names. */
+  /**
+   * Takes one token from each line that is neither blank nor a comment. The source is what a
+   * complaint names. No complaint quotes a line, since that may hold a secret.
+   */
   public static List<String> parse(String text, String source) {
-    List<String> tokens = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+    List<String> lines = text.lines().map(String::strip).toList();
+    List<String> tokens =
+        lines.stream().filter(line -> !line.isEmpty() && !line.startsWith("#")).toList();
     if (tokens.isEmpty()) {
-      throw new UsageException("There is no token in " + source + ".");
+      throw new UsageException("There is no token in " + source + "; a # begins a comment.");
     }
-    if (!tokens.stream().allMatch(token -> token.matches("[!-~]+"))) {
-      throw new UsageException(
-          "The tokens in " + source + " must be ASCII with no spaces, one a line.");
+    boolean areAllWords = tokens.stream().allMatch(WORD.asMatchPredicate());
+    for (String token : tokens) {
+      if (problemWith(token, areAllWords) instanceof String problem) {
+        throw new UsageException(
+            "Line %d of %s %s. Put each token alone on a line, and a # before any other line."
+                .formatted(lines.indexOf(token) + 1, source, problem));
+      }
     }
     return tokens;
   }
 
+  private static String problemWith(String token, boolean mayBeWord) {
+    if (token.indexOf(0) >= 0) {
+      return "is not UTF-8 text";
+    } else if (!token.matches("[!-~]+")) {
+      return "has a space, or a character that is not ASCII";
+    } else if (!BARE_TOKEN.matcher(token).matches()) {
+      return "has punctuation, a quote or a name around its token";
+    } else if (!mayBeWord && WORD.matcher(token).matches()) {
+      return "is a plain word beside real tokens, which anybody could guess";
+    }
+    return null;
+  }
+
   private static String contents(Path file) {
     try {
-      return Files.readString(file);
+      return TextFiles.read(file);
     } catch (IOException e) {
       throw new UsageException("Cannot read the token file " + file + ".");
     }

@@ -27,7 +27,7 @@ public final class TopicOptions {
 
   /** The peers' certificate serves for the log too, unless the operator has chosen a protocol. */
   public KafkaSettings at(List<Address> logNodes) throws IOException {
-    Properties kafka = Flags.properties(overrides);
+    Properties kafka = KafkaProperties.forClient(overrides);
     if (peerFiles != null && !kafka.containsKey("security.protocol")) {
       peerFiles.forClient().forEach(kafka::putIfAbsent);
     }

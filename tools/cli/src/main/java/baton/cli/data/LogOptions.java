@@ -1,5 +1,6 @@
 package baton.cli.data;
 
+import baton.command.Flags;
 import baton.command.TopicOptions;
 import baton.command.UsageException;
 import baton.engine.cluster.port.Log;
@@ -87,7 +88,7 @@ final class LogOptions {
   }
 
   private Path logFolder() {
-    Path given = Path.of(where).toAbsolutePath();
+    Path given = Flags.path(where).toAbsolutePath();
     return given.endsWith("log") && !Files.exists(given.resolve("log"))
         ? given
         : given.resolve("log");
