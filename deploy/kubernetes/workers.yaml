@@ -53,6 +53,7 @@ spec:
             - --name=$(POD)
             - --address=$(POD).baton-worker:7000
             - --port=8080
+            - --listen=0.0.0.0 # Tokens then cross the pod network in the clear, unless you add --tls-cert.
             - --dir=/data/worker
             - --log=baton-log-0.baton-log:9092,baton-log-1.baton-log:9092,baton-log-2.baton-log:9092
             - --expect-workers=4

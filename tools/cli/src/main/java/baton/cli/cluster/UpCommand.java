@@ -180,8 +180,20 @@ final class UpCommand implements Callable<Integer> {
               + " can be reached from other hosts; give --peer-cert after --, or --open to go without.");
     }
     workerFlags.addAll(settings.workerFlags());
+    if (!new Address(host, port).isLoopback() && !isLogOnly && !workersServeOtherHosts()) {
+      throw new UsageException(
+          "The workers would serve HTTP on loopback only, and not on %s; give --open, or after -- a call token with --tls-cert or --listen."
+              .formatted(host));
+    }
     peerFlags = settings.peerFlags();
     return settings;
+  }
+
+  private boolean workersServeOtherHosts() {
+    return open
+        || workerFlags.contains("--open")
+        || workerFlags.contains("--listen")
+        || workerFlags.containsAll(List.of("--call-token-file", "--tls-cert"));
   }
 
   /** Leaves alone the nodes that already run as wanted, stops the others, and starts the rest. */

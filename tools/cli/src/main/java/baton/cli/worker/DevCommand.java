@@ -64,6 +64,7 @@ public final class DevCommand implements Callable<Integer> {
     CompiledApplication.fingerprint(application); // A wrong path should leave no folder behind.
     ClusterFolder.requireNoCluster(folder);
     try (Closeable _ = WorkerFolder.take(folder)) {
+      WorkerFolder.requireTokensKnown(folder, http);
       effects.addTo(http.protections()).keepIn(folder);
       FileLog log = new FileLog(folder.resolve("log")); // First, since damage must change nothing.
       FutureTask<CompiledApplication> compiled =

@@ -26,8 +26,8 @@ final class HttpOptions {
       names = "--listen",
       paramLabel = "ADDRESS",
       description =
-          "Where to serve HTTP. Default: every interface with a call token or --open, and"
-              + " otherwise loopback.")
+          "Where to serve HTTP. Default: every interface with --open, or with both a call token"
+              + " and TLS, and otherwise loopback.")
   String listen;
 
   @Option(
@@ -55,6 +55,12 @@ final class HttpOptions {
   Path monitorTokenFile;
 
   @Option(
+      names = "--had-no-token",
+      description =
+          "Say, at the first start on a folder of 0.2.0, that it was served with no token.")
+  boolean hadNoToken;
+
+  @Option(
       names = "--tls-cert",
       paramLabel = "FILE",
       description = "Serve HTTPS, with this PEM certificate chain.")
@@ -73,10 +79,16 @@ final class HttpOptions {
             TokenFiles.read(adminTokenFile, TokenFiles.ADMIN_VARIABLE),
             TokenFiles.read(monitorTokenFile, TokenFiles.MONITOR_VARIABLE));
     return new HttpSettings(
-        address(isOpen || tokens.guardsCalls()),
+        address(tokens.guardsCalls()),
         tokens,
         Optional.ofNullable(key).map(_ -> new HttpSettings.Tls(certificates, key)),
         HttpLimits.forThisMachine());
+  }
+
+  boolean hasToken() {
+    return TokenFiles.isGiven(callTokenFile, TokenFiles.CALL_VARIABLE)
+        || TokenFiles.isGiven(adminTokenFile, TokenFiles.ADMIN_VARIABLE)
+        || TokenFiles.isGiven(monitorTokenFile, TokenFiles.MONITOR_VARIABLE);
   }
 
   Protections protections() {
@@ -91,13 +103,15 @@ final class HttpOptions {
     return new Address(settings.address().getHostString(), settings.address().getPort());
   }
 
-  private InetSocketAddress address(boolean mayServeOthers) {
-    String host = listen != null ? listen : mayServeOthers ? "0.0.0.0" : "127.0.0.1";
+  /** Tokens cross the network in the clear only if the operator has asked for that. */
+  private InetSocketAddress address(boolean hasCallToken) {
+    boolean servesOthers = isOpen || (hasCallToken && certificates != null);
+    String host = listen != null ? listen : servesOthers ? "0.0.0.0" : "127.0.0.1";
     InetSocketAddress address = new InetSocketAddress(host, port);
     if (address.isUnresolved()) {
       throw new UsageException("There is no address called " + host + " to listen on.");
     }
-    if (!mayServeOthers && !address.getAddress().isLoopbackAddress()) {
+    if (!isOpen && !hasCallToken && !address.getAddress().isLoopbackAddress()) {
       throw new UsageException(
           "To listen on " + host + ", give --call-token-file, or --open to let anyone call.");
     }

@@ -109,6 +109,7 @@ public final class WorkerCommand implements Callable<Integer> {
     Flags.requireFreePorts(address, PeerIdentity.PORT_COUNT);
     Flags.requireFreePorts(HttpOptions.addressOf(httpSettings), 1);
     try (Closeable _ = WorkerFolder.take(folder)) {
+      WorkerFolder.requireTokensKnown(folder, http);
       effects.addTo(http.protections()).with("--peer-cert", tls.isPresent()).keepIn(folder);
       StartTimes times = new StartTimes();
       times.ended("launch");

@@ -1,10 +1,12 @@
 package baton.cli.worker;
 
 import baton.command.UsageException;
+import baton.server.files.DurableFiles;
 import baton.server.files.FolderLock;
 import baton.server.worker.MappedCrashMarkers;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.stream.Stream;
  * damaged, so it must not mistake somebody else's for them.
  */
 final class WorkerFolder {
+  private static final String TOKENLESS_MARK = "baton-served-without-token";
+
   private WorkerFolder() {}
 
   /** Locks the folder. The lock file stays, and shows from then on that those names are Baton's. */
@@ -30,6 +34,41 @@ final class WorkerFolder {
       }
     }
     return FolderLock.take(folder);
+  }
+
+  /**
+   * Refuses a start with no token on a folder that does not record whether it had one, until the
+   * operator says that it had none. Version 0.2.0 kept no such record. The caller holds the lock.
+   */
+  static void requireTokensKnown(Path folder, HttpOptions http) throws IOException {
+    Path mark = folder.resolve(TOKENLESS_MARK);
+    if (http.hasToken() || Files.exists(mark)) {
+      return;
+    }
+    if (!http.hadNoToken && wasServedWithoutRecord(folder)) {
+      throw new UsageException(
+          "Baton 0.2.0 kept no record of whether %s was served with a token; give its tokens again, or give --had-no-token once (after -- for `cluster up`)."
+              .formatted(folder));
+    }
+    Files.createFile(mark);
+    DurableFiles.sync(folder);
+  }
+
+  /** Version 0.2.1 recorded only the tokens that it had, so it is known by its other files. */
+  private static boolean wasServedWithoutRecord(Path folder) throws IOException {
+    return has(folder.resolve("store"), "*.entries")
+        && !has(folder.resolve("store"), "lasting-*")
+        && !has(folder.resolve("log"), "0-end")
+        && !has(folder, "baton-protect*");
+  }
+
+  private static boolean has(Path folder, String glob) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return false;
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
+      return files.iterator().hasNext();
+    }
   }
 
   private static boolean isEmptyOrAStore(Path folder) throws IOException {

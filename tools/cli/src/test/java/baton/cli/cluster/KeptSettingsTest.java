@@ -108,16 +108,6 @@ class KeptSettingsTest {
     assertThat(KeptSettings.of(folder).remoteLog()).contains(List.of("a:1"));
   }
 
-  /** This is in the README's known issues. The listing is all that 0.2.0 wrote, token or none. */
-  @Test
-  void knownIssueAFolderOfVersion020ForgetsATokenThatWasAVariable() throws IOException {
-    folder.list(List.of(worker("worker", "--log", "a:1")));
-    List<String> flags = up(null, Map.of()).workerFlags();
-
-    assertThatThrownBy(() -> assertThat(flags).contains("--call-token-file"))
-        .isInstanceOf(AssertionError.class);
-  }
-
   @Test
   void aFolderOfVersion020KeepsAVariableFromItsFirstStartOn() throws IOException {
     folder.list(List.of(worker("worker", "--log", "a:1")));
