@@ -2,18 +2,19 @@ package baton.engine.batch;
 
 import baton.steps.Facts;
 import baton.steps.Limits;
+import baton.steps.bytes.Tag;
 
 /**
  * What all the transactions of a batch share. A transaction's number within the batch, added to the
  * first position, is its position. The seed and the limits are the same throughout a generation.
  */
 public record Batch(
-    long firstPosition,
-    long timeMillis,
-    long seedHigh,
-    long seedLow,
-    Limits limits,
-    IdRules idRules) {
+    @Tag(1) long firstPosition,
+    @Tag(2) long timeMillis,
+    @Tag(3) long seedHigh,
+    @Tag(4) long seedLow,
+    @Tag(5) Limits limits,
+    @Tag(6) IdRules idRules) {
   /** One that refuses no ID. */
   public Batch(long firstPosition, long timeMillis, long seedHigh, long seedLow, Limits limits) {
     this(firstPosition, timeMillis, seedHigh, seedLow, limits, IdRules.NONE);

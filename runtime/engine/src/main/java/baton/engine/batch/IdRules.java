@@ -1,5 +1,7 @@
 package baton.engine.batch;
 
+import baton.steps.bytes.Tag;
+
 /**
  * Which request IDs a batch refuses.
  *
@@ -7,6 +9,6 @@ package baton.engine.batch;
  *     can never run again, and its record may be dropped. It is zero until expiry is first used.
  * @param requiresDates whether a new ID without a date is refused
  */
-public record IdRules(long horizonMillis, boolean requiresDates) {
+public record IdRules(@Tag(1) long horizonMillis, @Tag(2) boolean requiresDates) {
   public static final IdRules NONE = new IdRules(0, false);
 }

@@ -13,6 +13,8 @@ import baton.engine.cluster.control.ControlRecord.LeaderProbe;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
@@ -107,15 +109,31 @@ class ControlLogTest {
 
   @Test
   void aLogOfAnOlderFormatIsRefused() {
-    byte[] record = log.streams.get(Streams.CONTROL).get((int) generation);
-    record[Integer.BYTES]--;
-    byte[] checksum =
-        new ByteWriter().writeInt(Blobs.checksum(record, Integer.BYTES)).toByteArray();
-    System.arraycopy(checksum, 0, record, 0, Integer.BYTES);
+    giveTheClaimVersion(ClusterVersion.POSITIONAL - 1);
 
     assertThatThrownBy(() -> ControlLogState.read(log))
         .isInstanceOf(FatalException.class)
         .hasMessageContaining("which this version of Baton cannot read");
+  }
+
+  @Test
+  void aRecordThatNeedsANewerBuildIsRefused() {
+    giveTheClaimVersion(ClusterVersion.NEWEST + 1);
+
+    assertThatThrownBy(() -> ControlLogState.read(log))
+        .isInstanceOf(FatalException.class)
+        .hasMessageContaining("upgrade it");
+  }
+
+  @Test
+  void aLogWhoseVersionHasRisenIsRefusedEvenIfNoRecordNeedsThatYet() {
+    int next = ClusterVersion.NEWEST + 1;
+    ClusterMember newer = new ClusterMember("newer", "host", "", 1, next);
+    ControlLogState before = ControlLogState.read(log);
+    link(founded, Samples.roster(generation, List.of(newer)).withVersion(next));
+
+    assertThatThrownBy(() -> ControlLogState.read(log)).hasMessageContaining("version " + next);
+    assertThatThrownBy(() -> before.readOn(log)).isInstanceOf(FatalException.class);
   }
 
   @Test
@@ -156,7 +174,15 @@ class ControlLogTest {
     assertThat(
             log.streams.get(Streams.CONTROL).stream()
                 .map(record -> HexFormat.of().formatHex(record, 0, 4)))
-        .containsExactly("f052612c", "fba3a6db", "78e249b7");
+        .containsExactly("e2bc4186", "923d0b70", "126051f1");
+  }
+
+  private void giveTheClaimVersion(int version) {
+    byte[] record = log.streams.get(Streams.CONTROL).get((int) generation);
+    record[Integer.BYTES] = (byte) version;
+    byte[] checksum =
+        new ByteWriter().writeInt(Blobs.checksum(record, Integer.BYTES)).toByteArray();
+    System.arraycopy(checksum, 0, record, 0, Integer.BYTES);
   }
 
   private long link(long previous, ControlEntry... entries) {

@@ -7,8 +7,9 @@ import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
+import baton.engine.cluster.format.Format14;
 import baton.engine.cluster.format.Payload;
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.StoredCodec;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.Chunk;
@@ -143,7 +144,7 @@ class DecoderFuzzTest {
 
   @Test
   void watermarks() throws Exception {
-    RecordCodec<DiskMetadata> codec = RecordCodec.of(DiskMetadata.class);
+    StoredCodec<DiskMetadata> codec = StoredCodec.of(DiskMetadata.class, Format14.DISK_METADATA);
     fuzz(
         List.of(codec.encode(new DiskMetadata(9, List.of(new DiskMetadata.Group(4, PARTITIONS))))),
         codec::decode);

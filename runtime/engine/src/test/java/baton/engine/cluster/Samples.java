@@ -28,8 +28,11 @@ final class Samples {
   }
 
   static Roster roster(long generation, int workerCount) {
-    return new Roster(
-        generation, PlacementPlanner.afterFailure(Optional.empty(), members(workerCount)), CODE);
+    return roster(generation, members(workerCount));
+  }
+
+  static Roster roster(long generation, List<ClusterMember> members) {
+    return new Roster(generation, PlacementPlanner.afterFailure(Optional.empty(), members), CODE);
   }
 
   static Manifest manifest(long from, long to) {

@@ -13,9 +13,14 @@ import java.util.List;
  * since.
  *
  * @param manifests the batches after the snapshot
+ * @param version the cluster's
  */
 public record LogHead(
-    Snapshot snapshot, DeployedCode code, List<Manifest> manifests, Timeline timeline) {
+    Snapshot snapshot,
+    DeployedCode code,
+    List<Manifest> manifests,
+    Timeline timeline,
+    int version) {
   /** Every position that had been acknowledged is below this. */
   public long endPosition() {
     return manifests.isEmpty() ? snapshot.position() : manifests.getLast().endPosition();

@@ -148,7 +148,8 @@ public final class LogReader {
         logState.snapshot().get(),
         logState.code().orElseThrow(),
         List.copyOf(logState.manifests()),
-        logState.timeline());
+        logState.timeline(),
+        logState.version());
   }
 
   private <T> T insist(Supplier<T> work) {

@@ -104,7 +104,7 @@ public final class Backup {
     segments.sort(Comparator.comparingLong(BackupListing.Segment::firstNumber));
     folder.publish(
         new BackupListing(
-            before.format(), before.clusterId(), head.code().hash(), releases, bases, segments));
+            head.version(), before.clusterId(), head.code().hash(), releases, bases, segments));
     return new Result(
         head.endPosition() - 1,
         addedBytes,

@@ -1,8 +1,8 @@
 package baton.server.backup;
 
-import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.server.files.DurableFiles;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -55,7 +55,7 @@ final class BackupFolder {
           path + " has no " + LISTING + ", so it is not a backup, or one that never finished.");
     }
     BackupListing listing = readListing();
-    if (listing.format() != ControlRecord.FORMAT_VERSION) {
+    if (listing.format() < ClusterVersion.POSITIONAL || listing.format() > ClusterVersion.NEWEST) {
       throw new BackupRefused(
           "The backup has format "
               + listing.format()

@@ -1,6 +1,6 @@
 package baton.server.backup;
 
-import baton.engine.cluster.control.ControlRecord;
+import baton.engine.cluster.port.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 /**
  * All that a backup holds. A file that is not listed is no part of it.
  *
- * @param format the log's, whose records the files hold
+ * @param format the {@link ClusterVersion} of the log at the last run. Earlier runs may have left
+ *     files of older ones.
  * @param releases oldest first
  */
 record BackupListing(
@@ -34,8 +35,7 @@ record BackupListing(
       Stored file, long firstNumber, long lastNumber, long firstPosition, long endPosition) {}
 
   static BackupListing empty(long clusterId) {
-    return new BackupListing(
-        ControlRecord.FORMAT_VERSION, clusterId, "", List.of(), List.of(), List.of());
+    return new BackupListing(ClusterVersion.FIRST, clusterId, "", List.of(), List.of(), List.of());
   }
 
   List<Stored> files() {

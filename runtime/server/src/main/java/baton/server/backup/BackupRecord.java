@@ -3,8 +3,10 @@ package baton.server.backup;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.StoredCodec;
 import baton.engine.cluster.storage.Chunk;
+import baton.steps.bytes.Tag;
 
 /**
  * One record in a backup's files. A base's file has only changes. A segment's file begins with a
@@ -12,18 +14,23 @@ import baton.engine.cluster.storage.Chunk;
  * the changes, and that snapshot's record.
  */
 public sealed interface BackupRecord {
-  RecordCodec<BackupRecord> CODEC = RecordCodec.of(BackupRecord.class);
+  StoredCodec<BackupRecord> CODEC = StoredCodec.of(BackupRecord.class, Format14.BACKUP_RECORD);
 
   /** A compiled application. */
-  record Jar(byte[] bytes) implements BackupRecord {}
+  @Tag(1)
+  record Jar(@Tag(1) byte[] bytes) implements BackupRecord {}
 
-  record Changes(Chunk chunk) implements BackupRecord {}
+  @Tag(2)
+  record Changes(@Tag(1) Chunk chunk) implements BackupRecord {}
 
   /** A batch, with its parts inline. */
-  record Input(Manifest manifest) implements BackupRecord {}
+  @Tag(3)
+  record Input(@Tag(1) Manifest manifest) implements BackupRecord {}
 
-  record Cut(Snapshot snapshot) implements BackupRecord {}
+  @Tag(4)
+  record Cut(@Tag(1) Snapshot snapshot) implements BackupRecord {}
 
   /** Ends the segment of a run's last input, unless 0.2.0 ran all of that. */
-  record History(Timeline timeline) implements BackupRecord {}
+  @Tag(5)
+  record History(@Tag(1) Timeline timeline) implements BackupRecord {}
 }

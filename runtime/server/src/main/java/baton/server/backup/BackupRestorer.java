@@ -124,12 +124,8 @@ public final class BackupRestorer {
   public long fill(Log empty) throws IOException {
     log = new SteppedLog(empty);
     Timeline timeline = folder.timelineOf(listing);
-    boolean isWayBack = isTheWayBackFromAnUpgrade(timeline);
-    if (!readUnusedLog().manifests().isEmpty() && isWayBack) {
-      throw new BackupRefused(
-          "The log has batches of an interrupted restore, which 0.2.0 could not skip; restore into new log nodes, or a new --topic.");
-    }
-    Restored restored = new Restored(writeCode());
+    readUnusedLog();
+    Restored restored = new Restored(writeCode(), listing.format());
     writeBase();
     written = relocated(point.snapshot(), List.of(), 0); // It stands if no delta follows.
     for (BackupListing.Segment segment : point.deltas()) {
@@ -139,21 +135,9 @@ public final class BackupRestorer {
     List<Manifest> input = writeInput();
     List<ControlEntry> last = new ArrayList<>(List.of(written));
     long logEnd = input.isEmpty() ? written.position() : input.getLast().endPosition();
-    if (!isWayBack) {
-      last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
-    }
+    last.add(timeline.restoredAt(logEnd, wantedEnd, listing.endPosition(), epochMicros));
     commit(restored, input, last);
     return wantedEnd - 1;
-  }
-
-  /**
-   * Whether it keeps all that 0.2.0 ran, and undoes only a replay of that which has stopped within
-   * a batch. If the replay differed, 0.2.0 must serve the new log, and it cannot read a timeline.
-   */
-  private boolean isTheWayBackFromAnUpgrade(Timeline timeline) {
-    return timeline.equals(Timeline.EMPTY)
-        && wantedEnd == listing.endPosition()
-        && point.snapshot().number() < listing.lastSegment().firstNumber();
   }
 
   /** A deploy that came after the wanted position is undone, even if no request came between. */

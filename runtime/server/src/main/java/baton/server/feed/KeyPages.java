@@ -1,11 +1,12 @@
 package baton.server.feed;
 
-import baton.engine.cluster.format.RecordCodec;
 import baton.engine.cluster.storage.SnapshotPart;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;
 import baton.server.archive.RetainedSnapshots;
+import baton.steps.bytes.ByteReader;
+import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.MalformedBytes;
 import java.util.Base64;
 import java.util.List;
@@ -26,20 +27,22 @@ public final class KeyPages {
   /** A place in the order. As a cursor, it is the first place that has not been listed. */
   public record Cursor(int partition, String key) implements Comparable<Cursor> {
     public static final Cursor FIRST = new Cursor(0, "");
-    private static final RecordCodec<Cursor> CODEC = RecordCodec.of(Cursor.class);
 
     /** Empty if it is not what {@link #text} gives. */
     public static Optional<Cursor> parse(String text) {
       try {
-        return Optional.of(CODEC.decode(Base64.getUrlDecoder().decode(text)))
-            .filter(cursor -> cursor.partition >= 0 && cursor.partition < Partitions.COUNT);
+        ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(text));
+        long partition = in.readSigned();
+        return Optional.of(new Cursor((int) partition, in.readString()))
+            .filter(_ -> partition >= 0 && partition < Partitions.COUNT && !in.hasMore());
       } catch (IllegalArgumentException | MalformedBytes wrong) {
         return Optional.empty();
       }
     }
 
     public String text() {
-      return Base64.getUrlEncoder().withoutPadding().encodeToString(CODEC.encode(this));
+      byte[] bytes = new ByteWriter().writeSigned(partition).writeString(key).toByteArray();
+      return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 
     @Override

@@ -210,15 +210,14 @@ class BackupHistoryTest {
         .isGreaterThan(Snapshot.restoreMicros(restored.clusterId(), key));
   }
 
-  /** If the replay differed, that is the way back to 0.2.0, which cannot read a timeline. */
   @Test
-  void anUnfinishedReplayOfWhatTheLastReleaseRanIsRestoredWithoutATimeline() throws IOException {
+  void anUnfinishedReplayIsRestoredFromTheSnapshotBeforeIt() throws IOException {
     backUp(old.batch(10, 2).cutWithinLastBatch());
 
     ControlLogState restored = restore(OptionalLong.empty());
     assertThat(restored.snapshot().orElseThrow().position()).isEqualTo(10);
     assertThat(restored.manifests().getLast().endPosition()).isEqualTo(20);
-    assertThat(restored.timeline()).isSameAs(Timeline.EMPTY);
+    assertThat(restored.timeline().gaps()).hasSize(1);
     assertThat(restore(OptionalLong.of(9)).timeline().gaps()).hasSize(1);
 
     backUp(old.cut());
@@ -227,9 +226,8 @@ class BackupHistoryTest {
     assertThat(restore(OptionalLong.empty()).timeline().gaps()).hasSize(1);
   }
 
-  /** 0.2.0 would take the batches of both attempts, and never serve. */
   @Test
-  void theWayBackIsNotRestoredOverTheBatchesOfAnInterruptedRestore() throws IOException {
+  void theBatchesOfAnInterruptedRestoreAreNotTakenTwice() throws IOException {
     backUp(old.batch(10, 2).cutWithinLastBatch());
     FileLog whole = newLog();
     new BackupRestorer(backup, OptionalLong.empty()).fill(whole);
@@ -238,10 +236,9 @@ class BackupHistoryTest {
     FileLog interrupted = newLog();
     interrupted.append(Streams.CONTROL, records.subList(0, records.size() - 1));
 
-    assertThatThrownBy(() -> new BackupRestorer(backup, OptionalLong.empty()).fill(interrupted))
-        .isInstanceOf(BackupRefused.class)
-        .hasMessageContaining("new log nodes");
-    new BackupRestorer(backup, OptionalLong.of(9)).fill(interrupted);
+    new BackupRestorer(backup, OptionalLong.empty()).fill(interrupted);
+
+    assertThat(ControlLogState.read(interrupted).manifests()).hasSize(1);
   }
 
   private static LogHead headOf(MadeHistory history) {

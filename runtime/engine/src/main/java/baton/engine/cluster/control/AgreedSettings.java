@@ -1,8 +1,8 @@
 package baton.engine.cluster.control;
 
-import baton.engine.cluster.format.Tag;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.settings.Settings;
+import baton.steps.bytes.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -12,11 +12,11 @@ import java.util.TreeMap;
  * The leader's values of the settings that all members of its generation must share. It is logged
  * in one record with the roster, and travels with it.
  */
-@Tag(0x71EA)
-public record AgreedSettings(List<Value> values) implements ControlEntry {
+@Tag(1)
+public record AgreedSettings(@Tag(1) List<Value> values) implements ControlEntry {
   public static final String ALLOCATED_BYTES = "allocatedBytes";
 
-  public record Value(String name, String text) {}
+  public record Value(@Tag(1) String name, @Tag(2) String text) {}
 
   public static AgreedSettings of(SortedMap<String, String> values) {
     return new AgreedSettings(

@@ -1,5 +1,6 @@
 package baton.engine.cluster.control;
 
+import baton.steps.bytes.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,7 +10,7 @@ import java.util.List;
  *
  * @param wallMillis by the cluster's clock, kept from going back, and no earlier than that snapshot
  */
-public record Checkpoint(long number, long wallMillis, List<Long> marks) {
+public record Checkpoint(@Tag(1) long number, @Tag(2) long wallMillis, @Tag(3) List<Long> marks) {
   /**
    * How many checkpoints there are in one retention period. The log keeps up to one interval
    * between them more than was asked.

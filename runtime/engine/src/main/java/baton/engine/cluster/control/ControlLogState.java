@@ -4,6 +4,7 @@ import baton.engine.cluster.control.ControlRecord.Claim;
 import baton.engine.cluster.control.ControlRecord.LeaderAppend;
 import baton.engine.cluster.control.ControlRecord.LeaderProbe;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
@@ -43,6 +44,7 @@ public final class ControlLogState {
   private long generation = NO_GENERATION;
   private long lastCommitted = NO_GENERATION;
   private long nextOffset;
+  private int version = ClusterVersion.FIRST;
   private boolean probedLeader;
   private ClusterMember leader;
   private Roster roster;
@@ -108,6 +110,11 @@ public final class ControlLogState {
 
   public long generation() {
     return generation;
+  }
+
+  /** The {@link ClusterVersion}, which never goes down. */
+  public int version() {
+    return version;
   }
 
   /** Empty before the first claim. */
@@ -255,11 +262,13 @@ public final class ControlLogState {
       case Timeline next -> timeline = next;
       case UnfinishedBase next -> unfinishedBase = next;
       case Roster next -> {
+        riseTo(next.version());
         roster = next;
         code = next.code();
         leader = next.member(0);
       }
       case Restored restored -> {
+        riseTo(restored.version());
         code = restored.code();
         leader = null;
         if (snapshot == null) {
@@ -277,6 +286,11 @@ public final class ControlLogState {
         }
       }
     }
+  }
+
+  private void riseTo(int loggedVersion) {
+    version = Math.max(version, loggedVersion);
+    ClusterVersion.requireReadable(version);
   }
 
   private void checkWhole(long start) {

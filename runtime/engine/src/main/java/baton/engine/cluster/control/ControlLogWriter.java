@@ -6,6 +6,7 @@ import baton.engine.cluster.control.ControlRecord.LeaderProbe;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
+import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
@@ -35,6 +36,7 @@ public final class ControlLogWriter {
   private final long generation;
   private final List<ControlEntry> entries = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
+  private int version;
   private View view;
   private boolean appending;
   private boolean looking;
@@ -52,6 +54,7 @@ public final class ControlLogWriter {
     this.log = log;
     jobs = newJobs.get();
     generation = logState.generation();
+    version = logState.version();
     view =
         new View(
             logState.lastCommitted(),
@@ -63,6 +66,9 @@ public final class ControlLogWriter {
 
   /** Records the entries together, and calls back if and when they are committed. */
   public void record(List<ControlEntry> together, Runnable committed) {
+    for (ControlEntry entry : together) {
+      version = entry instanceof Roster roster ? Math.max(version, roster.version()) : version;
+    }
     entries.addAll(together);
     listeners.add(committed);
     append();
@@ -107,8 +113,9 @@ public final class ControlLogWriter {
     entries.clear();
     listeners.clear();
     appending = true;
+    int allowedVersion = version;
     jobs.insist(
-        _ -> land(append, before),
+        _ -> land(append, allowedVersion, before),
         after -> {
           learn(after);
           if (after.lastCommitted() != before.lastCommitted()) {
@@ -143,8 +150,12 @@ public final class ControlLogWriter {
   }
 
   /** Runs in a job. A retry appends the same record again, and only the first copy is committed. */
-  private View land(LeaderAppend append, View before) {
-    long offset = append.appendTo(log);
+  private View land(LeaderAppend append, int allowedVersion, View before) {
+    byte[] bytes = append.toBytes();
+    if (ControlRecord.versionOf(bytes) > allowedVersion) {
+      throw new IllegalStateException("a record needs more than cluster version " + allowedVersion);
+    }
+    long offset = log.append(Streams.CONTROL, List.of(bytes))[0];
     if (offset == before.nextOffset()) {
       return new View(offset, offset + 1, false, false);
     }

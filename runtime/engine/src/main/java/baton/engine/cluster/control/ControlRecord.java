@@ -1,15 +1,17 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.Blobs;
-import baton.engine.cluster.format.RecordCodec;
-import baton.engine.cluster.format.Tag;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.ProtoCodec;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
-import baton.steps.bytes.ByteReader;
-import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.Tag;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
 /**
@@ -18,26 +20,27 @@ import java.util.List;
  * or twice, is harmless.
  */
 public sealed interface ControlRecord {
-  int FORMAT_VERSION = 14;
-  RecordCodec<ControlRecord> CODEC = RecordCodec.of(ControlRecord.class);
+  ProtoCodec<ControlRecord> CODEC = ProtoCodec.of(ControlRecord.class);
 
   /**
    * A worker's bid to lead the next generation. It is committed only if {@code deposes} is still
    * the latest generation, so the first of several claims wins.
    */
-  record Claim(long deposes, ClusterMember claimant) implements ControlRecord {}
+  @Tag(1)
+  record Claim(@Tag(1) long deposes, @Tag(2) ClusterMember claimant) implements ControlRecord {}
 
   /**
    * A leader's entries. They are committed only if their generation is the latest, and {@code
    * previous} is the offset of the last committed record. A leader names only a record that it
    * knows to be committed, so even a rejected append proves that its {@code previous} was.
    */
-  @Tag(0x241A)
-  record LeaderAppend(long generation, long previous, List<ControlEntry> entries)
+  @Tag(2)
+  record LeaderAppend(
+      @Tag(1) long generation, @Tag(2) long previous, @Tag(3) List<ControlEntry> entries)
       implements ControlRecord {}
 
   /** Asks a leader that cannot be reached to show that it is alive, by appending a record. */
-  @Tag(0x90B4)
+  @Tag(3)
   record LeaderProbe() implements ControlRecord {}
 
   /** Blocks, and returns the offset. */
@@ -45,28 +48,35 @@ public sealed interface ControlRecord {
     return log.append(Streams.CONTROL, List.of(toBytes()))[0];
   }
 
+  /** A checksum, and then the record in the form of {@link ProtoCodec}. */
   default byte[] toBytes() {
-    byte[] body = CODEC.encode(this);
-    byte[] versioned =
-        new ByteWriter().writeByte(FORMAT_VERSION).writeRaw(body, 0, body.length).toByteArray();
-    return new ByteWriter()
-        .writeInt(Blobs.checksum(versioned, 0))
-        .writeRaw(versioned, 0, versioned.length)
-        .toByteArray();
+    byte[] bytes = CODEC.encode(this, Integer.BYTES);
+    checksumIn(bytes).putInt(Blobs.checksum(bytes, Integer.BYTES));
+    return bytes;
   }
 
-  /** A damaged record is never skipped, since it may have been committed. */
+  /** The cluster version that a reader needs for what {@link #toBytes} gave. */
+  static int versionOf(byte[] bytes) {
+    return ProtoCodec.versionAt(bytes, Integer.BYTES);
+  }
+
+  /**
+   * A damaged record is never skipped, since it may have been committed. Throws {@link
+   * FatalException} if this build is too old for the record.
+   */
   static ControlRecord from(Log.Entry logged) {
-    ByteReader in = new ByteReader(logged.bytes());
-    if (in.remaining() <= Integer.BYTES
-        || in.readInt() != Blobs.checksum(logged.bytes(), Integer.BYTES)) {
+    byte[] bytes = logged.bytes();
+    if (bytes.length <= Integer.BYTES
+        || checksumIn(bytes).getInt() != Blobs.checksum(bytes, Integer.BYTES)) {
       throw new LogUnavailable("the control log is damaged at offset " + logged.offset());
     }
-    int version = in.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new FatalException(
-          "The log has format " + version + ", which this version of Baton cannot read.");
-    }
-    return CODEC.decode(in);
+    ClusterVersion.requireReadable(versionOf(bytes));
+    return versionOf(bytes) == ClusterVersion.POSITIONAL
+        ? Format14.CONTROL_RECORD.read(CODEC, bytes, Integer.BYTES + 1)
+        : CODEC.decode(bytes, Integer.BYTES);
+  }
+
+  private static ByteBuffer checksumIn(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

@@ -1,6 +1,7 @@
 package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.BlobRef;
+import baton.steps.bytes.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,11 +15,14 @@ import java.util.stream.Stream;
  *     and new code must be able to read what any of them stored.
  */
 public record DeployedCode(
-    BlobRef blobRef, String hash, int storedKindCount, List<Ancestor> ancestors) {
+    @Tag(1) BlobRef blobRef,
+    @Tag(2) String hash,
+    @Tag(3) int storedKindCount,
+    @Tag(4) List<Ancestor> ancestors) {
   private static final char AMENDED = '+';
 
   /** Code that ran up to that position. */
-  public record Ancestor(BlobRef blobRef, long endPosition) {}
+  public record Ancestor(@Tag(1) BlobRef blobRef, @Tag(2) long endPosition) {}
 
   public DeployedCode(BlobRef blobRef, String hash, int storedKindCount) {
     this(blobRef, hash, storedKindCount, List.of());

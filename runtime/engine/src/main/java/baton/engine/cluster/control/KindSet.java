@@ -1,11 +1,12 @@
 package baton.engine.cluster.control;
 
+import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** Some of an application's classes and constants, as {@code Program.storedKinds} numbers them. */
-public record KindSet(List<Long> words) {
+public record KindSet(@Tag(1) List<Long> words) {
   public static final KindSet EMPTY = new KindSet(List.of());
 
   public static KindSet of(BitSet numbers) {

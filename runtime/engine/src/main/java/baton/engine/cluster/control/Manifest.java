@@ -3,6 +3,7 @@ package baton.engine.cluster.control;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.cluster.format.Payload;
+import baton.steps.bytes.Tag;
 import java.util.List;
 
 /**
@@ -14,8 +15,13 @@ import java.util.List;
  * @param digest the sum of the digests of all batches up to this, which a replay must arrive at too
  * @param memoryBytes roughly what it took to run, so that a replay can tell which batches to join
  */
+@Tag(2)
 public record Manifest(
-    Batch batch, long endPosition, List<Payload> parts, long digest, long memoryBytes)
+    @Tag(1) Batch batch,
+    @Tag(2) long endPosition,
+    @Tag(3) List<Payload> parts,
+    @Tag(4) long digest,
+    @Tag(5) long memoryBytes)
     implements ControlEntry {
   /**
    * The digest of a batch that a restore from a backup has truncated. No run ever ended at that

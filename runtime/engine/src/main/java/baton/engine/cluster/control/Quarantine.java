@@ -3,6 +3,7 @@ package baton.engine.cluster.control;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Crash.Evidence;
 import baton.engine.cluster.port.Crash.Suspect;
+import baton.steps.bytes.Tag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,9 @@ import java.util.stream.Stream;
  * @param releaseGeneration that of the last release. Earlier crashes are ignored, or workers that
  *     come back late would undo it.
  */
-public record Quarantine(List<Hold> holds, List<Crash> unexplained, long releaseGeneration)
+@Tag(3)
+public record Quarantine(
+    @Tag(1) List<Hold> holds, @Tag(2) List<Crash> unexplained, @Tag(3) long releaseGeneration)
     implements ControlEntry {
   public static final Quarantine EMPTY = new Quarantine(List.of(), List.of(), 0);
 
@@ -50,7 +53,7 @@ public record Quarantine(List<Hold> holds, List<Crash> unexplained, long release
    *
    * @param generation the one in which this term was set
    */
-  public record Hold(Suspect request, long generation, long termMillis) {
+  public record Hold(@Tag(1) Suspect request, @Tag(2) long generation, @Tag(3) long termMillis) {
     public boolean isForWorkflow() {
       return request.requestId().equals(nameOfAll(request.workflow()));
     }

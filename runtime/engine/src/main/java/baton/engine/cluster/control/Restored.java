@@ -1,7 +1,17 @@
 package baton.engine.cluster.control;
 
+import baton.engine.cluster.port.ClusterVersion;
+import baton.steps.bytes.Tag;
+
 /**
  * Begins a log that was filled from a backup. It stands in for a roster, since such a log has code
  * but no members yet.
+ *
+ * @param version the {@link ClusterVersion} of the cluster that was backed up
  */
-public record Restored(DeployedCode code) implements ControlEntry {}
+@Tag(4)
+public record Restored(@Tag(1) DeployedCode code, @Tag(2) int version) implements ControlEntry {
+  public Restored(DeployedCode code) {
+    this(code, ClusterVersion.FIRST);
+  }
+}

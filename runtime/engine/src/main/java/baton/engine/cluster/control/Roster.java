@@ -2,8 +2,10 @@ package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.PartitionRanges;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.port.ClusterVersion;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
+import baton.steps.bytes.Tag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -12,15 +14,44 @@ import java.util.function.Function;
 /**
  * The configuration of one generation: its members, the partitions of each, and the application's
  * code. Members are numbered by their place in it, and worker zero is the leader.
+ *
+ * @param version the {@link ClusterVersion}, which every member supports. Zero in format 14.
  */
-public record Roster(long generation, List<PartitionAssignment> assignments, DeployedCode code)
+@Tag(5)
+public record Roster(
+    @Tag(1) long generation,
+    @Tag(2) List<PartitionAssignment> assignments,
+    @Tag(3) DeployedCode code,
+    @Tag(4) int version)
     implements ControlEntry {
   public static final int NOBODY = -1;
 
   public Roster {
     if (assignments.isEmpty()) {
       throw new IllegalArgumentException("a roster has a leader");
+    } else if (version > lowestVersionOf(assignments)) {
+      throw new IllegalArgumentException("a member does not support version " + version);
     }
+  }
+
+  public Roster(long generation, List<PartitionAssignment> assignments, DeployedCode code) {
+    this(generation, assignments, code, ClusterVersion.FIRST);
+  }
+
+  /**
+   * The version to which the cluster may rise under this roster. It waits for all the expected
+   * workers, since one that is away may be older, and could then not come back.
+   */
+  public int attainableVersion(int expectedWorkers) {
+    return size() < expectedWorkers ? version : lowestVersionOf(assignments);
+  }
+
+  public Roster withVersion(int laterVersion) {
+    return new Roster(generation, assignments, code, laterVersion);
+  }
+
+  private static int lowestVersionOf(List<PartitionAssignment> assignments) {
+    return assignments.stream().mapToInt(each -> each.member().newestVersion()).min().orElseThrow();
   }
 
   public int size() {

@@ -2,6 +2,7 @@ package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.port.Streams;
+import baton.steps.bytes.Tag;
 import java.util.Collections;
 import java.util.List;
 
@@ -22,22 +23,23 @@ import java.util.List;
  *     application numbers them. A deploy may remove the others.
  * @param checkpoints oldest first, and empty unless {@code keepFeedSeconds} is set
  */
+@Tag(6)
 public record Snapshot(
-    long clusterId,
-    long fingerprintKey,
-    long number,
-    long generation,
-    long position,
-    long timeMillis,
-    long horizonMillis,
-    long digest,
-    List<BlobRef> recentIndexes,
-    List<Long> streamOffsets,
-    Base base,
-    Base spare,
-    long bytesSinceBase,
-    KindSet storedKinds,
-    List<Checkpoint> checkpoints)
+    @Tag(1) long clusterId,
+    @Tag(2) long fingerprintKey,
+    @Tag(3) long number,
+    @Tag(4) long generation,
+    @Tag(5) long position,
+    @Tag(6) long timeMillis,
+    @Tag(7) long horizonMillis,
+    @Tag(8) long digest,
+    @Tag(9) List<BlobRef> recentIndexes,
+    @Tag(10) List<Long> streamOffsets,
+    @Tag(11) Base base,
+    @Tag(12) Base spare,
+    @Tag(13) long bytesSinceBase,
+    @Tag(14) KindSet storedKinds,
+    @Tag(15) List<Checkpoint> checkpoints)
     implements ControlEntry {
   private static final List<Long> NO_MARKS = Collections.nCopies(Streams.COUNT, 0L);
 
@@ -48,7 +50,11 @@ public record Snapshot(
    * A full copy, begun once the snapshot of that number was committed. It was read from disks that
    * went on applying deltas, so it is exact only with the later deltas on top.
    */
-  public record Base(long number, BlobRef index, long bytes, List<Long> streamOffsets) {
+  public record Base(
+      @Tag(1) long number,
+      @Tag(2) BlobRef index,
+      @Tag(3) long bytes,
+      @Tag(4) List<Long> streamOffsets) {
     public static final Base EMPTY = new Base(0, BlobRef.NONE, 0, NO_MARKS);
   }
 

@@ -1,6 +1,7 @@
 package baton.engine.cluster.control;
 
 import baton.engine.batch.Batch;
+import baton.steps.bytes.Tag;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,7 +14,8 @@ import java.util.stream.Stream;
  * @param epochs the latest few, oldest first. 0.2.0 kept none.
  * @param gaps the latest few, oldest first
  */
-public record Timeline(List<Epoch> epochs, List<Gap> gaps) implements ControlEntry {
+@Tag(7)
+public record Timeline(@Tag(1) List<Epoch> epochs, @Tag(2) List<Gap> gaps) implements ControlEntry {
   public static final Timeline EMPTY = new Timeline(List.of(), List.of());
   public static final int MAX_EPOCHS = 256;
 
@@ -28,7 +30,7 @@ public record Timeline(List<Epoch> epochs, List<Gap> gaps) implements ControlEnt
    *
    * @param id random, and secret
    */
-  public record Epoch(long firstPosition, long firstTimeMillis, long id) {}
+  public record Epoch(@Tag(1) long firstPosition, @Tag(2) long firstTimeMillis, @Tag(3) long id) {}
 
   /**
    * Positions that a restore has skipped, since the history that it gave up may have used them.
@@ -36,7 +38,7 @@ public record Timeline(List<Epoch> epochs, List<Gap> gaps) implements ControlEnt
    * @param logEnd where the restored log ended. That is before the gap if the last positions that
    *     were asked for had no transaction.
    */
-  public record Gap(long logEnd, long firstPosition, long endPosition) {}
+  public record Gap(@Tag(1) long logEnd, @Tag(2) long firstPosition, @Tag(3) long endPosition) {}
 
   /** Adds the epoch that begins with this batch. */
   public Timeline with(Batch first) {

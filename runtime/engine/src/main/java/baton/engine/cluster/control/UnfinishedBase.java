@@ -2,6 +2,7 @@ package baton.engine.cluster.control;
 
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.state.Partitions;
+import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +17,12 @@ import java.util.stream.Stream;
  * @param sliceSize the most partitions in the slice under way
  * @param finished the index of each slice that is in the log
  */
-public record UnfinishedBase(Snapshot start, BitSet left, int sliceSize, List<BlobRef> finished)
+@Tag(8)
+public record UnfinishedBase(
+    @Tag(1) Snapshot start,
+    @Tag(2) BitSet left,
+    @Tag(3) int sliceSize,
+    @Tag(4) List<BlobRef> finished)
     implements ControlEntry {
   private static final int MIN_SLICE_SIZE = Partitions.COUNT / 256;
 

@@ -1,14 +1,17 @@
 package baton.engine.cluster.format;
 
 import baton.engine.cluster.port.Streams;
+import baton.steps.bytes.Tag;
 import java.util.List;
 
 /**
  * A pointer to some bytes in the log: their stream, the offset of each fragment, and their length
  * and checksum.
  */
-@Tag(0x0A18)
-public record BlobRef(int stream, List<Long> offsets, int length, int checksum) implements Payload {
+@Tag(1)
+public record BlobRef(
+    @Tag(1) int stream, @Tag(2) List<Long> offsets, @Tag(3) int length, @Tag(4) int checksum)
+    implements Payload {
   /** Stands for no bytes at all. */
   public static final BlobRef NONE = new BlobRef(0, List.of(), 0, 0);
 

@@ -41,8 +41,7 @@ final class FieldCodecs {
       new ClassValue<>() {
         @Override
         protected Integer computeValue(Class<?> member) {
-          Tag tag = member.getAnnotation(Tag.class);
-          return tag != null ? tag.value() : member.getSimpleName().hashCode() & 0xFFFF;
+          return member.getSimpleName().hashCode() & 0xFFFF;
         }
       };
 

@@ -6,8 +6,7 @@ import baton.steps.bytes.MalformedBytes;
 
 /**
  * The binary form of a record, or of a sealed family of records, derived from its declaration.
- * Fields are written in order and a family's members are told apart by name, so a logged record
- * that is renamed needs a {@link Tag}, and changing its fields changes the log's format.
+ * Fields are written in order and a family's members are told apart by name.
  */
 public final class RecordCodec<T> {
   private final Class<T> type;

@@ -163,6 +163,7 @@ public final class LeaderElect {
   public void joined(WireFrame.Join join) {
     ClusterMember member = join.candidate().member();
     if (gathering
+        && member.newestVersion() >= logState.version()
         && !member.name().equals(self.name())
         && !member.equals(gathered.get(member.name()))) {
       gathered.values().removeIf(other -> other.address().equals(member.address()));
@@ -248,8 +249,16 @@ public final class LeaderElect {
         this::record);
   }
 
+  /** The version rises only with nothing to replay, so that a replay that differs can go back. */
+  private Roster rosterOf(List<PartitionAssignment> assignments) {
+    Roster roster = new Roster(generation(), assignments, code, logState.version());
+    return logState.manifests().isEmpty()
+        ? roster.withVersion(roster.attainableVersion(settings.expectedWorkers()))
+        : roster;
+  }
+
   private void record(List<PartitionAssignment> assignments) {
-    Roster roster = new Roster(generation(), assignments, code);
+    Roster roster = rosterOf(assignments);
     AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
     Snapshot snapshot =
         logState.snapshot().orElseGet(() -> Snapshot.first(platform.secretRandom(), generation()));

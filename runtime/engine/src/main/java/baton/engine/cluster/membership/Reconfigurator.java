@@ -26,9 +26,10 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Plans, on the leader, the changes that are not failures: joins, leaves, rebalancing and deploys.
- * The cluster keeps serving while the workers that will gain partitions or code fetch them (warm
- * up), so the switch itself takes only one snapshot and one claim.
+ * Plans, on the leader, the changes that are not failures: joins, leaves, rebalancing, deploys and
+ * a rise of the cluster version. The cluster keeps serving while the workers that will gain
+ * partitions or code fetch them (warm up), so the switch itself takes only one snapshot and one
+ * claim.
  */
 public final class Reconfigurator {
   private static final long LOAD_WINDOW_MILLIS = 500;
@@ -93,10 +94,14 @@ public final class Reconfigurator {
     startedAt = measuredAt = clock.now();
   }
 
-  /** A restarted member waits until its earlier process has been removed from the roster. */
+  /**
+   * A restarted member waits until its earlier process has been removed from the roster. A worker
+   * that is too old for the cluster is ignored, and stops when it reads the log.
+   */
   public void applied(JoinCandidate candidate) {
     ClusterMember member = candidate.member();
-    if (!namesAndAddresses.contains(member.name())
+    if (member.newestVersion() >= roster.version()
+        && !namesAndAddresses.contains(member.name())
         && !namesAndAddresses.contains(member.address())) {
       pendingJoins.values().removeIf(other -> other.member().address().equals(member.address()));
       pendingJoins.put(member.name(), new PendingJoin(candidate, clock.now()));
@@ -171,9 +176,10 @@ public final class Reconfigurator {
     }
     boolean isRampOver =
         clock.now() - startedAt >= (isBusy ? settings.rampMillis() : LOAD_WINDOW_MILLIS);
+    boolean mayRise = roster.attainableVersion(settings.expectedWorkers()) > roster.version();
     if (plan == null
         && steady
-        && ((unbalanced && isRampOver) || !wanted.equals(roster.members()))) {
+        && ((unbalanced && isRampOver) || mayRise || !wanted.equals(roster.members()))) {
       adopt(PlacementPlanner.balanced(roster, wanted, candidates()), roster.code(), latest);
     }
   }
@@ -205,7 +211,7 @@ public final class Reconfigurator {
   }
 
   private void adopt(List<PartitionAssignment> assignments, DeployedCode code, Snapshot latest) {
-    plan = new Roster(roster.generation(), assignments, code);
+    plan = new Roster(roster.generation(), assignments, code, roster.version());
     planNumber++;
     gains.clear();
     cold.clear();

@@ -1,5 +1,7 @@
 package baton.engine.cluster.port;
 
+import baton.steps.bytes.Tag;
+
 /**
  * The identity of one worker process, from its start to its end.
  *
@@ -7,5 +9,16 @@ package baton.engine.cluster.port;
  * @param address where other workers reach it
  * @param zone names the machines that may fail together with this one; empty if none was given
  * @param incarnation random for each start of the process
+ * @param newestVersion the latest {@link ClusterVersion} that it supports. Zero in format 14.
  */
-public record ClusterMember(String name, String address, String zone, long incarnation) {}
+public record ClusterMember(
+    @Tag(1) String name,
+    @Tag(2) String address,
+    @Tag(3) String zone,
+    @Tag(4) long incarnation,
+    @Tag(5) int newestVersion) {
+  /** A process of this build. */
+  public ClusterMember(String name, String address, String zone, long incarnation) {
+    this(name, address, zone, incarnation, ClusterVersion.NEWEST);
+  }
+}

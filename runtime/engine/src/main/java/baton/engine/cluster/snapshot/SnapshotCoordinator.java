@@ -10,7 +10,6 @@ import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Snapshot.Base;
 import baton.engine.cluster.control.StreamOffsets;
-import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.control.UnfinishedBase;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
@@ -264,15 +263,8 @@ public final class SnapshotCoordinator {
 
   private void writeSlice(UnfinishedBase next) {
     base = next;
-    if (mayLogNewEntries()) {
-      controlLog.record(List.of(next), () -> {});
-    }
+    controlLog.record(List.of(next), () -> {});
     channel.send(BroadcastTree.LEADER, new WriteBase(next.start().number(), next.slice()));
-  }
-
-  /** Until this version has run a request, 0.2.0 can still take over its log again. */
-  private boolean mayLogNewEntries() {
-    return !sequencer.timeline().equals(Timeline.EMPTY);
   }
 
   /** Call it whenever a batch becomes durable. */
@@ -293,10 +285,8 @@ public final class SnapshotCoordinator {
       AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
       List<ControlEntry> entries =
           new ArrayList<>(List.of(channel.roster(), agreedSettings, quarantine.get(), next));
-      if (mayLogNewEntries()) {
-        entries.add(sequencer.timeline());
-        Optional.ofNullable(base).ifPresent(entries::add);
-      }
+      entries.add(sequencer.timeline());
+      Optional.ofNullable(base).ifPresent(entries::add);
       controlLog.record(entries, () -> committed(next));
     }
   }

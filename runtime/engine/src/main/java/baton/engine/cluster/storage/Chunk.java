@@ -9,6 +9,7 @@ import baton.engine.state.Change;
 import baton.engine.state.Compressor;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
+import baton.steps.bytes.Tag;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
  * @param bytes the hot changes compressed together, and then the cold ones in {@link Block}s, each
  *     after its length
  */
-public record Chunk(BitSet partitions, byte[] bytes, int plainBytes) {
+public record Chunk(@Tag(1) BitSet partitions, @Tag(2) byte[] bytes, @Tag(3) int plainBytes) {
   /** Leaves room for the last change, so that most chunks are one record of the log. */
   private static final int FULL_BYTES = Log.MAX_RECORD_BYTES - 200_000;
 

@@ -2,7 +2,9 @@ package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.StoredCodec;
+import baton.steps.bytes.Tag;
 import java.util.List;
 
 /**
@@ -12,8 +14,9 @@ import java.util.List;
  * @param number how many came before it
  * @param checksum of its code
  */
-public record DeployStamp(long clusterId, int number, int checksum) {
-  static final RecordCodec<DeployStamp> CODEC = RecordCodec.of(DeployStamp.class);
+public record DeployStamp(@Tag(1) long clusterId, @Tag(2) int number, @Tag(3) int checksum) {
+  static final StoredCodec<DeployStamp> CODEC =
+      StoredCodec.of(DeployStamp.class, Format14.DEPLOY_STAMP);
 
   static DeployStamp of(long clusterId, DeployedCode code) {
     return new DeployStamp(clusterId, code.ancestors().size(), code.blobRef().checksum());

@@ -1,9 +1,11 @@
 package baton.engine.cluster.storage;
 
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.StoredCodec;
 import baton.engine.cluster.port.Disk;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
+import baton.steps.bytes.Tag;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,12 +14,13 @@ import java.util.Optional;
  * The record on a worker's disk that says which cluster its data belongs to, and holds its {@link
  * PartitionWatermarks}. Every method that takes a disk blocks.
  */
-public record DiskMetadata(long clusterId, List<Group> groups) {
+public record DiskMetadata(@Tag(1) long clusterId, @Tag(2) List<Group> groups) {
   private static final byte[] KEY = {(byte) 0xFF, (byte) 0xFF, 's'};
-  private static final RecordCodec<DiskMetadata> CODEC = RecordCodec.of(DiskMetadata.class);
+  private static final StoredCodec<DiskMetadata> CODEC =
+      StoredCodec.of(DiskMetadata.class, Format14.DISK_METADATA);
 
   /** The partitions that have one watermark. */
-  public record Group(long number, BitSet partitions) {}
+  public record Group(@Tag(1) long number, @Tag(2) BitSet partitions) {}
 
   static DiskMetadata blank(long clusterId) {
     return new DiskMetadata(clusterId, List.of());

@@ -1,6 +1,8 @@
 package baton.engine.cluster.storage;
 
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.StoredCodec;
+import baton.steps.bytes.Tag;
 import java.util.List;
 
 /**
@@ -8,8 +10,9 @@ import java.util.List;
  *
  * @param stamps that snapshot's, or none on a disk that 0.2.0 wrote
  */
-public record HeldState(long clusterId, long number, List<SnapshotStamp> stamps) {
-  static final RecordCodec<HeldState> CODEC = RecordCodec.of(HeldState.class);
+public record HeldState(
+    @Tag(1) long clusterId, @Tag(2) long number, @Tag(3) List<SnapshotStamp> stamps) {
+  static final StoredCodec<HeldState> CODEC = StoredCodec.of(HeldState.class, Format14.HELD_STATE);
 
   static HeldState of(SnapshotStamp stamp) {
     return new HeldState(stamp.clusterId(), stamp.number(), List.of(stamp));

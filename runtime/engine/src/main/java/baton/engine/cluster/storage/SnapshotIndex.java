@@ -3,7 +3,9 @@ package baton.engine.cluster.storage;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.StoredCodec;
+import baton.steps.bytes.Tag;
 import java.util.List;
 
 /**
@@ -16,13 +18,18 @@ import java.util.List;
  *     BlobRef#NONE}
  */
 public record SnapshotIndex(
-    long number, Snapshot previous, List<SnapshotPart> parts, BlobRef manifests) {
-  public static final RecordCodec<SnapshotIndex> CODEC = RecordCodec.of(SnapshotIndex.class);
+    @Tag(1) long number,
+    @Tag(2) Snapshot previous,
+    @Tag(3) List<SnapshotPart> parts,
+    @Tag(4) BlobRef manifests) {
+  public static final StoredCodec<SnapshotIndex> CODEC =
+      StoredCodec.of(SnapshotIndex.class, Format14.SNAPSHOT_INDEX);
   public static final int REACH = 32;
 
   /** The batches whose changes a delta holds, in order. */
-  public record Manifests(List<Manifest> all) {
-    public static final RecordCodec<Manifests> CODEC = RecordCodec.of(Manifests.class);
+  public record Manifests(@Tag(1) List<Manifest> all) {
+    public static final StoredCodec<Manifests> CODEC =
+        StoredCodec.of(Manifests.class, Format14.MANIFESTS);
   }
 
   public SnapshotIndex(long number, Snapshot previous, List<SnapshotPart> parts) {

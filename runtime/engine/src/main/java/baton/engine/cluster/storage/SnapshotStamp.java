@@ -1,7 +1,9 @@
 package baton.engine.cluster.storage;
 
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.format.RecordCodec;
+import baton.engine.cluster.format.Format14;
+import baton.engine.cluster.format.StoredCodec;
+import baton.steps.bytes.Tag;
 
 /**
  * Tells one snapshot from that of the same number in any other history, such as the one that
@@ -12,14 +14,15 @@ import baton.engine.cluster.format.RecordCodec;
  *     indexes before
  */
 public record SnapshotStamp(
-    long clusterId,
-    long fingerprintKey,
-    long number,
-    long position,
-    long timeMillis,
-    long digest,
-    int indexChecksum) {
-  static final RecordCodec<SnapshotStamp> CODEC = RecordCodec.of(SnapshotStamp.class);
+    @Tag(1) long clusterId,
+    @Tag(2) long fingerprintKey,
+    @Tag(3) long number,
+    @Tag(4) long position,
+    @Tag(5) long timeMillis,
+    @Tag(6) long digest,
+    @Tag(7) int indexChecksum) {
+  static final StoredCodec<SnapshotStamp> CODEC =
+      StoredCodec.of(SnapshotStamp.class, Format14.SNAPSHOT_STAMP);
 
   public static SnapshotStamp of(Snapshot snapshot) {
     return new SnapshotStamp(
