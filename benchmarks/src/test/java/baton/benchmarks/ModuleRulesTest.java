@@ -117,6 +117,24 @@ class ModuleRulesTest {
   }
 
   @Test
+  void onlyItsFactoryKnowsTheRoundScheduler() {
+    String[] packages = {
+      "baton.engine.schedule..", "baton.engine.grid..", "baton.engine.cluster.batching.."
+    };
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages)
+        .and()
+        .resideOutsideOfPackage("baton.simulator.batch..")
+        .and()
+        .doNotHaveFullyQualifiedName("baton.engine.cluster.Schedulers")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages)
+        .check(CLASSES);
+  }
+
+  @Test
   void theEngineTouchesNoThreadsSocketsOrDisks() {
     mayNotUse(
         "baton.engine..",

@@ -9,8 +9,8 @@ import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.format.BlobRef;
-import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.server.aborts.AbortTracer;
 import baton.server.aborts.AbortedRequest;
 import baton.steps.Facts;
@@ -66,9 +66,9 @@ class AbortTracerTest {
   }
 
   /** Every key names an empty show. */
-  private final class Shows implements AbortTracer.Cluster, StepExecutor.Scope {
+  private final class Shows implements AbortTracer.Cluster, StepExecutor.Scope<ValueSlot> {
     private final byte[] stored;
-    private ObjectSlot opened;
+    private ValueSlot opened;
 
     Shows() {
       StepExecutor executor = new StepExecutor(program, 0);
@@ -79,13 +79,13 @@ class AbortTracerTest {
     }
 
     @Override
-    public ObjectSlot enter(EntityType type, String key, boolean creates) {
-      opened = opened == null ? ObjectSlot.of(type, key, ObjectSlot.ABSENT) : opened;
+    public ValueSlot enter(EntityType type, String key, boolean creates) {
+      opened = opened == null ? new ValueSlot(type, key, ValueSlot.ABSENT) : opened;
       return opened;
     }
 
     @Override
-    public void wrote(ObjectSlot slot, int fromMark, int toMark) {}
+    public void wrote(ValueSlot slot, int fromMark, int toMark) {}
 
     @Override
     public DeployedCode code() {

@@ -1,6 +1,5 @@
 package baton.engine.cluster;
 
-import baton.engine.batch.Batch;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
@@ -10,10 +9,11 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.membership.FailoverHandler;
 import baton.engine.cluster.membership.LeaderElect.InitialState;
-import baton.engine.cluster.port.CrashMarkers;
-import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.scheduling.Ready;
+import baton.engine.cluster.scheduling.Scheduler;
+import baton.engine.cluster.scheduling.SchedulerContext;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.HeldDelta;
 import baton.engine.cluster.support.ClusterClock;
@@ -25,16 +25,10 @@ import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.WireFrame;
-import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.Scheduler;
-import baton.engine.schedule.objects.CrashMarker;
-import baton.engine.schedule.objects.ParallelEncoder;
-import baton.engine.schedule.objects.VisitFailure;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.run.VisitFailure;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * This worker's state as a member of one generation, which is a period with fixed members,
@@ -42,7 +36,7 @@ import java.util.function.Supplier;
  * routes ticks and messages to them. When the generation ends all of them are discarded together,
  * so nothing from an old generation can affect a new one.
  */
-final class Generation implements MemberChannel, Scheduler.Callbacks {
+final class Generation implements MemberChannel {
   private final WorkerServices services;
   private final Settings settings;
   private final WorkerClock clock;
@@ -55,6 +49,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
   private final Jobs jobs;
   private final FailoverHandler failover;
   private final Links links;
+  private final Scheduler scheduler;
   private final MemberRole memberRole;
   private final HealthMonitor monitor;
   private final ClusterClock clusterClock;
@@ -62,9 +57,6 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
 
   /** Null on every worker but the leader. */
   private LeaderRole leaderRole;
-
-  /** A replay counts as making progress until then, unless it ends or another round does. */
-  private long replayStuckAt;
 
   private boolean closed;
 
@@ -108,7 +100,20 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
             roster,
             self,
             failover);
-    memberRole = new MemberRole(services, jobs, this, this, snapshot);
+    scheduler =
+        Schedulers.create(
+            new SchedulerContext(
+                settings,
+                clock,
+                telemetry,
+                deferred,
+                services.ports(),
+                jobs,
+                this,
+                services.admission(),
+                snapshot,
+                this::handle));
+    memberRole = new MemberRole(services, jobs, this, scheduler, snapshot);
     clusterClock = services.clusterClock();
     clusterClock.generationBegan(roster.size());
     monitor =
@@ -142,7 +147,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
   }
 
   void lead(InitialState initialState) {
-    leaderRole = new LeaderRole(services, jobs, this, initialState, clusterClock);
+    leaderRole = new LeaderRole(services, jobs, this, scheduler, initialState, clusterClock);
   }
 
   void close() {
@@ -150,6 +155,10 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
     jobs.close();
     asLeader(leader -> leader.controlLog().close());
     memberRole.close();
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
   }
 
   MemberRole memberRole() {
@@ -291,93 +300,27 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
     }
   }
 
-  @Override
-  public void send(int worker, byte[] packet) {
-    links.send(worker, new Message.Packet(packet));
+  private void handle(Ready ready) {
+    switch (ready) {
+      case Ready.Serving serving -> memberRole.serve(serving);
+      case Ready.Answered answered -> {
+        services.admission().answer(answered.answers());
+        answered.logs().forEach(platform::logged);
+      }
+      case Ready.Cut cut -> memberRole.cut(cut);
+      case Ready.Time(long millis) -> heardTime(millis);
+      case Ready.Ran() -> leaderRole.ran();
+      case Ready.Committed() -> leaderRole.committed();
+      case Ready.Failed(VisitFailure failure) -> {
+        services.crashes().failed(failure, roster.generation());
+        defer(() -> failover.broken(failure.getMessage()));
+      }
+    }
   }
 
-  @Override
-  public void closing() {
-    asLeader(LeaderRole::closing);
-  }
-
-  @Override
-  public void planned(Batch batch, byte[] logPart) {
-    memberRole.batchQueue().planned(batch, logPart);
-  }
-
-  @Override
-  public boolean servesOthers() {
-    return tree.appenderOf(self) == self;
-  }
-
-  @Override
-  public void roundEnded() {
-    replayStuckAt = clock.now() + settings.membership().stuckMillis();
-    asLeader(_ -> memberRole.batchQueue().roundEnded());
-  }
-
-  @Override
-  public void after(long nanos, Runnable event) {
-    jobs.after(nanos, event);
-  }
-
-  @Override
-  public long monotonicNanos() {
-    return clock.monotonicNanos();
-  }
-
-  @Override
-  public int spareThreadCount() {
-    return platform.spareThreadCount();
-  }
-
-  @Override
-  public void runAll(int taskCount, ParallelEncoder.Task task) {
-    platform.runAll(taskCount, task);
-  }
-
-  @Override
-  public boolean needsSnapshot() {
-    return memberRole.needsSnapshot();
-  }
-
-  @Override
-  public boolean isFullOfChanges() {
-    return memberRole.isFullOfChanges();
-  }
-
-  @Override
-  public void run(RehearsalRunner.Lane lane, Supplier<Runnable> work) {
-    platform.rehearse(lane, jobOf(work));
-  }
-
-  @Override
-  public void runForReplay(Supplier<Runnable> work) {
-    platform.replay(jobOf(work));
-  }
-
-  @Override
-  public CrashMarker marker() {
-    return platform.markers().noteOf(CrashMarkers.WORKER_THREAD, roster.generation());
-  }
-
-  @Override
-  public CrashMarker marker(RehearsalRunner.Lane lane) {
-    return platform.markers().noteOf(CrashMarkers.threadOf(lane), roster.generation());
-  }
-
-  @Override
-  public void failed(VisitFailure failure) {
-    services.crashes().failed(failure, roster.generation());
-    defer(() -> failover.broken(failure.getMessage()));
-  }
-
-  @Override
-  public void settled(BatchResult batchResult) {
-    asLeader(leader -> leader.settled(batchResult));
-    memberRole.batchQueue().settled(batchResult);
-    defer(memberRole.batchQueue()::advance);
+  private void heardTime(long millis) {
+    memberRole.heardTime(millis);
+    clusterClock.announced(millis);
   }
 
   private void handle(int from, Message message) {
@@ -385,16 +328,13 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
       children.forEach(child -> links.send(child, message));
     }
     switch (message) {
+      case Message.Packet packet -> scheduler.receive(from, packet);
+      case Message.Clock(long millis) -> heardTime(millis);
       case Message.ProbeLog() -> monitor.probeLog();
       case Message.Dismiss(List<Integer> workers, LifecycleEvent why) ->
           failover.dismissed(workers, why);
       case Message.Leaving(int worker) -> services.crashes().leaving(roster.member(worker));
       default -> memberRole.receive(from, message);
-    }
-    if (message instanceof Message.OpenBatch open) {
-      clusterClock.announced(open.timeMillis());
-    } else if (message instanceof Message.Clock(long millis)) {
-      clusterClock.announced(millis);
     }
     if (message instanceof Message.SnapshotCommitted) {
       asLeader(LeaderRole::snapshotCommitted);
@@ -406,7 +346,7 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
    * idle, so its collector makes it look slow, and its successor would only start again.
    */
   private boolean isReplayAdvancing() {
-    return !memberRole.isServing() && clock.now() < replayStuckAt;
+    return !memberRole.isServing() && clock.now() < scheduler.progress().replayStuckAt();
   }
 
   private long logTroubleMillis() {
@@ -428,17 +368,6 @@ final class Generation implements MemberChannel, Scheduler.Callbacks {
     if (leaderRole != null) {
       action.accept(leaderRole);
     }
-  }
-
-  private Job jobOf(Supplier<Runnable> work) {
-    return () -> {
-      Runnable done = work.get();
-      return () -> {
-        if (!closed) {
-          done.run();
-        }
-      };
-    };
   }
 
   private void defer(Runnable event) {

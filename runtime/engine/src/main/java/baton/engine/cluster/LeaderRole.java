@@ -1,6 +1,5 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.ControlLogWriter;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.StreamOffsets;
@@ -10,6 +9,9 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.membership.LeaderElect.InitialState;
 import baton.engine.cluster.membership.Reconfigurator;
 import baton.engine.cluster.quarantine.QuarantineCoordinator;
+import baton.engine.cluster.scheduling.OrderProgress;
+import baton.engine.cluster.scheduling.Ordering;
+import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.SnapshotCoordinator;
 import baton.engine.cluster.support.ClusterClock;
@@ -22,10 +24,9 @@ import baton.engine.cluster.wire.FrameSender;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
 import baton.engine.cluster.wire.WireFrame;
-import baton.engine.schedule.BatchResult;
 
 /**
- * What the leader, which is worker zero, does besides being a member: it opens batches, takes
+ * What the leader, which is worker zero, does besides being a member: it orders requests, takes
  * snapshots, writes the control log and plans changes of membership. It broadcasts by sending to
  * itself, since it is the root of the {@link BroadcastTree}.
  */
@@ -35,7 +36,7 @@ final class LeaderRole {
   private final FrameSender frameSender;
   private final MemberChannel channel;
   private final ControlLogWriter controlLog;
-  private final Sequencer sequencer;
+  private final Ordering ordering;
   private final SnapshotCoordinator snapshotCoordinator;
   private final QuarantineCoordinator quarantine;
   private final Reconfigurator reconfigurator;
@@ -52,6 +53,7 @@ final class LeaderRole {
       WorkerServices services,
       Jobs jobs,
       MemberChannel channel,
+      Scheduler scheduler,
       InitialState initialState,
       ClusterClock clusterClock) {
     settings = services.settings().current();
@@ -62,20 +64,7 @@ final class LeaderRole {
     controlLog = initialState.controlLog();
     firstPosition = initialState.snapshot().position();
     StreamOffsets streamOffsets = new StreamOffsets(initialState.snapshot());
-    sequencer =
-        new Sequencer(
-            settings.batches(),
-            settings.limits(),
-            clock,
-            telemetry,
-            services.ports().platform(),
-            jobs,
-            channel,
-            controlLog,
-            streamOffsets,
-            initialState.snapshot(),
-            initialState.logState(),
-            clusterClock);
+    ordering = scheduler.lead(controlLog, streamOffsets, initialState.logState(), clusterClock);
     quarantine =
         new QuarantineCoordinator(
             telemetry, channel, controlLog, initialState.logState().quarantine());
@@ -92,7 +81,7 @@ final class LeaderRole {
             channel,
             controlLog,
             streamOffsets,
-            sequencer,
+            ordering,
             quarantine::latest,
             initialState.snapshot(),
             initialState.logState().unfinishedBase());
@@ -109,8 +98,7 @@ final class LeaderRole {
             settings.membership(), clock, telemetry, channel, services.membership().dismissals());
     handover = new Periodic(clock);
     this.clusterClock = clusterClock;
-    clusterClock.leadFrom(
-        sequencer.firstServed().timeMillis(), settings.membership().expectedWorkers() > 1);
+    clusterClock.leadFrom(ordering.firstTimeMillis(), settings.membership().expectedWorkers() > 1);
     announcement = new Periodic(clock);
   }
 
@@ -124,8 +112,6 @@ final class LeaderRole {
 
   void receive(Message.Upward message) {
     switch (message) {
-      case Message.BatchWanted(long afterNumber) -> sequencer.wanted(afterNumber);
-      case Message.Logged logged -> sequencer.logged(logged, snapshotCoordinator::advance);
       case Message.Crashed crashed -> quarantine.crashed(crashed.crash());
       case Message.Release release -> quarantine.release(release.requestId());
       case Message.Report report -> {
@@ -153,25 +139,25 @@ final class LeaderRole {
     snapshotCoordinator.renewLog(ends, needsBase);
   }
 
-  void closing() {
-    sequencer.closing();
+  void ran() {
+    snapshotCoordinator.cutIfDue();
   }
 
-  void settled(BatchResult batchResult) {
-    sequencer.settled(batchResult, snapshotCoordinator::advance);
-    snapshotCoordinator.cutIfDue();
+  void committed() {
+    snapshotCoordinator.advance();
   }
 
   void tick(HealthMonitor monitor, boolean isReplayAdvancing) {
     controlLog.tick();
+    OrderProgress progress = ordering.progress();
     stragglerDetector.noteBatches(
-        !going || sequencer.hasUndurableBatches(), sequencer.durablePosition());
+        !going || progress.hasUncommitted(), progress.committedPosition());
     stragglerDetector.tick(monitor, snapshotCoordinator.isLate(), isReplayAdvancing);
     if (going) {
       snapshotCoordinator.tick();
       quarantine.tick(clock.now() - goingSince);
       reconfigurator.tick(
-          snapshotCoordinator.latest(), sequencer.settledPosition() - firstPosition);
+          snapshotCoordinator.latest(), ordering.progress().ranPosition() - firstPosition);
       drainForPlan();
     }
   }
@@ -193,8 +179,8 @@ final class LeaderRole {
       return;
     }
     Roster plan = reconfigurator.readyPlan().get();
-    sequencer.allowBatches(false);
-    if (!sequencer.isDrained()) {
+    ordering.drain();
+    if (!ordering.progress().isAllInSnapshot()) {
       snapshotCoordinator.cutNow();
     } else if (handover.isDue(settings.membership().heartbeatMillis())) {
       frameSender.send(
@@ -207,7 +193,6 @@ final class LeaderRole {
     going = true;
     goingSince = clock.now();
     channel.send(BroadcastTree.LEADER, new Message.StartBatches());
-    channel.send(BroadcastTree.LEADER, new Message.StartServing(sequencer.firstServed()));
-    sequencer.allowBatches(true);
+    ordering.serve();
   }
 }

@@ -1,8 +1,5 @@
 package baton.engine.cluster;
 
-import baton.engine.batch.Batch;
-import baton.engine.cluster.batching.BatchQueue;
-import baton.engine.cluster.batching.InputAppender;
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
@@ -10,6 +7,8 @@ import baton.engine.cluster.pending.OverdueWork;
 import baton.engine.cluster.pending.PendingDispatcher;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.quarantine.QuarantineView;
+import baton.engine.cluster.scheduling.Ready;
+import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.snapshot.BaseWriter;
 import baton.engine.cluster.snapshot.DeltaWriter;
@@ -22,13 +21,12 @@ import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.Links;
 import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message;
-import baton.engine.schedule.Scheduler;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * What every member of a generation does, the leader included: it restores its partitions, runs the
- * batches that the leader opens, and writes its part of each snapshot.
+ * What every member of a generation does, the leader included: it restores its partitions, starts
+ * its scheduler, and writes its part of each snapshot.
  */
 final class MemberRole {
   /**
@@ -36,25 +34,19 @@ final class MemberRole {
    */
   private static final long BACKLOG_TIMEOUT_MILLIS = 8_000;
 
-  /** How many times {@code maxUncutBytes} a replay lets the changes in memory grow to. */
-  private static final int FULL_FACTOR = 4;
-
   private final WorkerServices services;
   private final Settings settings;
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final MemberChannel channel;
-  private final Scheduler.Callbacks schedulerCallbacks;
+  private final Scheduler scheduler;
   private final Snapshot firstSnapshot;
-  private final BatchQueue batchQueue;
-  private final InputAppender appender;
   private final ReportAggregator reports;
   private final DeltaWriter deltaWriter;
   private final BaseWriter baseWriter;
   private final QuarantineView quarantine;
   private final LeaderClock leaderClock;
   private ProgramCache.Loaded code;
-  private Scheduler scheduler;
   private Optional<PendingDispatcher> dispatcher = Optional.empty();
   private Snapshot latestSnapshot;
   private boolean going;
@@ -65,11 +57,11 @@ final class MemberRole {
       WorkerServices services,
       Jobs jobs,
       MemberChannel channel,
-      Scheduler.Callbacks schedulerCallbacks,
+      Scheduler scheduler,
       Snapshot snapshot) {
     this.services = services;
     this.channel = channel;
-    this.schedulerCallbacks = schedulerCallbacks;
+    this.scheduler = scheduler;
     settings = services.settings().current();
     clock = services.clock();
     telemetry = services.telemetry();
@@ -82,20 +74,6 @@ final class MemberRole {
             services.crashes(),
             call -> code.program().workflowOf(call));
     leaderClock = new LeaderClock(clock);
-    appender =
-        new InputAppender(
-            settings.batches(), clock, telemetry, services.ports().log(), jobs, channel);
-    batchQueue =
-        new BatchQueue(
-            settings.tuning().budgetBytes(),
-            clock,
-            telemetry,
-            services.ports().platform(),
-            services.ports().log(),
-            jobs,
-            channel,
-            services.admission(),
-            appender);
     reports =
         new ReportAggregator(
             settings.membership(), clock, channel, () -> code.program().storedKinds());
@@ -110,7 +88,8 @@ final class MemberRole {
             jobs,
             channel,
             services.localStore(),
-            reports);
+            reports,
+            scheduler);
     baseWriter =
         new BaseWriter(
             settings.snapshots(),
@@ -123,16 +102,8 @@ final class MemberRole {
             reports);
   }
 
-  BatchQueue batchQueue() {
-    return batchQueue;
-  }
-
   QuarantineView quarantine() {
     return quarantine;
-  }
-
-  Optional<Scheduler> scheduler() {
-    return Optional.ofNullable(scheduler);
   }
 
   /** Empty until every member has restored its partitions and loaded this code. */
@@ -156,14 +127,6 @@ final class MemberRole {
     return dispatcher.isPresent();
   }
 
-  boolean needsSnapshot() {
-    return scheduler.uncutBytes() > settings.snapshots().maxUncutBytes();
-  }
-
-  boolean isFullOfChanges() {
-    return scheduler.unstoredBytes() / FULL_FACTOR > settings.snapshots().maxUncutBytes();
-  }
-
   boolean isDiskBehind() {
     return deltaWriter.awaitsDisk();
   }
@@ -179,7 +142,7 @@ final class MemberRole {
       scheduler.allowHeavyRequests(quarantine.allowsHeavyRequests());
     }
     dispatcher.ifPresent(PendingDispatcher::tick);
-    appender.tick();
+    scheduler.tick();
     deltaWriter.tick();
     if (!services.localStore().areOthersSuspended()) {
       baseWriter.tick(); // A base that the last generation left unfinished starts again at once.
@@ -188,7 +151,7 @@ final class MemberRole {
   }
 
   void close() {
-    scheduler().ifPresent(Scheduler::discard);
+    scheduler.close();
     dispatcher.ifPresent(PendingDispatcher::close);
     baseWriter.close();
     quarantine.close();
@@ -196,12 +159,12 @@ final class MemberRole {
 
   void flush() {
     dispatcher.ifPresent(PendingDispatcher::flush);
-    batchQueue.wantIfNeeded();
+    scheduler.submit();
   }
 
   /** Called when the disk has applied more of a snapshot, or a program has been loaded. */
   void progressed() {
-    if (scheduler == null) {
+    if (code == null) {
       reportIfRestored();
     } else {
       deltaWriter.diskProgressed();
@@ -213,31 +176,21 @@ final class MemberRole {
    */
   void receive(int from, Message message) {
     switch (message) {
-      case Message.Packet(byte[] bytes) -> scheduler.receive(bytes);
-      case Message.BatchWanted(long afterNumber) -> batchQueue.want(afterNumber);
-      case Message.OpenBatch open -> {
-        leaderClock.heard(open.timeMillis());
-        batchQueue.open(open);
-      }
-      case Message.Clock(long millis) -> leaderClock.heard(millis);
-      case Message.InputPart inputPart -> appender.collect(inputPart);
-      case Message.Logged logged -> channel.sendUp(logged);
       case Message.Crashed crashed -> channel.sendUp(crashed);
       case Message.Release release -> channel.sendUp(release);
       case Message.Quarantined quarantined -> quarantine.changed(quarantined.holds());
-      case Message.Durable(long position) -> batchQueue.durable(position);
-      case Message.Replay replay -> batchQueue.replay(replay);
       case Message.StartBatches() -> go();
-      case Message.StartServing(Batch first) -> batchQueue.between(() -> serve(first));
-      case Message.CutSnapshot(long number) ->
-          batchQueue.cut(() -> deltaWriter.cut(scheduler, number));
       case Message.SnapshotCommitted(Snapshot snapshot) -> {
         latestSnapshot = snapshot;
         services.localStore().follow(snapshot);
         progressed();
       }
       case Message.WriteBase base -> baseWriter.write(base.number(), base.partitions());
-      case Message.ProbeLog _, Message.Dismiss _, Message.Leaving _ ->
+      case Message.Packet _,
+          Message.Clock _,
+          Message.ProbeLog _,
+          Message.Dismiss _,
+          Message.Leaving _ ->
           throw new IllegalStateException("not a duty: " + message);
       case Message.Report report -> reports.add(from, report);
     }
@@ -252,15 +205,7 @@ final class MemberRole {
       services.localStore().checkNotBeyond(firstSnapshot);
       services.localStore().heardOf(roster.code());
       code = loaded.get();
-      scheduler =
-          new Scheduler(
-              settings.tuning(),
-              code.program(),
-              roster.placement(),
-              channel.self(),
-              services.ports().disk(),
-              firstSnapshot.fingerprintKey(),
-              schedulerCallbacks);
+      scheduler.restored(code.program());
       services.admission().codeChanged(code.program().catalogue());
       services.programListener().programChanged(code.program(), roster.code());
       reports.add(
@@ -272,11 +217,18 @@ final class MemberRole {
   private void go() {
     going = true;
     quarantine.reportsLogged();
-    batchQueue.go(scheduler);
+    scheduler.start();
   }
 
-  private void serve(Batch first) {
-    scheduler.serve(first, services.admission().maxSubBatchSize());
+  void heardTime(long millis) {
+    leaderClock.heard(millis);
+  }
+
+  void cut(Ready.Cut cut) {
+    deltaWriter.cut(cut.number(), cut.changes());
+  }
+
+  void serve(Ready.Serving start) {
     scheduler.allowHeavyRequests(quarantine.allowsHeavyRequests());
     dispatcher =
         PendingDispatcher.start(
@@ -286,12 +238,12 @@ final class MemberRole {
             services.deferred(),
             services.ports().platform(),
             services.admission(),
-            batchQueue,
             leaderClock,
             scheduler,
+            firstSnapshot.fingerprintKey(),
             code.program(),
             channel.roster().assignments().get(channel.self()).owned(),
-            first.firstPosition());
+            start);
     serving = true;
     services.membership().served();
     servingSince = clock.now();

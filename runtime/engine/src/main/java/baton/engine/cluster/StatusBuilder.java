@@ -1,34 +1,25 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.batching.AdmissionQueue;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.ClusterMember;
+import baton.engine.cluster.scheduling.SchedulerMetrics;
+import baton.engine.cluster.scheduling.SchedulerProgress;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.schedule.Scheduler;
-import baton.engine.schedule.metrics.SchedulerCounter;
-import baton.engine.schedule.metrics.SchedulerCounters;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 
 /**
  * Collects the counters and gauges of a worker's parts into a {@link WorkerStatus}, for the metrics
  * and the console.
  */
 final class StatusBuilder {
-  private static final List<String> COUNTER_NAMES =
-      Stream.of(SchedulerCounter.values())
-          .map(counter -> counter.name().toLowerCase(Locale.ROOT))
-          .toList();
-
   private final WorkerClock clock;
   private final Telemetry telemetry;
   private final AdmissionQueue admission;
@@ -53,8 +44,9 @@ final class StatusBuilder {
 
   /** Each generation has its own scheduler, and the totals must outlive it. */
   void ended(Generation generation) {
-    addSchedulerCounters(generation, telemetry::count);
-    addDeferrals(generation, earlierDeferrals);
+    SchedulerMetrics metrics = generation.scheduler().metrics();
+    metrics.counters().forEach(telemetry::count);
+    addAll(metrics.deferralsByWorkflow(), earlierDeferrals);
     telemetry.count("recoveries", 1);
   }
 
@@ -79,7 +71,9 @@ final class StatusBuilder {
     }
     Generation generation = current.get();
     Roster roster = generation.roster();
-    addSchedulerCounters(generation, (name, amount) -> counters.merge(name, amount, Long::sum));
+    SchedulerMetrics metrics = generation.scheduler().metrics();
+    addAll(metrics.counters(), counters);
+    gauges.putAll(metrics.gauges());
     addGauges(generation, gauges);
     if (roster.generation() != listedGeneration) {
       listedGeneration = roster.generation();
@@ -98,25 +92,21 @@ final class StatusBuilder {
         roster.code().hash(),
         counters,
         gauges,
-        countersOf(generation).map(SchedulerCounters::hottestKeys).orElse(List.of()),
-        addDeferrals(generation, new HashMap<>(earlierDeferrals)),
+        metrics.hottestKeys(),
+        addAll(metrics.deferralsByWorkflow(), new HashMap<>(earlierDeferrals)),
         generation.memberRole().quarantine().requests());
   }
 
   private void addGauges(Generation generation, Map<String, Long> gauges) {
     Snapshot snapshot = generation.memberRole().latestSnapshot();
-    boolean holdsAll =
-        generation.memberRole().batchQueue().settledPosition() <= snapshot.position();
+    SchedulerProgress progress = generation.scheduler().progress();
+    boolean holdsAll = progress.ranPosition() <= snapshot.position();
     long ageMillis =
         holdsAll || snapshot.number() == 0 ? 0 : clock.wallMillis() - snapshot.timeMillis();
-    gauges.put(
-        "position",
-        Math.max(snapshot.position(), generation.memberRole().batchQueue().settledPosition()));
+    gauges.put("position", Math.max(snapshot.position(), progress.ranPosition()));
     gauges.put(
         "quarantined_requests", (long) generation.memberRole().quarantine().requests().size());
-    gauges.put(
-        WorkerStatus.LOG_TIME,
-        Math.max(snapshot.timeMillis(), generation.memberRole().batchQueue().settledTimeMillis()));
+    gauges.put(WorkerStatus.LOG_TIME, Math.max(snapshot.timeMillis(), progress.ranTimeMillis()));
     gauges.put("snapshot_number", snapshot.number());
     gauges.put("snapshot_position", snapshot.position());
     gauges.put("snapshot_age_millis", Math.max(0, ageMillis));
@@ -125,33 +115,10 @@ final class StatusBuilder {
     gauges.put(
         "standby_snapshots_behind",
         snapshot.number() - localStore.lowestWatermark(generation.assignment().standby()));
-    SchedulerCounters counters = countersOf(generation).orElseGet(SchedulerCounters::new);
-    gauges.put("continuations_in_flight", counters.continuationsInFlight());
-    gauges.put("most_attempts", (long) counters.mostAttempts());
-    gauges.put("longest_deferral_millis", counters.longestDeferralNanos() / 1_000_000);
   }
 
-  private static Map<String, Long> addDeferrals(Generation generation, Map<String, Long> totals) {
-    countersOf(generation)
-        .ifPresent(
-            counters ->
-                counters
-                    .deferralsByWorkflow()
-                    .forEach((name, count) -> totals.merge(name, count, Long::sum)));
+  private static Map<String, Long> addAll(Map<String, Long> amounts, Map<String, Long> totals) {
+    amounts.forEach((name, amount) -> totals.merge(name, amount, Long::sum));
     return totals;
-  }
-
-  private static void addSchedulerCounters(Generation generation, ObjLongConsumer<String> totals) {
-    countersOf(generation)
-        .ifPresent(
-            counters -> {
-              for (SchedulerCounter counter : SchedulerCounter.values()) {
-                totals.accept(COUNTER_NAMES.get(counter.ordinal()), counters.get(counter));
-              }
-            });
-  }
-
-  private static Optional<SchedulerCounters> countersOf(Generation generation) {
-    return generation.memberRole().scheduler().map(Scheduler::counters);
   }
 }

@@ -2,7 +2,7 @@ package baton.engine.cluster;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.cluster.batching.AdmissionQueue;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.code.Deployer;
@@ -290,7 +290,7 @@ public final class Worker {
         generation.roster(),
         memberRole.runningCode().orElseThrow(),
         memberRole.latestSnapshot(),
-        memberRole.batchQueue().settledPosition(),
+        generation.scheduler().progress().ranPosition(),
         settings.current().membership().heartbeatMillis());
   }
 

@@ -1,6 +1,6 @@
 package baton.engine.cluster;
 
-import baton.engine.cluster.batching.AdmissionQueue;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.code.ProgramListener;
 import baton.engine.cluster.membership.MembershipState;

@@ -1,8 +1,8 @@
 package baton.engine.cluster;
 
+import baton.engine.batch.HotKey;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Crash;
-import baton.engine.schedule.metrics.SchedulerCounters.HotKey;
 import java.util.List;
 import java.util.Map;
 

@@ -1,5 +1,6 @@
 package baton.engine.grid;
 
+import baton.engine.settings.GridShape;
 import java.util.stream.IntStream;
 
 /**
@@ -10,11 +11,6 @@ import java.util.stream.IntStream;
  */
 public abstract sealed class Grid permits MeshGrid, HubGrid {
   static final int NOBODY = -1;
-
-  /** Up to these sizes, one more leg costs more than the packets that it saves. */
-  public static final int MAX_WORKERS_WITHOUT_HUBS = 256;
-
-  private static final int MAX_WORKERS_IN_ONE_ROW = 24;
 
   final int workerCount;
   final int columnCount;
@@ -32,12 +28,7 @@ public abstract sealed class Grid permits MeshGrid, HubGrid {
     if (workerCount > maxWorkersWithoutHubs) {
       return new HubGrid(workerCount, side);
     }
-    return new MeshGrid(workerCount, isOneRow(workerCount) ? workerCount : side);
-  }
-
-  /** Whether there are so few workers that each speaks to every other. */
-  public static boolean isOneRow(int workerCount) {
-    return workerCount <= MAX_WORKERS_IN_ONE_ROW;
+    return new MeshGrid(workerCount, GridShape.isOneRow(workerCount) ? workerCount : side);
   }
 
   public abstract int legCount();

@@ -3,7 +3,7 @@ package baton.engine.schedule;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ClientRequest;
-import baton.engine.batch.SubmissionReply;
+import baton.engine.batch.RequestAnswer;
 import baton.steps.RequestLog;
 import java.util.List;
 
@@ -21,15 +21,12 @@ import java.util.List;
 public record BatchResult(
     Batch batch,
     long endPosition,
-    List<Answer> answers,
+    List<RequestAnswer> answers,
     List<ClientRequest> returned,
     byte[] logPart,
     List<RequestLog> requestLogs,
     Totals totals,
     List<Replayed> replayed) {
-  /** The reply is null if the request cannot run on this cluster. */
-  public record Answer(ClientRequest request, SubmissionReply reply) {}
-
   /**
    * Sums over all workers.
    *

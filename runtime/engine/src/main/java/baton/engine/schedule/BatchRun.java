@@ -3,6 +3,7 @@ package baton.engine.schedule;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.ClientRequest;
+import baton.engine.batch.RequestAnswer;
 import baton.engine.grid.RoundCounts;
 import baton.engine.grid.RoundDelivery;
 import baton.engine.grid.RoundExchange;
@@ -14,6 +15,7 @@ import baton.engine.schedule.plan.ConflictReport;
 import baton.engine.schedule.plan.Plan;
 import baton.engine.schedule.plan.Planner;
 import baton.engine.schedule.plan.Strike;
+import baton.engine.settings.Tuning;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -34,7 +36,10 @@ import java.util.function.Supplier;
  * applies the batch to this worker's state in memory.
  */
 final class BatchRun {
-  /** What a batch needs from its {@link Scheduler}, which holds the state that outlives a batch. */
+  /**
+   * What a batch needs from its {@link BatchScheduler}, which holds the state that outlives a
+   * batch.
+   */
   interface Dependencies {
     /** Called once every worker's header has arrived, and before any object is touched. */
     void ordered(List<SubBatchHeader> headers, int transactionCount);
@@ -47,7 +52,7 @@ final class BatchRun {
     /** The batch is within a few rounds of its end. */
     void closing();
 
-    /** See {@link Scheduler.Callbacks#planned}. */
+    /** See {@link BatchScheduler.Callbacks#planned}. */
     void planned(byte[] logPart);
 
     boolean needsSnapshot();
@@ -228,7 +233,7 @@ final class BatchRun {
     deduplicator.commit(plan);
     space.owned().commit(counters);
     long nanos = dependencies.nanos();
-    List<BatchResult.Answer> answers = new ArrayList<>(subBatch.size());
+    List<RequestAnswer> answers = new ArrayList<>(subBatch.size());
     List<SubBatch.Struck> struck = new ArrayList<>();
     subBatch.finish(
         outbox.self(),
@@ -237,9 +242,9 @@ final class BatchRun {
         log,
         (attempt, reply) -> {
           if (attempt.request() instanceof SharedRead shared) {
-            SharedRead.forEachIn(shared, read -> answers.add(new BatchResult.Answer(read, reply)));
+            SharedRead.forEachIn(shared, read -> answers.add(new RequestAnswer(read, reply)));
           } else {
-            answers.add(new BatchResult.Answer(attempt.request(), reply));
+            answers.add(new RequestAnswer(attempt.request(), reply));
           }
           if (attempt.history() instanceof Attempt.History history) {
             counters.noteDeferredAnswer(history.attempts() + 1, nanos - history.firstStruckNanos());
@@ -254,9 +259,7 @@ final class BatchRun {
                         .formatted(each.attempt().request().submission().name(), each.strike())));
     noRoomCount = (int) struck.stream().filter(each -> each.strike() == Strike.NO_ROOM).count();
     List<ClientRequest> returned = retryQueue.takeBack(struck, batch, nanos);
-    retryQueue
-        .takeOversized()
-        .forEach(request -> answers.add(new BatchResult.Answer(request, null)));
+    retryQueue.takeOversized().forEach(request -> answers.add(new RequestAnswer(request, null)));
     // Even an empty batch takes a position, so that a position names one batch.
     long usedEnd = batch.firstPosition() + Math.max(1, order.size());
     long endPosition = Math.max(usedEnd, wantedEndPosition);

@@ -4,17 +4,19 @@ import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.Submission;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RunAhead;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
+import baton.engine.settings.Tuning;
 import baton.steps.Limits;
 import baton.steps.Outcome;
 import baton.steps.Runner;
@@ -42,7 +44,7 @@ import java.util.function.Predicate;
  * advance. A constructor may therefore assume that a key which was not lent is absent. The key's
  * owner checks that afterwards, in {@link WriteBacks}.
  */
-final class Huddle implements StepExecutor.Scope {
+final class Huddle implements StepExecutor.Scope<ObjectSlot> {
   private record Call(int transaction, Submission.Call call, RehearsalResult rehearsed) {}
 
   /**
@@ -53,7 +55,7 @@ final class Huddle implements StepExecutor.Scope {
       int transaction, long digest, int journalMark, int journalEnd, int writeCount) {}
 
   /** A rehearsed value has been put in place of the whole object. */
-  private record Replacement(int transaction, ObjectSlot slot, ObjectSlot.Value replaced) {}
+  private record Replacement(int transaction, ObjectSlot slot, ValueSlot.Value replaced) {}
 
   private record Assumption(int transaction, ObjectSlot slot) {}
 
@@ -73,7 +75,7 @@ final class Huddle implements StepExecutor.Scope {
 
   private final List<Call> rehearsedCalls = new ArrayList<>();
   private final Inbox otherCalls = new Inbox();
-  private final SlotTable assumed = new SlotTable();
+  private final SlotTable<ObjectSlot> assumed = new SlotTable<>();
   private final List<Finished> finished = new ArrayList<>();
 
   /** The slots that committed transactions wrote, in order, with repeats. */
@@ -205,7 +207,7 @@ final class Huddle implements StepExecutor.Scope {
           outbox,
           assumption.transaction,
           slot,
-          slot.isChanged() ? executor.encode(slot) : ObjectSlot.ABSENT);
+          slot.isChanged() ? executor.encode(slot) : ValueSlot.ABSENT);
       slot.setChanged(false);
     }
     for (ObjectSlot slot : copies) {
@@ -361,7 +363,7 @@ final class Huddle implements StepExecutor.Scope {
     ObjectSlot slot = assumed.find(type, key, hash);
     if (mayAssume && (slot == null || !slot.hasAccessRule())) {
       return assumeAbsent(
-          slot == null ? assumed.add(ObjectSlot.borrowed(type, key, ObjectSlot.ABSENT)) : slot);
+          slot == null ? assumed.add(ObjectSlot.borrowed(type, key, ValueSlot.ABSENT)) : slot);
     }
     return slot;
   }
@@ -491,7 +493,7 @@ final class Huddle implements StepExecutor.Scope {
       ObjectSlot slot = reach(access.type(), access.key(), false);
       if (slot == null
           || (access.after() != null && !slot.isWritableBy(transaction))
-          || !ObjectSlot.isSameValue(executor.encode(slot), access.before())) {
+          || !ValueSlot.isSameValue(executor.encode(slot), access.before())) {
         return false;
       }
     }

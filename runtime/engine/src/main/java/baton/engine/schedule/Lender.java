@@ -1,12 +1,13 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.BatchPart;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.SlotRequests;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.engine.schedule.plan.ConflictReport;
 import baton.engine.schedule.plan.Plan;
@@ -270,7 +271,7 @@ final class Lender {
             && isWorthKeeping
             && isHolder
             && writableFrom == 0
-            && stored != ObjectSlot.ABSENT;
+            && stored != ValueSlot.ABSENT;
     if (isKept) {
       slot.setKeeper(host);
     }

@@ -1,11 +1,11 @@
 package baton.engine.schedule;
 
 import baton.abi.EntityType;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.bytes.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class LoanCache {
   private final long maxBytes;
   private final Consumer<ObjectSlot> firstUseInBatch;
   private final SchedulerCounters counters;
-  private final SlotTable copies = new SlotTable();
+  private final SlotTable<ObjectSlot> copies = new SlotTable<>();
   private final List<ObjectSlot> usedInBatch = new ArrayList<>();
 
   /** Those that a replay of the last batch needs. Some may have been revoked since. */

@@ -1,9 +1,10 @@
 package baton.engine.schedule;
 
 import baton.abi.EntityType;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -59,7 +60,7 @@ final class Loans {
       RoundOutbox outbox, int host, int firstUser, ObjectSlot slot, byte[] stored, Terms terms) {
     ByteWriter out =
         outbox.to(host, MessageKind.LOAN).writeUnsigned(firstUser).writeBoolean(terms.isKept);
-    ObjectSlot.writeStored(out.writeUnsigned(slot.type.number()).writeString(slot.key), stored);
+    ValueSlot.writeStored(out.writeUnsigned(slot.type.number()).writeString(slot.key), stored);
     out.writeUnsigned(slot.ownerIndex())
         .writeUnsigned(terms.writableFrom)
         .writeByte(
@@ -77,7 +78,7 @@ final class Loans {
     inbox.add(firstUser, in);
     in.readUnsigned();
     in.skipString();
-    ObjectSlot.skipStored(in);
+    ValueSlot.skipStored(in);
     in.readUnsigned();
     in.readUnsigned();
     in.readByte();
@@ -158,7 +159,7 @@ final class Loans {
 
   private ObjectSlot read(ByteReader in) {
     ObjectSlot copy =
-        ObjectSlot.borrowed(executor.readType(in), in.readString(), ObjectSlot.readStored(in));
+        ObjectSlot.borrowed(executor.readType(in), in.readString(), ValueSlot.readStored(in));
     copy.setOwnerIndex((int) in.readUnsigned());
     int writableFrom = (int) in.readUnsigned();
     int flags = in.readByte();

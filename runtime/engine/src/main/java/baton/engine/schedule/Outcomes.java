@@ -1,6 +1,7 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.Fingerprint;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.steps.Outcome;

@@ -4,6 +4,7 @@ import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.grid.RoundCounts;
+import baton.engine.run.StepExecutor;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
@@ -11,7 +12,6 @@ import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.RequestKeyedClasses;
 import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.SlotRequests;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.engine.schedule.plan.ConflictReport;
 import baton.engine.schedule.plan.Plan;
@@ -48,7 +48,7 @@ import java.util.Set;
  * once it is both written and shared. Whoever comes to it stops, and is left to the huddle, where
  * that conflict would have sent it anyway.
  */
-final class Reconnaissance implements StepExecutor.Scope {
+final class Reconnaissance implements StepExecutor.Scope<ObjectSlot> {
   /** What to do on coming to an object that is elsewhere. */
   enum Mode {
     HOP,

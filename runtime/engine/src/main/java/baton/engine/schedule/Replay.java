@@ -8,9 +8,10 @@ import baton.engine.batch.Submission;
 import baton.engine.grid.RoundCounts;
 import baton.engine.grid.RoundDelivery;
 import baton.engine.grid.RoundExchange;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.state.StateKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -94,7 +95,7 @@ final class Replay {
   private final RoundExchange exchange;
   private final StepExecutor executor;
   private final Program program;
-  private final Scheduler.Callbacks callbacks;
+  private final BatchScheduler.Callbacks callbacks;
   private final Consumer<Supplier<Runnable>> background;
   private final long budgetBytes;
   private final List<Batch> batches;
@@ -139,7 +140,7 @@ final class Replay {
   Replay(
       Workspace space,
       Program program,
-      Scheduler.Callbacks callbacks,
+      BatchScheduler.Callbacks callbacks,
       Consumer<Supplier<Runnable>> background,
       long budgetBytes,
       List<Batch> batches,
@@ -286,10 +287,9 @@ final class Replay {
       case HINT -> hints.add(readNeed(in));
       case LOAN ->
           loans.add(
-              ObjectSlot.of(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
+              ObjectSlot.of(executor.readType(in), in.readString(), ValueSlot.readStored(in)));
       case WRITE_BACK ->
-          changes.add(
-              new Change(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
+          changes.add(new Change(executor.readType(in), in.readString(), ValueSlot.readStored(in)));
       case RECORD -> records.add(new ReplayHost.Recorded(in.readString(), in.readBytes()));
       case REPLAYED ->
           replayed.add(
@@ -364,7 +364,7 @@ final class Replay {
         hasAnsweredAll = false;
       } else if (lent.add(hint)) { // Several groups on one host may name it.
         byte[] stored = read(hint);
-        sentBytes[hint.host] += ObjectSlot.memoryBytesOf(stored);
+        sentBytes[hint.host] += ValueSlot.memoryBytesOf(stored);
         if (sentBytes[hint.host] <= shareBytes) {
           lend(hint, stored);
         } else {
@@ -387,7 +387,7 @@ final class Replay {
 
   private void lend(Need need, byte[] stored) {
     ByteWriter out = to(need.host, Kind.LOAN, stored.length).writeUnsigned(need.typeNumber);
-    ObjectSlot.writeStored(out.writeString(need.key), stored);
+    ValueSlot.writeStored(out.writeString(need.key), stored);
   }
 
   private void commit() {
@@ -418,9 +418,9 @@ final class Replay {
   private byte[] realChange(ObjectSlot slot, byte[] first, byte[] second) {
     byte[] before = space.owned().readBeforeBatch(slot.type, slot.key);
     byte[] unchanged = executor.encodeAgain(ObjectSlot.of(slot.type, slot.key, before));
-    if (ObjectSlot.isSameValue(first, unchanged)) {
+    if (ValueSlot.isSameValue(first, unchanged)) {
       return second;
-    } else if (ObjectSlot.isSameValue(second, unchanged)) {
+    } else if (ValueSlot.isSameValue(second, unchanged)) {
       return first;
     }
     throw new IllegalStateException("two groups of one logged batch have changed " + slot);
@@ -507,7 +507,7 @@ final class Replay {
     while (slice.changed().poll() instanceof ObjectSlot copy) {
       byte[] stored = copy.storedOrNull();
       ByteWriter out = to(outbox.ownerOf(copy.key), Kind.WRITE_BACK, stored.length);
-      ObjectSlot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
+      ValueSlot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
     }
     while (slice.records().poll() instanceof ReplayHost.Recorded(String id, byte[] record)) {
       to(outbox.ownerOf(id), Kind.RECORD, record.length).writeString(id).writeBytes(record);

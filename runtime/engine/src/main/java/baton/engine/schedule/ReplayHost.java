@@ -3,10 +3,12 @@ package baton.engine.schedule;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.RequestRecord;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.Runner;
@@ -29,7 +31,7 @@ import java.util.Queue;
  * beyond its budget, as in the first run. One thread at a time may use it, and only one thread may
  * ever call {@link #advance} and {@link #discard}.
  */
-final class ReplayHost implements StepExecutor.Scope {
+final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
   /** Why {@link #advance} has returned. */
   sealed interface Step {}
 
@@ -69,7 +71,7 @@ final class ReplayHost implements StepExecutor.Scope {
   private long peakBytes;
 
   // The slice.
-  private final SlotTable copies = new SlotTable();
+  private final SlotTable<ObjectSlot> copies = new SlotTable<>();
 
   /** What was lent, for each copy that has been written. */
   private final Map<ObjectSlot, byte[]> originals = new LinkedHashMap<>();
@@ -331,7 +333,7 @@ final class ReplayHost implements StepExecutor.Scope {
       Map.Entry<ObjectSlot, byte[]> entry = each.next();
       ObjectSlot copy = entry.getKey();
       byte[] stored = executor.encode(copy);
-      if (!ObjectSlot.isSameValue(stored, entry.getValue())) {
+      if (!ValueSlot.isSameValue(stored, entry.getValue())) {
         changed.add(ObjectSlot.of(copy.type, copy.key, stored));
       }
       each.remove();

@@ -2,11 +2,12 @@ package baton.engine.schedule;
 
 import baton.abi.EntityType;
 import baton.engine.batch.BatchPart;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
+import baton.engine.run.VisitFailure;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.RunAhead;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
-import baton.engine.schedule.objects.VisitFailure;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -76,7 +77,7 @@ final class ReplayScout {
    * after so many turns. Looking ahead repeats it, so along a chain that is done ever more rarely.
    */
   List<ObjectSlot> find(ObjectSlot missing, long turns, List<BatchPart.LoggedCall> calls) {
-    SlotTable wanted = new SlotTable();
+    SlotTable<ObjectSlot> wanted = new SlotTable<>();
     wanted.add(missing);
     boolean hasPaid = usesSinceMiss > EAGER_MISSES + useCount / 8;
     if (++missCount <= EAGER_MISSES || Integer.bitCount(missCount) == 1 || hasPaid) {
@@ -91,13 +92,13 @@ final class ReplayScout {
     return wanted.inOrder();
   }
 
-  private final class Look implements StepExecutor.Scope {
-    private final SlotTable wanted;
-    private final SlotTable scratch = new SlotTable();
+  private final class Look implements StepExecutor.Scope<ObjectSlot> {
+    private final SlotTable<ObjectSlot> wanted;
+    private final SlotTable<ObjectSlot> scratch = new SlotTable<>();
     private final StepExecutor guesser = new StepExecutor(program, 0);
     private long heldBytes;
 
-    Look(SlotTable wanted) {
+    Look(SlotTable<ObjectSlot> wanted) {
       this.wanted = wanted;
     }
 
@@ -138,7 +139,7 @@ final class ReplayScout {
       if (scratch.find(type, key) instanceof ObjectSlot known) {
         return known;
       } else if (heldBytes < roomBytes && lentValues.apply(type, key) instanceof byte[] stored) {
-        heldBytes += ObjectSlot.memoryBytesOf(stored);
+        heldBytes += ValueSlot.memoryBytesOf(stored);
         return scratch.add(ObjectSlot.of(type, key, stored));
       }
       return runAhead.standIn(type, key, creates, scratch.size(), guesser);

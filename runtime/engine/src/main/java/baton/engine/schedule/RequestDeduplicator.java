@@ -1,6 +1,7 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
+import baton.engine.batch.RequestRecord;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.metrics.SchedulerCounter;

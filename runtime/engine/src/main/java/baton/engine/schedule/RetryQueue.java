@@ -2,6 +2,7 @@ package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
 import baton.engine.batch.ClientRequest;
+import baton.engine.batch.LargeCalls;
 import baton.engine.batch.Submission;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
@@ -9,6 +10,7 @@ import baton.engine.schedule.plan.Rank;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.settings.Tuning;
 import baton.steps.calls.InternalCall;
 import baton.steps.program.Program;
 import java.util.ArrayDeque;

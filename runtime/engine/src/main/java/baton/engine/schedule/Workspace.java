@@ -1,12 +1,12 @@
 package baton.engine.schedule;
 
 import baton.engine.grid.RoundExchange;
+import baton.engine.run.StepExecutor;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RequestKeyedClasses;
 import baton.engine.schedule.objects.RunAhead;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.state.Overlay;
 import baton.steps.bytes.ByteWriter;
 

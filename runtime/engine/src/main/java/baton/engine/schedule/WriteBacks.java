@@ -1,8 +1,9 @@
 package baton.engine.schedule;
 
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.schedule.plan.Plan;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -49,7 +50,7 @@ final class WriteBacks {
     if (copy.ownerIndex() == ObjectSlot.NOBODY) {
       out.writeUnsigned(copy.type.number()).writeString(copy.key);
     }
-    ObjectSlot.writeStored(out, stored);
+    ValueSlot.writeStored(out, stored);
   }
 
   void receiveWriteBack(ByteReader in) {
@@ -64,7 +65,7 @@ final class WriteBacks {
       throw new IllegalStateException(
           slot + " was changed by a host that neither borrowed nor kept it");
     }
-    list.add(new Change(host, slot, ObjectSlot.readStored(in)));
+    list.add(new Change(host, slot, ValueSlot.readStored(in)));
   }
 
   /** {@code stored} is what the huddle has left there, which may be nothing. */
@@ -74,7 +75,7 @@ final class WriteBacks {
             .to(outbox.ownerOf(copy.key), MessageKind.ASSUMPTION)
             .writeUnsigned(outbox.self())
             .writeUnsigned(transaction);
-    ObjectSlot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
+    ValueSlot.writeStored(out.writeUnsigned(copy.type.number()).writeString(copy.key), stored);
   }
 
   void receiveAssumption(ByteReader in) {
@@ -82,8 +83,8 @@ final class WriteBacks {
     int transaction = (int) in.readUnsigned();
     ObjectSlot slot = owned.slot(executor.readType(in), in.readString());
     assumptions.add(new Assumption(transaction, slot));
-    byte[] stored = ObjectSlot.readStored(in);
-    if (stored != ObjectSlot.ABSENT) {
+    byte[] stored = ValueSlot.readStored(in);
+    if (stored != ValueSlot.ABSENT) {
       changes.add(new Change(host, slot, stored));
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.IdRules;
+import baton.engine.cluster.batching.BatchMessage;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Snapshot;
@@ -48,12 +49,7 @@ class DecoderFuzzTest {
     WireFrame.Ping ping = new WireFrame.Ping(3, 1, 2, true, 40, 39, 500, 7_000);
     Stream<WireFrame> numbered =
         Stream.of(
-                new Message.Packet(new byte[20]),
-                new Message.OpenBatch(6, 1_000, new IdRules(5, true)),
-                new Message.StartServing(Samples.manifest(5, 9).batch()),
-                new Message.Replay(
-                    List.of(Samples.manifest(5, 9).batch()), 5, 9, List.of(Samples.BLOB_REF)),
-                new Message.Logged(5, 3, Samples.BLOB_REF),
+                new Message.Packet(1, new byte[20]),
                 new Message.Report(Message.Task.DELTA, 4, PARTS))
             .map(message -> new WireFrame.Numbered(3, 1, 17, 500, message));
     Stream<WireFrame> others =
@@ -77,17 +73,14 @@ class DecoderFuzzTest {
   }
 
   @Test
-  void framesOfRelaysHealthAndSmallBatches() throws Exception {
+  void framesOfRelaysAndHealth() throws Exception {
     HealthReport health =
         new HealthReport(
             1,
             new HealthReport.SpeedSample(4, 50, 5, 0, 10_000, 250),
             new HealthReport.LogReachability(true, 0, 900));
     Stream<WireFrame> numbered =
-        Stream.of(
-                new Message.Logged(5, 3, new Payload.InlinePayload(new byte[20])),
-                new Message.InputPart(5, true, new byte[6]),
-                new Message.Dismiss(List.of(0, 2), LifecycleEvent.DISMISSED_AS_SLOW))
+        Stream.of(new Message.Dismiss(List.of(0, 2), LifecycleEvent.DISMISSED_AS_SLOW))
             .map(message -> new WireFrame.Numbered(3, 1, 17, 500, message));
     Stream<WireFrame> others =
         Stream.of(
@@ -98,6 +91,20 @@ class DecoderFuzzTest {
     fuzz(
         Stream.concat(numbered, others).map(WireFrame.CODEC::encode).toList(),
         WireFrame.CODEC::decode);
+  }
+
+  @Test
+  void batchMessages() throws Exception {
+    Stream<BatchMessage> messages =
+        Stream.of(
+            new BatchMessage.OpenBatch(6, 1_000, new IdRules(5, true)),
+            new BatchMessage.StartServing(Samples.manifest(5, 9).batch()),
+            new BatchMessage.Replay(
+                List.of(Samples.manifest(5, 9).batch()), 5, 9, List.of(Samples.BLOB_REF)),
+            new BatchMessage.Logged(5, 3, Samples.BLOB_REF),
+            new BatchMessage.Logged(5, 3, new Payload.InlinePayload(new byte[20])),
+            new BatchMessage.InputPart(5, true, new byte[6]));
+    fuzz(messages.map(BatchMessage.CODEC::encode).toList(), BatchMessage.CODEC::decode);
   }
 
   @Test

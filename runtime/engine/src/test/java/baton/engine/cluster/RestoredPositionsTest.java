@@ -3,6 +3,8 @@ package baton.engine.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.batch.Batch;
+import baton.engine.cluster.batching.BatchChannel;
+import baton.engine.cluster.batching.BatchMessage;
 import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.ControlLogState;
 import baton.engine.cluster.control.ControlLogWriter;
@@ -18,7 +20,6 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
-import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.BatchResult;
 import baton.steps.Limits;
 import java.lang.reflect.Proxy;
@@ -90,7 +91,8 @@ class RestoredPositionsTest {
   }
 
   private void settle(Sequencer sequencer, long first) {
-    Runnable committed = () -> commits.add(new Commit(micros, sequencer.durablePosition()));
+    Runnable committed =
+        () -> commits.add(new Commit(micros, sequencer.progress().committedPosition()));
     sequencer.settled(
         new BatchResult(
             new Batch(first, 0, 0, 0, Limits.DEFAULT),
@@ -103,7 +105,7 @@ class RestoredPositionsTest {
             List.of()),
         committed);
     sequencer.logged(
-        new Message.Logged(first, 2, new Payload.InlinePayload(new byte[0])), committed);
+        new BatchMessage.Logged(first, 2, new Payload.InlinePayload(new byte[0])), committed);
   }
 
   private Sequencer newSequencer() {
@@ -127,6 +129,11 @@ class RestoredPositionsTest {
                 MemberChannel.class.getClassLoader(),
                 new Class<?>[] {MemberChannel.class},
                 (_, _, _) -> Samples.roster(1, 1)),
+        (BatchChannel)
+            Proxy.newProxyInstance(
+                BatchChannel.class.getClassLoader(),
+                new Class<?>[] {BatchChannel.class},
+                (_, _, _) -> null),
         new ControlLogWriter(
             clock, telemetry, () -> new Jobs(clock, telemetry, platform), log, logState),
         new StreamOffsets(first),

@@ -40,6 +40,7 @@ class SequencerTest {
           zeros,
           /* jobs= */ null,
           channel,
+          /* batches= */ null,
           /* controlLog= */ null,
           /* streamOffsets= */ null,
           Snapshot.first(1, 1),
@@ -49,26 +50,26 @@ class SequencerTest {
   @Test
   void skippedPositionsDoNotCallForASnapshot() {
     settle(99, SKIPPED);
-    assertThat(sequencer.needsCut()).isFalse();
+    assertThat(sequencer.progress().needsCut()).isFalse();
 
     settle(1, 0);
-    assertThat(sequencer.needsCut()).isTrue();
+    assertThat(sequencer.progress().needsCut()).isTrue();
   }
 
   @Test
   void thoseBeforeASnapshotDoNotPutOffTheNext() {
     settle(10, SKIPPED);
-    long cutPosition = sequencer.settledPosition();
+    long cutPosition = sequencer.progress().ranPosition();
     settle(99, SKIPPED);
     sequencer.snapshotted(cutPosition);
-    assertThat(sequencer.needsCut()).isFalse();
+    assertThat(sequencer.progress().needsCut()).isFalse();
 
     settle(1, 0);
-    assertThat(sequencer.needsCut()).isTrue();
+    assertThat(sequencer.progress().needsCut()).isTrue();
   }
 
   private void settle(int requestCount, long skipped) {
-    long first = sequencer.settledPosition();
+    long first = sequencer.progress().ranPosition();
     sequencer.settled(
         new BatchResult(
             new Batch(first, 0, 0, 0, Limits.DEFAULT),

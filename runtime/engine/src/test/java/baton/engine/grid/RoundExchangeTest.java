@@ -2,6 +2,7 @@ package baton.engine.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.engine.settings.GridShape;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ class RoundExchangeTest {
           };
       exchanges.add(
           new RoundExchange(
-              Grid.of(workerCount, Grid.MAX_WORKERS_WITHOUT_HUBS), self, sender, this::sum));
+              Grid.of(workerCount, GridShape.MAX_WORKERS_WITHOUT_HUBS), self, sender, this::sum));
       pending.add(() -> speakAndListen(self));
     }
     for (Random random = new Random(workerCount); !pending.isEmpty(); ) {
@@ -56,7 +57,7 @@ class RoundExchangeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 24, 31, 257, 303})
   void aMessageSentAtOnceTakesOneHopForEachLegAtMost(int workerCount) {
-    Grid grid = Grid.of(workerCount, Grid.MAX_WORKERS_WITHOUT_HUBS);
+    Grid grid = Grid.of(workerCount, GridShape.MAX_WORKERS_WITHOUT_HUBS);
     for (int from = 0; from < workerCount; from++) {
       for (int to = 0; to < workerCount; to++) {
         int at = from;

@@ -5,9 +5,9 @@ import baton.abi.values.RunnerThread;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.control.DeployedCode;
-import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
@@ -168,8 +168,8 @@ public final class AbortTracer {
   }
 
   /** Fetches each object when the run first needs it. */
-  private final class Copies implements StepExecutor.Scope {
-    private final SlotTable slots = new SlotTable();
+  private final class Copies implements StepExecutor.Scope<ValueSlot> {
+    private final SlotTable<ValueSlot> slots = new SlotTable<>();
     private final long deadlineNanos = System.nanoTime() + FETCHING_NANOS;
     private final StepExecutor executor;
     private long heldBytes;
@@ -180,8 +180,8 @@ public final class AbortTracer {
 
     /** Null ends the run, as if the object were on another worker. */
     @Override
-    public ObjectSlot enter(EntityType type, String key, boolean creates) {
-      if (slots.find(type, key) instanceof ObjectSlot known) {
+    public ValueSlot enter(EntityType type, String key, boolean creates) {
+      if (slots.find(type, key) instanceof ValueSlot known) {
         return known;
       }
       long leftNanos = deadlineNanos - System.nanoTime();
@@ -193,13 +193,13 @@ public final class AbortTracer {
         return null;
       }
       byte[] stored =
-          reply.status() == SubmissionReply.Status.INSPECTED ? reply.body() : ObjectSlot.ABSENT;
+          reply.status() == SubmissionReply.Status.INSPECTED ? reply.body() : ValueSlot.ABSENT;
       // A decoded object may be many times the size of its stored form.
       heldBytes += stored.length + executor.takeDecodedBytes();
-      return heldBytes > roomBytes / 8 ? null : slots.add(ObjectSlot.of(type, key, stored));
+      return heldBytes > roomBytes / 8 ? null : slots.add(new ValueSlot(type, key, stored));
     }
 
     @Override
-    public void wrote(ObjectSlot slot, int fromMark, int toMark) {}
+    public void wrote(ValueSlot slot, int fromMark, int toMark) {}
   }
 }

@@ -1,9 +1,9 @@
 package baton.server.backup;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.Manifest;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.storage.Chunk;
-import baton.engine.schedule.RequestRecord;
 import baton.engine.state.Change;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package baton.server.feed;
 
+import baton.engine.batch.RequestRecord;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
-import baton.engine.schedule.RequestRecord;
 import baton.engine.state.Change;
 import baton.engine.state.Partitions;
 import baton.engine.state.StateKey;

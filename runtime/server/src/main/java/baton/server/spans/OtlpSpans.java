@@ -1,9 +1,9 @@
 package baton.server.spans;
 
 import baton.EffectIds;
+import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.schedule.BatchResult;
 import baton.steps.PendingEffect;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
@@ -124,11 +124,11 @@ public final class OtlpSpans implements Spans {
   }
 
   @Override
-  public void ran(List<BatchResult.Answer> answers) {
+  public void ran(List<RequestAnswer> answers) {
     if (!contexts.expectsAny()) {
       return;
     }
-    for (BatchResult.Answer answer : answers) {
+    for (RequestAnswer answer : answers) {
       if (answer.request().submission() instanceof Submission.Call call && answer.reply() != null) {
         contexts.ran(call.requestId(), answer.reply());
       }

@@ -1,8 +1,8 @@
 package baton.server.spans;
 
+import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.schedule.BatchResult;
 import baton.steps.PendingEffect;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ public interface Spans {
   }
 
   /** Comes before the batch is durable, and so before any of its effects can be delivered. */
-  default void ran(List<BatchResult.Answer> answers) {}
+  default void ran(List<RequestAnswer> answers) {}
 
   default Delivery delivering(PendingEffect effect) {
     return Delivery.UNTRACED;

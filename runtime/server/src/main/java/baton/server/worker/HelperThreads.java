@@ -1,7 +1,7 @@
 package baton.server.worker;
 
 import baton.abi.values.RunnerThread;
-import baton.engine.schedule.objects.ParallelEncoder;
+import baton.engine.run.SpareThreads;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -22,13 +22,13 @@ final class HelperThreads {
   private static final int MAX_THREADS = 3;
 
   private static final class Work {
-    final ParallelEncoder.Task task;
+    final SpareThreads.Task task;
     final int taskCount;
     final AtomicInteger next = new AtomicInteger();
     final CountDownLatch unfinished;
     final AtomicReference<Throwable> failure = new AtomicReference<>();
 
-    Work(int taskCount, ParallelEncoder.Task task) {
+    Work(int taskCount, SpareThreads.Task task) {
       this.task = task;
       this.taskCount = taskCount;
       unfinished = new CountDownLatch(taskCount);
@@ -59,7 +59,7 @@ final class HelperThreads {
     return helpers.size();
   }
 
-  void runAll(int taskCount, ParallelEncoder.Task task) {
+  void runAll(int taskCount, SpareThreads.Task task) {
     Work work = new Work(taskCount, task);
     for (int i = 0; i < helpers.size(); i++) {
       int thread = i + 1;

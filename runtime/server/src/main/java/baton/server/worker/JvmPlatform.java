@@ -1,6 +1,7 @@
 package baton.server.worker;
 
 import baton.abi.values.RunnerThread;
+import baton.engine.batch.RequestAnswer;
 import baton.engine.cluster.port.CrashMarkers;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.EffectReceivers;
@@ -8,9 +9,8 @@ import baton.engine.cluster.port.Job;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.ThreadTimes;
-import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.objects.ParallelEncoder;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.run.RehearsalLane;
+import baton.engine.run.SpareThreads;
 import baton.server.effects.Webhooks;
 import baton.server.spans.Spans;
 import baton.steps.RequestLog;
@@ -38,8 +38,7 @@ final class JvmPlatform implements Platform {
   private final Executor jobs;
   private final HelperThreads spareThreads =
       new HelperThreads(Runtime.getRuntime().availableProcessors());
-  private final Map<RehearsalRunner.Lane, Executor> lanes =
-      new EnumMap<>(RehearsalRunner.Lane.class);
+  private final Map<RehearsalLane, Executor> lanes = new EnumMap<>(RehearsalLane.class);
   private final Executor replays =
       Executors.newSingleThreadExecutor(task -> newRunnerThread("replay", task));
   private final CrashMarkers markers;
@@ -82,7 +81,7 @@ final class JvmPlatform implements Platform {
 
   /** A lane has one job at a time, and one more for each generation that has ended meanwhile. */
   @Override
-  public void rehearse(RehearsalRunner.Lane lane, Job job) {
+  public void rehearse(RehearsalLane lane, Job job) {
     run(
         job,
         lanes.computeIfAbsent(
@@ -116,7 +115,7 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
-  public void runAll(int taskCount, ParallelEncoder.Task task) {
+  public void runAll(int taskCount, SpareThreads.Task task) {
     spareThreads.runAll(taskCount, task);
   }
 
@@ -174,7 +173,7 @@ final class JvmPlatform implements Platform {
   }
 
   @Override
-  public void ran(List<BatchResult.Answer> answers) {
+  public void ran(List<RequestAnswer> answers) {
     spans.ran(answers);
   }
 

@@ -1,8 +1,8 @@
 package baton.server.worker;
 
+import baton.engine.batch.HotKey;
 import baton.engine.cluster.WorkerStatus;
 import baton.engine.cluster.port.ClusterMember;
-import baton.engine.schedule.metrics.SchedulerCounters.HotKey;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.Crash.Evidence;
 import baton.engine.cluster.port.CrashMarkers;
-import baton.engine.schedule.objects.CrashMarker;
+import baton.engine.run.CrashMarker;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

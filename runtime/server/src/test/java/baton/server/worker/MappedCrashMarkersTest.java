@@ -3,7 +3,7 @@ package baton.server.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.engine.cluster.port.Crash;
-import baton.engine.schedule.objects.CrashMarker;
+import baton.engine.run.CrashMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.compiler.application.ApplicationReader;
-import baton.engine.schedule.Tuning;
 import baton.engine.schedule.metrics.SchedulerCounter;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;

@@ -3,7 +3,7 @@ package baton.conformance.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import baton.compiler.application.ApplicationReader;
-import baton.engine.schedule.Tuning;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;

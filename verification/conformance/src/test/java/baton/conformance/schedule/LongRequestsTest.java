@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.schedule.Tuning;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.RehearsalLane;
 import baton.engine.schedule.metrics.SchedulerCounter;
-import baton.engine.schedule.objects.CrashMarker;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;
 import baton.simulator.batch.InterceptedProgram;
@@ -193,7 +194,7 @@ class LongRequestsTest {
     List<Supplier<Runnable>> jobs = new ArrayList<>();
     RehearsalRunner lane =
         new RehearsalRunner(
-            RehearsalRunner.Lane.PLAIN,
+            RehearsalLane.PLAIN,
             watched,
             CrashMarker.NONE,
             null,
@@ -219,7 +220,7 @@ class LongRequestsTest {
     ArrayDeque<Supplier<Runnable>> jobs = new ArrayDeque<>();
     RehearsalRunner lane =
         new RehearsalRunner(
-            RehearsalRunner.Lane.PLAIN,
+            RehearsalLane.PLAIN,
             PAYROLLS.program(),
             CrashMarker.NONE,
             null,

@@ -7,7 +7,7 @@ import baton.compiler.application.ApplicationReader;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.batch.SubmissionReply.Status;
-import baton.engine.schedule.Tuning;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.BatchSimulator;

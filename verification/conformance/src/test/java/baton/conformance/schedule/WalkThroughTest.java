@@ -2,7 +2,7 @@ package baton.conformance.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import baton.engine.schedule.Tuning;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Partitions;
 import baton.engine.state.Placement;
 import baton.simulator.batch.BatchSimulator;

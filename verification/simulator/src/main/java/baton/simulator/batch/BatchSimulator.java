@@ -6,10 +6,10 @@ import baton.engine.batch.ReplayInput;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.Scheduler;
-import baton.engine.schedule.Tuning;
+import baton.engine.schedule.BatchScheduler;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
@@ -114,7 +114,7 @@ public final class BatchSimulator {
     for (long position = batches.getFirst().firstPosition(); position < endPosition; ) {
       long firstPosition = position;
       for (int number = 0; number < workers.size(); number++) {
-        Scheduler scheduler = workers.get(number).scheduler();
+        BatchScheduler scheduler = workers.get(number).scheduler();
         ReplayInput share = new ReplayInput(firstPosition, endPosition, budgetBytes);
         shares.get(number).forEach(share::add);
         pending.add(() -> scheduler.replay(batches, firstPosition, endPosition, share));

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * which this never happens proves little about it.
  */
 public final class CrashExposure {
+  /** The finding that no campaign may have. */
+  public static final String REPLAYS_OVER_BUDGET = nameOf(SchedulerCounter.REPLAYS_OVER_BUDGET);
+
   private static final List<SchedulerCounter> WATCHED =
       Stream.concat(
               Stream.of(Strike.values()).map(Strike::counter),
@@ -45,6 +48,11 @@ public final class CrashExposure {
   /** All events so far may be in a snapshot, or belong to an earlier generation. */
   public void secured(ToLongFunction<SchedulerCounter> totals) {
     WATCHED.forEach(counter -> safe.put(counter, totals.applyAsLong(counter)));
+  }
+
+  /** Reads the totals from a worker's status, which has them by name. */
+  public static ToLongFunction<SchedulerCounter> totalsIn(Map<String, Long> counters) {
+    return counter -> counters.getOrDefault(nameOf(counter), 0L);
   }
 
   /** Adds one for each kind of event that has happened since. */

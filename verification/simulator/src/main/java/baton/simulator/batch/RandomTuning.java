@@ -1,6 +1,6 @@
 package baton.simulator.batch;
 
-import baton.engine.schedule.Tuning;
+import baton.engine.settings.Tuning;
 import java.util.random.RandomGenerator;
 
 /** Makes the scheduler's bounds so small that a short run meets them. */

@@ -4,11 +4,11 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.ClientRequest;
 import baton.engine.batch.IdRules;
 import baton.engine.batch.Submission;
+import baton.engine.run.RehearsalLane;
+import baton.engine.run.SpareThreads;
 import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.Scheduler;
-import baton.engine.schedule.Tuning;
-import baton.engine.schedule.objects.ParallelEncoder;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.schedule.BatchScheduler;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Change;
 import baton.engine.state.Placement;
 import baton.engine.state.StateKey;
@@ -24,10 +24,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A scheduler, its queue, and the snapshots that it has cut but its store has not yet applied. */
-final class SimulatedWorker implements Scheduler.Callbacks {
+final class SimulatedWorker implements BatchScheduler.Callbacks {
   private record Queued(Submission submission) implements ClientRequest {}
 
-  private final Scheduler scheduler;
+  private final BatchScheduler scheduler;
   private final int number;
   private final Placement placement;
   private final Map<StateKey, byte[]> stored;
@@ -57,7 +57,7 @@ final class SimulatedWorker implements Scheduler.Callbacks {
     this.later = later;
     this.network = network;
     scheduler =
-        new Scheduler(
+        new BatchScheduler(
             tuning,
             program,
             placement,
@@ -67,7 +67,7 @@ final class SimulatedWorker implements Scheduler.Callbacks {
             this);
   }
 
-  Scheduler scheduler() {
+  BatchScheduler scheduler() {
     return scheduler;
   }
 
@@ -110,7 +110,7 @@ final class SimulatedWorker implements Scheduler.Callbacks {
   }
 
   @Override
-  public void run(RehearsalRunner.Lane lane, Supplier<Runnable> work) {
+  public void run(RehearsalLane lane, Supplier<Runnable> work) {
     later.accept(() -> later.accept(work.get()));
   }
 
@@ -131,7 +131,7 @@ final class SimulatedWorker implements Scheduler.Callbacks {
 
   /** Backwards, and on every thread's own runner in turn, since neither may matter. */
   @Override
-  public void runAll(int taskCount, ParallelEncoder.Task task) {
+  public void runAll(int taskCount, SpareThreads.Task task) {
     for (int index = taskCount - 1; index >= 0; index--) {
       task.run(index, (index + 1) % (spareThreadCount() + 1));
     }

@@ -6,7 +6,6 @@ import static baton.simulator.cluster.LogOracle.require;
 import baton.engine.batch.Submission;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.settings.Settings;
-import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.simulator.batch.CrashExposure;
 import baton.simulator.batch.RandomTuning;
 import baton.steps.program.Program;
@@ -114,7 +113,7 @@ public final class FaultSimulation {
     recover();
     oracle.checkReads();
     cluster.machines.forEach(SimulatedMachine::stop);
-    String overBudget = CrashExposure.nameOf(SchedulerCounter.REPLAYS_OVER_BUDGET);
+    String overBudget = CrashExposure.REPLAYS_OVER_BUDGET;
     require(
         eventLoop.counters.getOrDefault(overBudget, 0L) == 0, "a replay held more than its budget");
     return eventLoop.counters;

@@ -2,7 +2,7 @@ package baton.simulator.cluster;
 
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.CrashMarkers;
-import baton.engine.schedule.objects.CrashMarker;
+import baton.engine.run.CrashMarker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

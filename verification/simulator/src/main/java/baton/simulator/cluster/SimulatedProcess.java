@@ -17,8 +17,7 @@ import baton.engine.cluster.port.WorkerPorts;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.wire.HeartbeatResponder;
 import baton.engine.cluster.wire.WireFrame;
-import baton.engine.schedule.metrics.SchedulerCounter;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.run.RehearsalLane;
 import baton.engine.state.StateKey;
 import baton.simulator.batch.CrashExposure;
 import baton.steps.PendingEffect;
@@ -27,7 +26,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 
 /**
  * One life of a worker's process: the real state machine, on a simulated platform. Its thread, its
@@ -50,8 +48,7 @@ final class SimulatedProcess implements Platform {
   private long busyUntil;
   private long runningMicros;
   private long heldUpMicros;
-  private final Map<RehearsalRunner.Lane, Queue<Job>> lanes =
-      new EnumMap<>(RehearsalRunner.Lane.class);
+  private final Map<RehearsalLane, Queue<Job>> lanes = new EnumMap<>(RehearsalLane.class);
   private final Queue<Job> replays = new ArrayDeque<>();
   private boolean tickPending;
   private boolean timedOut;
@@ -101,17 +98,12 @@ final class SimulatedProcess implements Platform {
 
   /** What this worker does from now on is certainly in no committed snapshot. */
   void snapshotCommitted() {
-    exposure.secured(totals());
+    exposure.secured(CrashExposure.totalsIn(worker.status().counters()));
   }
 
   /** Some member of this worker's generation has stopped, if not this worker itself. */
   void memberCrashed() {
-    exposure.crashed(totals(), eventLoop::count);
-  }
-
-  private ToLongFunction<SchedulerCounter> totals() {
-    Map<String, Long> counters = worker.status().counters();
-    return counter -> counters.getOrDefault(CrashExposure.nameOf(counter), 0L);
+    exposure.crashed(CrashExposure.totalsIn(worker.status().counters()), eventLoop::count);
   }
 
   void post(Consumer<Worker> event) {
@@ -145,7 +137,7 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
-  public void rehearse(RehearsalRunner.Lane lane, Job job) {
+  public void rehearse(RehearsalLane lane, Job job) {
     if (!cluster.areRehearsalsStuck) {
       startInTurn(job, lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()));
     }

@@ -4,24 +4,27 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
 import baton.engine.batch.IdRules;
 import baton.engine.batch.ReplayInput;
+import baton.engine.batch.RequestAnswer;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.scheduling.Ready;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
-import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.Scheduler;
+import baton.engine.schedule.BatchScheduler;
 import baton.steps.RequestLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Feeds the scheduler one batch at a time, in the order that the leader sent them, and holds each
@@ -30,7 +33,7 @@ import java.util.Optional;
  * <p>A worker chooses its sub-batch only when the batch begins. So the sub-batch has the requests
  * that the last batch deferred, and those that have arrived since the leader opened it.
  */
-public final class BatchQueue {
+final class BatchQueue {
   private static final int REPLAYS_READ_AHEAD = 4;
 
   /** No further replay is read while this much is held, since a few workers may read for many. */
@@ -52,24 +55,21 @@ public final class BatchQueue {
   private record NewBatch(long timeMillis, IdRules idRules) implements Item {}
 
   private static final class LoggedBatches implements Item {
-    final Message.Replay replay;
+    final BatchMessage.Replay replay;
     long position;
     boolean isReadStarted;
 
     /** Null until this worker has read its share. */
     ReplayInput input;
 
-    LoggedBatches(Message.Replay replay) {
+    LoggedBatches(BatchMessage.Replay replay) {
       this.replay = replay;
       position = replay.firstPosition();
     }
   }
 
   private record Answers(
-      long endPosition,
-      List<BatchResult.Answer> answers,
-      List<RequestLog> logs,
-      long settledNanos) {}
+      long endPosition, List<RequestAnswer> answers, List<RequestLog> logs, long settledNanos) {}
 
   private final long budgetBytes;
   private final WorkerClock clock;
@@ -78,11 +78,13 @@ public final class BatchQueue {
   private final Log log;
   private final Jobs jobs;
   private final MemberChannel channel;
+  private final BatchChannel batches;
   private final AdmissionQueue admission;
   private final InputAppender appender;
+  private final Consumer<Ready> ready;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private final ArrayDeque<Answers> undurable = new ArrayDeque<>();
-  private Scheduler scheduler;
+  private BatchScheduler scheduler;
   private Item running;
   private long runningSinceNanos;
   private RoundTimes roundTimes;
@@ -96,7 +98,7 @@ public final class BatchQueue {
   /** Whether a replay has stopped until the leader orders a snapshot. */
   private boolean awaitsCut;
 
-  public BatchQueue(
+  BatchQueue(
       long budgetBytes,
       WorkerClock clock,
       Telemetry telemetry,
@@ -104,8 +106,10 @@ public final class BatchQueue {
       Log log,
       Jobs jobs,
       MemberChannel channel,
+      BatchChannel batches,
       AdmissionQueue admission,
-      InputAppender appender) {
+      InputAppender appender,
+      Consumer<Ready> ready) {
     this.budgetBytes = budgetBytes;
     this.clock = clock;
     this.telemetry = telemetry;
@@ -113,42 +117,44 @@ public final class BatchQueue {
     this.log = log;
     this.jobs = jobs;
     this.channel = channel;
+    this.batches = batches;
     this.admission = admission;
     this.appender = appender;
+    this.ready = ready;
   }
 
   /** Starts running batches, once this worker is restored. Until then they only queue. */
-  public void go(Scheduler ready) {
-    scheduler = ready;
+  void go(BatchScheduler restored) {
+    scheduler = restored;
     advance();
   }
 
-  public void open(Message.OpenBatch open) {
+  void open(BatchMessage.OpenBatch open) {
     openedNumber = open.number();
     unbegunCount++;
     items.add(new NewBatch(open.timeMillis(), open.idRules()));
     advance();
   }
 
-  public void replay(Message.Replay replay) {
+  void replay(BatchMessage.Replay replay) {
     openedNumber++;
     items.add(new LoggedBatches(replay));
     advance();
   }
 
-  public void between(Runnable action) {
+  void between(Runnable action) {
     items.add(new BetweenBatches(action));
     advance();
   }
 
   /** Like {@link #between}, but it goes first if a replay has stopped for it. */
-  public void cut(Runnable action) {
+  void cut(Runnable action) {
     items.add(new Cut(action));
     advance();
   }
 
   /** Asks for another batch if this worker has something that none of those opened will take. */
-  public void wantIfNeeded() {
+  void wantIfNeeded() {
     if (scheduler != null
         && unbegunCount == 0
         && (admission.queuedCount() > 0 || scheduler.needsBatch())) {
@@ -160,41 +166,41 @@ public final class BatchQueue {
    * Asks the leader for a batch, on behalf of this worker or one below it in the tree. Only the
    * first such request after each batch is passed up.
    */
-  public void want(long afterNumber) {
+  void want(long afterNumber) {
     if (afterNumber > wantedAfterNumber) {
       wantedAfterNumber = afterNumber;
-      channel.sendUp(new Message.BatchWanted(afterNumber));
+      batches.sendUp(new BatchMessage.BatchWanted(afterNumber));
     }
   }
 
   /** Every transaction before this position is committed. It may be zero early in a generation. */
-  public long durablePosition() {
+  long durablePosition() {
     return durablePosition;
   }
 
   /**
    * The end of the last batch that has run, durable or not. Zero until one has in this generation.
    */
-  public long settledPosition() {
+  long settledPosition() {
     return settledPosition;
   }
 
   /** Zero until a batch of this generation has settled. */
-  public long settledTimeMillis() {
+  long settledTimeMillis() {
     return settledTimeMillis;
   }
 
   /** Times the rounds, so that a slow batch can be reported. Only the leader calls it. */
-  public void roundEnded() {
+  void roundEnded() {
     roundTimes.ended(clock.realMillis());
   }
 
-  public void planned(Batch batch, byte[] logPart) {
+  void planned(Batch batch, byte[] logPart) {
     appender.contribute(batch.firstPosition(), false, logPart);
   }
 
   /** Call {@link #advance} once the scheduler has returned. */
-  public void settled(BatchResult batchResult) {
+  void settled(BatchResult batchResult) {
     long nanos = clock.monotonicNanos();
     telemetry.count(
         running instanceof NewBatch ? "run_nanos" : "replay_nanos", nanos - runningSinceNanos);
@@ -236,19 +242,18 @@ public final class BatchQueue {
     durable(durablePosition);
   }
 
-  public void durable(long position) {
+  void durable(long position) {
     durablePosition = position;
     while (!undurable.isEmpty() && undurable.getFirst().endPosition() <= position) {
       Answers answers = undurable.remove();
       telemetry.count("sub_batches_answered", 1);
       telemetry.count("durability_wait_nanos", clock.monotonicNanos() - answers.settledNanos());
-      admission.answer(answers.answers());
-      answers.logs().forEach(platform::logged);
+      ready.accept(new Ready.Answered(answers.answers(), answers.logs()));
     }
   }
 
   /** Begins at most one batch, so that other events get their turn. */
-  public void advance() {
+  void advance() {
     readAhead();
     if (scheduler == null || running != null) {
       return;

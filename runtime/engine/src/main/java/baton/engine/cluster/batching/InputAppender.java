@@ -1,5 +1,7 @@
 package baton.engine.cluster.batching;
 
+import baton.engine.cluster.batching.BatchMessage.InputPart;
+import baton.engine.cluster.batching.BatchMessage.Logged;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.format.Payload;
@@ -11,8 +13,6 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
-import baton.engine.cluster.wire.Message.InputPart;
-import baton.engine.cluster.wire.Message.Logged;
 import baton.steps.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ import java.util.Map;
  * has another broker. The manifest names only the copy that finished first, so the other is never
  * read.
  */
-public final class InputAppender {
+final class InputAppender {
   /**
    * An append is hedged only after this many times the usual latency, so that a log which is slow
    * for everyone is not given twice the work.
@@ -65,6 +65,7 @@ public final class InputAppender {
   private final Log log;
   private final Jobs jobs;
   private final MemberChannel channel;
+  private final BatchChannel batches;
   private final int groupSize;
   private final int groupCount;
   private final Map<Stage, List<InputPart>> inputParts = new HashMap<>();
@@ -74,19 +75,21 @@ public final class InputAppender {
   /** Which input stream to append to: the one that took the last append first. */
   private int choice;
 
-  public InputAppender(
+  InputAppender(
       BatchSettings settings,
       WorkerClock clock,
       Telemetry telemetry,
       Log log,
       Jobs jobs,
-      MemberChannel channel) {
+      MemberChannel channel,
+      BatchChannel batches) {
     this.settings = settings;
     this.clock = clock;
     this.telemetry = telemetry;
     this.log = log;
     this.jobs = jobs;
     this.channel = channel;
+    this.batches = batches;
     choice = channel.tree().groupOf(channel.self());
     int workerCount = channel.roster().size();
     groupSize = Math.min(channel.tree().groupSize(), workerCount - channel.self());
@@ -95,11 +98,11 @@ public final class InputAppender {
 
   /** Every worker contributes to every batch, so that its appender knows when it has them all. */
   void contribute(long batchStart, boolean isAfterRun, byte[] part) {
-    channel.send(
+    batches.send(
         channel.tree().appenderOf(channel.self()), new InputPart(batchStart, isAfterRun, part));
   }
 
-  public void collect(InputPart inputPart) {
+  void collect(InputPart inputPart) {
     long batchStart = inputPart.batchStart();
     Stage stage = new Stage(batchStart, inputPart.isAfterRun());
     List<InputPart> group = inputParts.computeIfAbsent(stage, _ -> new ArrayList<>());
@@ -109,7 +112,7 @@ public final class InputAppender {
     }
     byte[] parts = join(inputParts.remove(stage));
     if (fitsInManifest(parts)) {
-      channel.send(
+      batches.send(
           BroadcastTree.LEADER,
           new Logged(batchStart, groupSize, new Payload.InlinePayload(parts)));
     } else {
@@ -120,7 +123,7 @@ public final class InputAppender {
     }
   }
 
-  public void tick() {
+  void tick() {
     long timeoutMillis = Math.max(settings.hedgeMillis(), USUAL_TIMES_BEFORE_HEDGING * usualMillis);
     for (Append append : unfinished) {
       if (!append.isHedged && clock.now() - append.startedAt >= timeoutMillis) {
@@ -153,7 +156,7 @@ public final class InputAppender {
     if (unfinished.remove(append)) {
       choice = written.choice();
       usualMillis += (clock.now() - append.startedAt - usualMillis) / APPENDS_AVERAGED;
-      channel.send(
+      batches.send(
           BroadcastTree.LEADER, new Logged(append.batchStart, groupSize, written.blobRef()));
     }
   }

@@ -6,7 +6,6 @@ import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.format.BlobRef;
 import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.FatalException;
-import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.BatchResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -106,8 +105,8 @@ final class ReplayPlan {
                 manifests.getLast().endPosition() - 1));
   }
 
-  List<Message.Replay> replays() {
-    List<Message.Replay> replays = new ArrayList<>();
+  List<BatchMessage.Replay> replays() {
+    List<BatchMessage.Replay> replays = new ArrayList<>();
     for (int first = 0, end; first < manifests.size(); first = end) {
       long firstPosition = manifests.get(first).batch().firstPosition();
       long bytes = manifests.get(first).memoryBytes();
@@ -124,13 +123,13 @@ final class ReplayPlan {
   }
 
   /** Parts are in the log's order, so that each worker's stretch is one sequential read. */
-  private Message.Replay join(List<Manifest> joined) {
+  private BatchMessage.Replay join(List<Manifest> joined) {
     List<Payload> parts =
         joined.stream()
             .flatMap(manifest -> manifest.parts().stream())
             .sorted(Comparator.comparing(ReplayPlan::blobRefOf, IN_LOG_ORDER))
             .toList();
-    return new Message.Replay(
+    return new BatchMessage.Replay(
         joined.stream().map(Manifest::batch).toList(),
         Math.max(snapshotPosition, joined.getFirst().batch().firstPosition()),
         joined.getLast().endPosition(),

@@ -13,13 +13,15 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.DelayKind;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.scheduling.ExpiryHorizon;
+import baton.engine.cluster.scheduling.OrderProgress;
+import baton.engine.cluster.scheduling.Ordering;
 import baton.engine.cluster.settings.BatchSettings;
 import baton.engine.cluster.support.ClusterClock;
 import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
-import baton.engine.cluster.wire.Message;
 import baton.engine.schedule.BatchResult;
 import baton.steps.Limits;
 import java.util.ArrayDeque;
@@ -36,10 +38,7 @@ import java.util.function.Consumer;
  * the requests. Once a batch has run and all its input is in the log, it records the manifest, and
  * when that is committed it tells the workers that they may reply.
  */
-public final class Sequencer {
-  /** The state after a batch has run. The digest is the sum over all batches so far. */
-  public record Progress(long position, long timeMillis, long horizonMillis, long digest) {}
-
+public final class Sequencer implements Ordering {
   private static final int REQUESTS_FOR_A_GAP_MILLI = 100;
 
   /** A batch whose parts are on their way to the log. */
@@ -60,6 +59,7 @@ public final class Sequencer {
   private final ClusterClock clusterClock;
   private final Jobs jobs;
   private final MemberChannel channel;
+  private final BatchChannel batches;
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
   private final ReplayPlan replay;
@@ -70,7 +70,7 @@ public final class Sequencer {
   private final Batch firstServed;
   private final ExpiryHorizon horizon;
   private final TreeMap<Long, Unlogged> unlogged = new TreeMap<>();
-  private final Map<Long, Consumer<Progress>> awaitedByNumber = new HashMap<>();
+  private final Map<Long, Consumer<CutPoint>> awaitedByNumber = new HashMap<>();
 
   private final List<Manifest> unsnapshotted = new ArrayList<>();
 
@@ -86,7 +86,7 @@ public final class Sequencer {
   private long wantedAfterNumber = -1;
 
   private Timeline timeline;
-  private Progress settled;
+  private CutPoint settled;
   private long durablePosition;
   private long snapshotPosition;
   private long lastBatchSize;
@@ -103,6 +103,7 @@ public final class Sequencer {
       Platform platform,
       Jobs jobs,
       MemberChannel channel,
+      BatchChannel batches,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
       Snapshot snapshot,
@@ -114,10 +115,11 @@ public final class Sequencer {
     this.telemetry = telemetry;
     this.jobs = jobs;
     this.channel = channel;
+    this.batches = batches;
     this.controlLog = controlLog;
     this.streamOffsets = streamOffsets;
     settled =
-        new Progress(
+        new CutPoint(
             snapshot.position(),
             snapshot.timeMillis(),
             snapshot.horizonMillis(),
@@ -145,8 +147,8 @@ public final class Sequencer {
     long keptMillis = 1_000L * settings.keepRepliesSeconds();
     horizon = new ExpiryHorizon(keptMillis, horizonMillis, timeMillis, clock.realMillis());
     replay = new ReplayPlan(logState, snapshot);
-    List<Message.Replay> replays = replay.replays();
-    replays.forEach(each -> channel.send(BroadcastTree.LEADER, each));
+    List<BatchMessage.Replay> replays = replay.replays();
+    replays.forEach(each -> batches.send(BroadcastTree.LEADER, each));
     replays.forEach(each -> replayEnds.add(each.endPosition()));
     openedNumber = replays.size();
     durableNumber = replays.size();
@@ -161,50 +163,47 @@ public final class Sequencer {
     }
   }
 
-  /** What new batches start from, once the replay is over. */
-  public Batch firstServed() {
-    return firstServed;
+  @Override
+  public long firstTimeMillis() {
+    return firstServed.timeMillis();
   }
 
-  /** It covers every manifest that has been recorded. */
+  @Override
   public Timeline timeline() {
     return timeline;
   }
 
-  public boolean isReplaying() {
+  @Override
+  public OrderProgress progress() {
+    return new OrderProgress(
+        settled.position(),
+        durablePosition,
+        isReplaying(),
+        /* hasUncommitted= */ hasUndurableBatches(),
+        /* allowsCut= */ needsCut || !isReplaying(),
+        /* needsCut= */ needsCut || 2 * unsnapshottedCount() >= settings.maxUnsnapshotted(),
+        /* isAllInSnapshot= */ settledNumber == openedNumber
+            && settled.position() == snapshotPosition);
+  }
+
+  @Override
+  public void serve() {
+    batches.send(BroadcastTree.LEADER, new BatchMessage.StartServing(firstServed));
+    allowed = true;
+    openIfDue();
+  }
+
+  @Override
+  public void drain() {
+    allowed = false;
+  }
+
+  private boolean isReplaying() {
     return !replayEnds.isEmpty();
   }
 
-  /** During a replay, a snapshot is cut only where the workers have stopped to wait for one. */
-  public boolean allowsCut() {
-    return needsCut || !isReplaying();
-  }
-
-  public long settledPosition() {
-    return settled.position;
-  }
-
-  public long durablePosition() {
-    return durablePosition;
-  }
-
-  public boolean hasUndurableBatches() {
+  private boolean hasUndurableBatches() {
     return durableNumber < openedNumber;
-  }
-
-  /** Whether a committed snapshot holds every batch that has been opened. */
-  public boolean isAllInSnapshot() {
-    return settledNumber == openedNumber && settled.position == snapshotPosition;
-  }
-
-  /** Whether batches are stopped, and all that have been opened are in a committed snapshot. */
-  public boolean isDrained() {
-    return !allowed && isAllInSnapshot();
-  }
-
-  public void allowBatches(boolean allow) {
-    allowed = allow;
-    openIfDue();
   }
 
   /** Some worker has work that the batches opened up to that one will not take. */
@@ -232,14 +231,14 @@ public final class Sequencer {
     if (skipped > 0) {
       skippedByEndPosition.put(batchResult.endPosition(), skipped);
     }
-    long firstPosition = isReplay ? settled.position : batchResult.batch().firstPosition();
+    long firstPosition = isReplay ? settled.position() : batchResult.batch().firstPosition();
     lastBatchSize = batchResult.endPosition() - firstPosition - skipped;
     settled =
-        new Progress(
+        new CutPoint(
             batchResult.endPosition(),
             batchResult.batch().timeMillis(),
-            Math.max(settled.horizonMillis, batchResult.batch().idRules().horizonMillis()),
-            settled.digest + batchResult.totals().digest());
+            Math.max(settled.horizonMillis(), batchResult.batch().idRules().horizonMillis()),
+            settled.digest() + batchResult.totals().digest());
     if (isReplay) {
       replay.check(batchResult);
     } else {
@@ -247,24 +246,25 @@ public final class Sequencer {
       Unlogged batch =
           unlogged.computeIfAbsent(batchResult.batch().firstPosition(), _ -> new Unlogged());
       batch.batchResult = batchResult;
-      batch.digest = settled.digest;
+      batch.digest = settled.digest();
       batch.settledNanos = clock.monotonicNanos();
       recordWholeBatches(becameDurable);
     }
     needsCut |= batchResult.totals().needsSnapshot() && (isReplay || cutNumber < settledNumber);
-    if (awaitedByNumber.remove(settledNumber) instanceof Consumer<Progress> waiting) {
+    if (awaitedByNumber.remove(settledNumber) instanceof Consumer<CutPoint> waiting) {
       waiting.accept(settled);
     }
     openIfDue();
   }
 
-  /** The committed manifests that have any position from the latest snapshot's up to that one. */
+  @Override
   public List<Manifest> manifestsUpTo(long position) {
     return unsnapshotted.stream()
         .filter(manifest -> manifest.batch().firstPosition() < position)
         .toList();
   }
 
+  @Override
   public void snapshotted(long position) {
     unsnapshotted.removeIf(manifest -> manifest.endPosition() <= position);
     skippedByEndPosition.headMap(position, true).clear();
@@ -272,21 +272,15 @@ public final class Sequencer {
     openIfDue();
   }
 
-  /** Whether batches have stopped, or soon will, until a snapshot is started. */
-  public boolean needsCut() {
-    return needsCut || 2 * unsnapshottedCount() >= settings.maxUnsnapshotted();
-  }
-
   private long unsnapshottedCount() {
     long skipped = skippedByEndPosition.values().stream().mapToLong(Long::longValue).sum();
-    return settled.position - snapshotPosition - skipped;
+    return settled.position() - snapshotPosition - skipped;
   }
 
-  /**
-   * Notes that a snapshot will be cut after the batches opened so far, and calls back once those
-   * have run. During a replay it is cut where that has stopped.
-   */
-  public void cutOrdered(Consumer<Progress> reached) {
+  /** It cuts after the batches opened so far, or where a replay has stopped. */
+  @Override
+  public void cut(long number, Consumer<CutPoint> reached) {
+    batches.send(BroadcastTree.LEADER, new BatchMessage.CutSnapshot(number));
     needsCut = false;
     cutNumber = openedNumber;
     if (settledNumber == openedNumber || isReplaying()) {
@@ -297,7 +291,7 @@ public final class Sequencer {
     openIfDue();
   }
 
-  public void logged(Message.Logged logged, Runnable becameDurable) {
+  public void logged(BatchMessage.Logged logged, Runnable becameDurable) {
     Unlogged batch = unlogged.computeIfAbsent(logged.batchStart(), _ -> new Unlogged());
     if (!(logged.parts() instanceof Payload.InlinePayload(byte[] bytes) && bytes.length == 0)) {
       batch.parts.add(logged.parts());
@@ -379,8 +373,8 @@ public final class Sequencer {
       long timeMillis = clusterClock.millis();
       long horizonMillis = horizon.advance(timeMillis, clock.realMillis());
       IdRules idRules = new IdRules(horizonMillis, settings.datedIdsOnly());
-      channel.send(
-          BroadcastTree.LEADER, new Message.OpenBatch(++openedNumber, timeMillis, idRules));
+      batches.send(
+          BroadcastTree.LEADER, new BatchMessage.OpenBatch(++openedNumber, timeMillis, idRules));
     }
   }
 
@@ -414,7 +408,7 @@ public final class Sequencer {
         DelayKind.DURABILITY,
         (nanos - settledNanos) / 1_000_000,
         () -> (nanos - loggedNanos) / 1_000_000 + " ms of it for the manifest");
-    channel.send(BroadcastTree.LEADER, new Message.Durable(durablePosition));
+    batches.send(BroadcastTree.LEADER, new BatchMessage.Durable(durablePosition));
     openIfDue();
   }
 }

@@ -1,5 +1,5 @@
 /**
- * The way of a request through a batch and into the log. {@code AdmissionQueue} queues it. The
+ * The round scheduler's way through a batch and into the log, behind {@code RoundScheduler}. The
  * leader's {@code Sequencer} opens a batch, and each worker's {@code BatchQueue} runs it with its
  * own sub-batch. Afterwards an {@code InputAppender} logs what took effect, the leader records the
  * manifest, and only then does the batch queue release the replies.

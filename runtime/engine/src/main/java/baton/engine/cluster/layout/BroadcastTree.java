@@ -1,6 +1,6 @@
 package baton.engine.cluster.layout;
 
-import baton.engine.grid.Grid;
+import baton.engine.settings.GridShape;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,7 +19,7 @@ public final class BroadcastTree {
   public BroadcastTree(int workerCount) {
     this.workerCount = workerCount;
     groupSize = (int) Math.ceil(Math.sqrt(workerCount));
-    width = Grid.isOneRow(workerCount) ? workerCount : groupSize;
+    width = GridShape.isOneRow(workerCount) ? workerCount : groupSize;
   }
 
   /** Not for the leader, which has none. */

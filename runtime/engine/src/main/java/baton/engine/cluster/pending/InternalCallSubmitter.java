@@ -2,7 +2,7 @@ package baton.engine.cluster.pending;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
-import baton.engine.cluster.batching.AdmissionQueue;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.state.DatedIds;

@@ -1,16 +1,16 @@
 package baton.engine.cluster.pending;
 
 import baton.abi.EntityType;
-import baton.engine.cluster.batching.AdmissionQueue;
-import baton.engine.cluster.batching.BatchQueue;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.port.Platform;
+import baton.engine.cluster.scheduling.Ready;
+import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.support.DeferredEvents;
 import baton.engine.cluster.support.LeaderClock;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.pending.PendingIndex;
 import baton.engine.pending.TimeIndex;
-import baton.engine.schedule.Scheduler;
 import baton.engine.state.StateKey;
 import baton.steps.program.Program;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
   private record Entry(StateKey name, long timeMillis) {}
 
   private final Scheduler scheduler;
-  private final BatchQueue batchQueue;
+  private final PendingIndex pending;
   private final LeaderClock leaderClock;
   private final long firstPosition;
   private final int[] owned;
@@ -47,29 +47,27 @@ public final class PendingDispatcher implements PendingIndex.Observer {
       DeferredEvents deferred,
       Platform platform,
       AdmissionQueue admission,
-      BatchQueue batchQueue,
       LeaderClock leaderClock,
       Scheduler scheduler,
+      long fingerprintKey,
       Program program,
       BitSet partitions,
-      long firstPosition) {
+      Ready.Serving start) {
     this.scheduler = scheduler;
-    this.batchQueue = batchQueue;
+    pending = start.pending();
     this.leaderClock = leaderClock;
-    this.firstPosition = firstPosition;
+    firstPosition = start.firstPosition();
     owned = partitions.stream().toArray();
-    submitter =
-        new InternalCallSubmitter(deferred, platform, admission, scheduler.fingerprintKey());
+    submitter = new InternalCallSubmitter(deferred, platform, admission, fingerprintKey);
     int maxAtOnce = Math.min(MAX_AT_ONCE, admission.maxInternalCount());
-    wakes =
-        new TimerWakes(clock, telemetry, scheduler.pending(), submitter::submit, owned, maxAtOnce);
+    wakes = new TimerWakes(clock, telemetry, pending, submitter::submit, owned, maxAtOnce);
     deliveries =
         new EffectDeliveries(
             maxEffectsInFlight,
             clock,
             telemetry,
             platform,
-            scheduler.pending(),
+            pending,
             submitter,
             program,
             owned,
@@ -77,11 +75,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             this::nowMillis);
   }
 
-  /**
-   * Empty if the program has neither timers nor effects.
-   *
-   * @param firstPosition the first after the replay, before which everything is committed
-   */
+  /** Empty if the program has neither timers nor effects. */
   public static Optional<PendingDispatcher> start(
       int maxEffectsInFlight,
       WorkerClock clock,
@@ -89,12 +83,12 @@ public final class PendingDispatcher implements PendingIndex.Observer {
       DeferredEvents deferred,
       Platform platform,
       AdmissionQueue admission,
-      BatchQueue batchQueue,
       LeaderClock leaderClock,
       Scheduler scheduler,
+      long fingerprintKey,
       Program program,
       BitSet partitions,
-      long firstPosition) {
+      Ready.Serving start) {
     if (program.entityTypes().stream().noneMatch(EntityType::hasPending)) {
       return Optional.empty();
     }
@@ -106,13 +100,13 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             deferred,
             platform,
             admission,
-            batchQueue,
             leaderClock,
             scheduler,
+            fingerprintKey,
             program,
             partitions,
-            firstPosition);
-    scheduler.pending().observe(dispatcher);
+            start);
+    start.pending().observe(dispatcher);
     return Optional.of(dispatcher);
   }
 
@@ -136,7 +130,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
       return; // The last batch may be so old that a request ID with its date has expired.
     }
     wakes.tick(nowMillis());
-    deliveries.tick(Math.max(firstPosition, batchQueue.durablePosition()));
+    deliveries.tick(Math.max(firstPosition, scheduler.progress().committedPosition()));
   }
 
   /** Queues what has been gathered since the last call. */
@@ -152,9 +146,9 @@ public final class PendingDispatcher implements PendingIndex.Observer {
   /** This worker's oldest timers that are past their time and effects that have no answer. */
   public List<OverdueWork> oldest(int limit) {
     List<OverdueWork> all = new ArrayList<>();
-    oldestIn(scheduler.pending().timers(), nowMillis(), limit)
+    oldestIn(pending.timers(), nowMillis(), limit)
         .forEach(entry -> all.add(wakes.describe(entry.name, entry.timeMillis)));
-    oldestIn(scheduler.pending().senders(), Long.MAX_VALUE, limit)
+    oldestIn(pending.senders(), Long.MAX_VALUE, limit)
         .forEach(entry -> deliveries.describe(entry.name).stream().limit(limit).forEach(all::add));
     return all.stream()
         .sorted(Comparator.comparingLong(OverdueWork::sinceMillis))
@@ -190,6 +184,6 @@ public final class PendingDispatcher implements PendingIndex.Observer {
    * while.
    */
   private long nowMillis() {
-    return Math.max(scheduler.timeMillis(), leaderClock.millis());
+    return Math.max(scheduler.progress().earliestTimeMillis(), leaderClock.millis());
   }
 }

@@ -1,7 +1,7 @@
 package baton.engine.cluster.port;
 
-import baton.engine.schedule.objects.CrashMarker;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.RehearsalLane;
 import java.util.Optional;
 
 /**
@@ -15,9 +15,9 @@ public interface CrashMarkers {
    */
   int WORKER_THREAD = 0;
 
-  int THREAD_COUNT = 1 + RehearsalRunner.Lane.values().length;
+  int THREAD_COUNT = 1 + RehearsalLane.values().length;
 
-  static int threadOf(RehearsalRunner.Lane lane) {
+  static int threadOf(RehearsalLane lane) {
     return 1 + lane.ordinal();
   }
 

@@ -1,8 +1,8 @@
 package baton.engine.cluster.port;
 
-import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.objects.ParallelEncoder;
-import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.batch.RequestAnswer;
+import baton.engine.run.RehearsalLane;
+import baton.engine.run.SpareThreads;
 import baton.steps.RequestLog;
 import java.util.List;
 
@@ -10,7 +10,7 @@ import java.util.List;
  * The network, threads, clocks and randomness that the engine gets from its process. It is called
  * on the worker's thread, and none of it may block.
  */
-public interface Platform extends ParallelEncoder.Threads {
+public interface Platform extends SpareThreads {
   /**
    * Sends a frame to another worker, connecting first if need be. Frames to one address should keep
    * their order. They may be lost, as when a connection breaks or its bounded queue is full: the
@@ -22,7 +22,7 @@ public interface Platform extends ParallelEncoder.Threads {
   void start(Job job);
 
   /** Runs the job on that lane's own thread, after those before it. It runs application code. */
-  void rehearse(RehearsalRunner.Lane lane, Job job);
+  void rehearse(RehearsalLane lane, Job job);
 
   /**
    * Likewise on a thread for replays alone. A rehearsal of an earlier generation may hold its lane
@@ -62,7 +62,7 @@ public interface Platform extends ParallelEncoder.Threads {
   default void delayed(DelayKind delay, long millis, String detail) {}
 
   /** These requests have run, in a batch that is not yet durable and may never be. */
-  default void ran(List<BatchResult.Answer> answers) {}
+  default void ran(List<RequestAnswer> answers) {}
 
   /**
    * Gives the lines that a request logged, once its batch is committed. That happens at most once

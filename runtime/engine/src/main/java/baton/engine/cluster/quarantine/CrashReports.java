@@ -8,7 +8,7 @@ import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.schedule.objects.VisitFailure;
+import baton.engine.run.VisitFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package baton.engine.cluster.quarantine;
 
 import baton.engine.batch.Submission;
-import baton.engine.cluster.batching.AdmissionQueue;
+import baton.engine.cluster.admission.AdmissionQueue;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Quarantine.Hold;
 import baton.engine.cluster.port.Crash;

@@ -1,10 +1,10 @@
 package baton.engine.cluster.settings;
 
-import baton.engine.schedule.Tuning;
 import baton.engine.settings.Agreed;
 import baton.engine.settings.InvalidSetting;
 import baton.engine.settings.RangeCheck;
 import baton.engine.settings.SettingsTable;
+import baton.engine.settings.Tuning;
 import baton.steps.Limits;
 import java.util.Map;
 

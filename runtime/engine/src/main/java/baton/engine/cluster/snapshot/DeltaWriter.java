@@ -6,6 +6,7 @@ import baton.engine.cluster.port.Disk;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.scheduling.Scheduler;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.storage.Chunk;
 import baton.engine.cluster.storage.HeldDelta;
@@ -17,7 +18,6 @@ import baton.engine.cluster.wire.MemberChannel;
 import baton.engine.cluster.wire.Message.Report;
 import baton.engine.cluster.wire.Message.Task;
 import baton.engine.cluster.wire.WireFrame;
-import baton.engine.schedule.Scheduler;
 import baton.engine.state.Change;
 import baton.engine.state.ColdChanges;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -65,7 +65,7 @@ public final class DeltaWriter {
   private final BitSet owned;
   private final int[] standbys;
   private final Map<Integer, BitSet> partitionsByStandby = new TreeMap<>();
-  private Scheduler scheduler;
+  private final Scheduler scheduler;
   private long cutNumber;
   private long storedNumber;
   private Turn turn;
@@ -81,7 +81,8 @@ public final class DeltaWriter {
       Jobs jobs,
       MemberChannel channel,
       LocalSnapshotStore localStore,
-      ReportAggregator reports) {
+      ReportAggregator reports,
+      Scheduler scheduler) {
     this.snapshotPeriodMillis = snapshotPeriodMillis;
     this.clock = clock;
     this.telemetry = telemetry;
@@ -92,6 +93,7 @@ public final class DeltaWriter {
     this.channel = channel;
     this.localStore = localStore;
     this.reports = reports;
+    this.scheduler = scheduler;
     generation = channel.roster().generation();
     owned = channel.roster().assignments().get(channel.self()).owned();
     standbys = channel.roster().holders(PartitionAssignment::standby);
@@ -107,14 +109,11 @@ public final class DeltaWriter {
     }
   }
 
-  /** Call it between batches. */
-  public void cut(Scheduler from, long number) {
-    if (scheduler == null) {
+  public void cut(long number, List<Change> changes) {
+    if (cutNumber == 0) {
       storedNumber = number - 1;
     }
-    scheduler = from;
     cutNumber = number;
-    List<Change> changes = scheduler.cut();
     jobs.insist(_ -> pack(number, changes), packed -> send(number, packed));
   }
 

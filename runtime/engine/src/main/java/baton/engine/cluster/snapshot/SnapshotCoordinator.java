@@ -1,6 +1,5 @@
 package baton.engine.cluster.snapshot;
 
-import baton.engine.cluster.batching.Sequencer;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.Checkpoint;
 import baton.engine.cluster.control.ControlEntry;
@@ -17,6 +16,7 @@ import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
+import baton.engine.cluster.scheduling.Ordering;
 import baton.engine.cluster.settings.SnapshotSettings;
 import baton.engine.cluster.storage.SnapshotIndex;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -25,7 +25,6 @@ import baton.engine.cluster.support.Jobs;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
 import baton.engine.cluster.wire.MemberChannel;
-import baton.engine.cluster.wire.Message.CutSnapshot;
 import baton.engine.cluster.wire.Message.SnapshotCommitted;
 import baton.engine.cluster.wire.Message.WriteBase;
 import java.util.ArrayList;
@@ -54,7 +53,7 @@ public final class SnapshotCoordinator {
   /** A snapshot under way. */
   private static final class Draft {
     /** Null until the batches before the cut have run. */
-    Sequencer.Progress progress;
+    Ordering.CutPoint progress;
 
     List<Long> marks;
 
@@ -77,7 +76,7 @@ public final class SnapshotCoordinator {
   private final MemberChannel channel;
   private final ControlLogWriter controlLog;
   private final StreamOffsets streamOffsets;
-  private final Sequencer sequencer;
+  private final Ordering ordering;
   private final Supplier<Quarantine> quarantine;
   private final LogTrimmer trimmer;
   private final long periodMillis;
@@ -114,7 +113,7 @@ public final class SnapshotCoordinator {
       MemberChannel channel,
       ControlLogWriter controlLog,
       StreamOffsets streamOffsets,
-      Sequencer sequencer,
+      Ordering ordering,
       Supplier<Quarantine> quarantine,
       Snapshot latest,
       Optional<UnfinishedBase> interrupted) {
@@ -129,7 +128,7 @@ public final class SnapshotCoordinator {
     this.channel = channel;
     this.controlLog = controlLog;
     this.streamOffsets = streamOffsets;
-    this.sequencer = sequencer;
+    this.ordering = ordering;
     this.latest = latest;
     base = interrupted.orElse(null);
     isBaseInterrupted = interrupted.isPresent();
@@ -162,7 +161,7 @@ public final class SnapshotCoordinator {
   }
 
   public void tick() {
-    if (isBaseInterrupted && !sequencer.isReplaying()) {
+    if (isBaseInterrupted && !ordering.progress().isReplaying()) {
       isBaseInterrupted = false;
       telemetry.count("bases_resumed", 1);
       writeSlice(base.afterInterruption());
@@ -172,7 +171,7 @@ public final class SnapshotCoordinator {
   }
 
   public void cutIfDue() {
-    if (clock.realMillis() - lastCutMillis >= periodMillis || sequencer.needsCut()) {
+    if (clock.realMillis() - lastCutMillis >= periodMillis || ordering.progress().needsCut()) {
       cutNow();
     }
   }
@@ -210,16 +209,17 @@ public final class SnapshotCoordinator {
             && (latest.oldestKeptNumber() < purgeNumber
                 || latest.base().number() < wantedBaseNumber);
     if (draft != null
-        || !sequencer.allowsCut()
-        || (sequencer.isAllInSnapshot() && uncommittedBase == null && !isForPurge)) {
+        || !ordering.progress().allowsCut()
+        || (ordering.progress().isAllInSnapshot() && uncommittedBase == null && !isForPurge)) {
       return;
     }
     draft = new Draft();
     // The manifests and the input that are still to be replayed lie before the streams' ends.
-    draft.marks = sequencer.isReplaying() ? latest.streamOffsets() : streamOffsets.take(controlLog);
+    draft.marks =
+        ordering.progress().isReplaying() ? latest.streamOffsets() : streamOffsets.take(controlLog);
     lastCutMillis = clock.realMillis();
-    channel.send(BroadcastTree.LEADER, new CutSnapshot(latest.number() + 1));
-    sequencer.cutOrdered(
+    ordering.cut(
+        latest.number() + 1,
         progress -> {
           draft.progress = progress;
           advance();
@@ -273,7 +273,8 @@ public final class SnapshotCoordinator {
       return;
     }
     boolean isDurable =
-        draft.progress != null && sequencer.durablePosition() >= draft.progress.position();
+        draft.progress != null
+            && ordering.progress().committedPosition() >= draft.progress.position();
     if (draft.parts != null && (isDurable || keepMillis() == 0)) {
       writeIndex(draft.parts);
       draft.parts = null;
@@ -285,7 +286,7 @@ public final class SnapshotCoordinator {
       AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
       List<ControlEntry> entries =
           new ArrayList<>(List.of(channel.roster(), agreedSettings, quarantine.get(), next));
-      entries.add(sequencer.timeline());
+      entries.add(ordering.timeline());
       Optional.ofNullable(base).ifPresent(entries::add);
       controlLog.record(entries, () -> committed(next));
     }
@@ -306,7 +307,7 @@ public final class SnapshotCoordinator {
     if (keepMillis() == 0) {
       next.accept(BlobRef.NONE);
     } else {
-      var kept = new SnapshotIndex.Manifests(sequencer.manifestsUpTo(draft.progress.position()));
+      var kept = new SnapshotIndex.Manifests(ordering.manifestsUpTo(draft.progress.position()));
       jobs.insist(
           _ -> Blobs.write(log, Streams.CATALOG, SnapshotIndex.Manifests.CODEC.encode(kept)), next);
     }
@@ -362,7 +363,7 @@ public final class SnapshotCoordinator {
     telemetry.count("snapshots_committed", 1);
     telemetry.count("snapshot_millis", clock.realMillis() - lastCutMillis);
     channel.send(BroadcastTree.LEADER, new SnapshotCommitted(next));
-    sequencer.snapshotted(next.position());
+    ordering.snapshotted(next.position());
     boolean isForPurge = next.number() >= purgeNumber && next.spare().number() < purgeNumber;
     boolean isWanted = next.number() >= wantedBaseNumber && next.base().number() < wantedBaseNumber;
     if (base == null && (isBaseDue(next) || isForPurge || isWanted)) {

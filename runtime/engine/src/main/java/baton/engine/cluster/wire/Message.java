@@ -1,11 +1,8 @@
 package baton.engine.cluster.wire;
 
-import baton.engine.batch.Batch;
-import baton.engine.batch.IdRules;
 import baton.engine.cluster.control.KindSet;
 import baton.engine.cluster.control.Quarantine;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.format.Payload;
 import baton.engine.cluster.port.Crash;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.storage.SnapshotPart;
@@ -20,44 +17,14 @@ public sealed interface Message {
   /** Passed down the tree unchanged. */
   sealed interface Broadcast extends Message {}
 
-  /** For the leader's own part, from the root of the tree or straight from an appender. */
+  /** For the leader's own part, from the root of the tree. */
   sealed interface Upward extends Message {}
 
-  /** A packet of the scheduler's rounds. */
-  record Packet(byte[] bytes) implements Message {}
-
-  /**
-   * The sender, or a worker below it in the tree, has requests that need a batch after that one.
-   */
-  record BatchWanted(long afterNumber) implements Upward {}
-
-  /** Every worker is to run another batch, after those before it. */
-  record OpenBatch(long number, long timeMillis, IdRules idRules) implements Broadcast {}
-
-  /** One of a worker's two parts of a batch, for its appender. It may be empty. */
-  record InputPart(long batchStart, boolean isAfterRun, byte[] part) implements Message {}
-
-  /** That many parts are in the log. */
-  record Logged(long batchStart, int partCount, Payload parts) implements Upward {}
-
-  /** The manifests up to that position are committed. */
-  record Durable(long position) implements Broadcast {}
-
-  /** Logged batches, joined into one. A snapshot has what comes before the first position. */
-  record Replay(List<Batch> batches, long firstPosition, long endPosition, List<Payload> parts)
-      implements Broadcast {}
+  /** From one member's scheduler to another's. Only they know what the kinds and the bytes mean. */
+  record Packet(int kind, byte[] bytes) implements Message {}
 
   /** Every worker has its partitions and the code, so batches may run. */
   record StartBatches() implements Broadcast {}
-
-  /** What follows is new work, which starts from that position and time. */
-  record StartServing(Batch first) implements Broadcast {}
-
-  /**
-   * Asks for a delta, after the batches that have been opened so far, or where a replay has stopped
-   * for it.
-   */
-  record CutSnapshot(long number) implements Broadcast {}
 
   record SnapshotCommitted(Snapshot snapshot) implements Broadcast {}
 

@@ -1,5 +1,6 @@
 package baton.engine.schedule.metrics;
 
+import baton.engine.batch.HotKey;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -7,9 +8,6 @@ import java.util.TreeMap;
 
 /** Totals since one scheduler was made. Only the scheduler's thread may use them. */
 public final class SchedulerCounters {
-  /** An entity, and how many transactions of one batch touched it. */
-  public record HotKey(String name, int transactionCount) {}
-
   private final long[] totals = new long[SchedulerCounter.values().length];
   private final Map<String, Long> deferralsByWorkflow = new TreeMap<>();
   private List<HotKey> hottestKeys = List.of();

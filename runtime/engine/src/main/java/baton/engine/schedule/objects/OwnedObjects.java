@@ -1,7 +1,11 @@
 package baton.engine.schedule.objects;
 
 import baton.abi.EntityType;
+import baton.engine.batch.HotKey;
 import baton.engine.pending.PendingIndex;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.state.HashedKey;
 import baton.engine.state.Overlay;
@@ -46,8 +50,8 @@ public final class OwnedObjects {
   private final RunAhead runAhead;
   private final long maxCachedBytes;
   private final long budgetBytes;
-  private final SlotTable inBatch = new SlotTable();
-  private SlotTable cache = new SlotTable();
+  private final SlotTable<ObjectSlot> inBatch = new SlotTable<>();
+  private SlotTable<ObjectSlot> cache = new SlotTable<>();
 
   /** By class, the largest stored form that has been read. A class with none yet has no entry. */
   private final Int2IntMap largestBytes = new Int2IntOpenHashMap();
@@ -251,9 +255,7 @@ public final class OwnedObjects {
     pending.flush();
     writeAll(uncached);
     counters.noteHottestKeys(
-        hottest.stream()
-            .map(slot -> new SchedulerCounters.HotKey(slot.toString(), slot.visitorCount()))
-            .toList());
+        hottest.stream().map(slot -> new HotKey(slot.toString(), slot.visitorCount())).toList());
     cached.forEach(ObjectSlot::endBatch);
     loadedBytes = 0;
     largestHitBytes = 0;
@@ -342,7 +344,7 @@ public final class OwnedObjects {
 
   private void evict(List<ObjectSlot> clean) {
     clean.forEach(ObjectSlot::unload);
-    SlotTable remaining = new SlotTable();
+    SlotTable<ObjectSlot> remaining = new SlotTable<>();
     for (ObjectSlot slot : cache.inOrder()) {
       // Who keeps a copy must be remembered until that worker gives it up.
       if (slot.hasValue() || slot.keeper() != ObjectSlot.NOBODY) {
@@ -401,7 +403,7 @@ public final class OwnedObjects {
     StateKey name = slot.name();
     byte[] before = overlay.read(name);
     byte[] after = executor.encode(slot);
-    if (after != ObjectSlot.ABSENT) {
+    if (after != ValueSlot.ABSENT) {
       overlay.write(name, after);
     } else if (before != null) {
       overlay.delete(name);
@@ -412,7 +414,7 @@ public final class OwnedObjects {
 
   private void write(ObjectSlot slot) {
     byte[] stored = executor.encode(slot);
-    if (stored != ObjectSlot.ABSENT) {
+    if (stored != ValueSlot.ABSENT) {
       overlay.write(slot.storedKey(overlay), stored);
     }
   }
@@ -429,6 +431,6 @@ public final class OwnedObjects {
   }
 
   private static byte[] orAbsent(byte[] storedOrNull) {
-    return storedOrNull == null ? ObjectSlot.ABSENT : storedOrNull;
+    return storedOrNull == null ? ValueSlot.ABSENT : storedOrNull;
   }
 }

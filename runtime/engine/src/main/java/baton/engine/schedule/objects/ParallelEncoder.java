@@ -1,5 +1,7 @@
 package baton.engine.schedule.objects;
 
+import baton.engine.run.SpareThreads;
+import baton.engine.run.StepExecutor;
 import baton.steps.program.Program;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -11,25 +13,6 @@ import java.util.List;
  * do in parallel.
  */
 public final class ParallelEncoder {
-  /** Thread zero is the caller's. A thread runs one task at a time. */
-  public interface Task {
-    void run(int index, int thread);
-  }
-
-  /** The threads that a worker can spare. */
-  public interface Threads {
-    default int spareThreadCount() {
-      return 0;
-    }
-
-    /** Runs each task once, on any of the threads, and returns when all have ended. */
-    default void runAll(int taskCount, Task task) {
-      for (int index = 0; index < taskCount; index++) {
-        task.run(index, 0);
-      }
-    }
-  }
-
   /**
    * The size of one task, by {@link ObjectSlot#memoryBytes}. A much smaller one would take less
    * time than waking a thread.
@@ -38,10 +21,10 @@ public final class ParallelEncoder {
 
   private static final int MIN_TASKS = 4;
 
-  private final Threads threads;
+  private final SpareThreads threads;
   private final List<StepExecutor> executors = new ArrayList<>();
 
-  public ParallelEncoder(Program program, StepExecutor own, Threads threads) {
+  public ParallelEncoder(Program program, StepExecutor own, SpareThreads threads) {
     this.threads = threads;
     executors.add(own);
     for (int i = 0; i < threads.spareThreadCount(); i++) {

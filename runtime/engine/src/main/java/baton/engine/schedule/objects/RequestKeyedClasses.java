@@ -1,6 +1,7 @@
 package baton.engine.schedule.objects;
 
 import baton.abi.EntityType;
+import baton.engine.run.StepExecutor;
 import java.util.HashMap;
 import java.util.Map;
 

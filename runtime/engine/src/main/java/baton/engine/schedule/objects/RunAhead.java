@@ -1,6 +1,9 @@
 package baton.engine.schedule.objects;
 
 import baton.abi.EntityType;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 
 /**
  * Predicts a transaction's keys without using the network. When the transaction needs an object
@@ -47,7 +50,7 @@ public final class RunAhead {
 
   private final byte[][][] samples;
   private final int[] sampleCounts;
-  private final SlotTable standIns = new SlotTable();
+  private final SlotTable<ObjectSlot> standIns = new SlotTable<>();
   private int turn;
   private int guessCount;
   private long callsAtFirstGuess;
@@ -59,7 +62,7 @@ public final class RunAhead {
   }
 
   public void offerSample(EntityType type, byte[] stored) {
-    if (stored != ObjectSlot.ABSENT && stored.length <= MAX_SAMPLE_BYTES) {
+    if (stored != ValueSlot.ABSENT && stored.length <= MAX_SAMPLE_BYTES) {
       int count = sampleCounts[type.number()];
       samples[type.number()][count % SAMPLES_FOR_EACH_CLASS] = stored;
       sampleCounts[type.number()] =

@@ -1,6 +1,7 @@
 package baton.engine.schedule.objects;
 
 import baton.abi.EntityType;
+import baton.engine.run.SlotTable;
 import java.util.function.ObjIntConsumer;
 
 /**

@@ -1,6 +1,2 @@
-/**
- * The objects that a worker has in memory, and the running of steps on them. Every part of the
- * scheduler that runs a transaction does so through {@link
- * baton.engine.schedule.objects.StepExecutor}.
- */
+/** The objects that a worker has in memory, and what the running batch has done with them. */
 package baton.engine.schedule.objects;

@@ -1,7 +1,7 @@
 package baton.engine.schedule.rehearsal;
 
+import baton.engine.run.StepExecutor;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.Runner;
 import java.util.IdentityHashMap;
 import java.util.Map;

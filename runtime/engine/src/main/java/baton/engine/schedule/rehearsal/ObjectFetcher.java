@@ -2,10 +2,12 @@ package baton.engine.schedule.rehearsal;
 
 import baton.abi.EntityType;
 import baton.engine.grid.RoundExchange;
+import baton.engine.run.RehearsalLane;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.engine.state.Placement;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
@@ -26,12 +28,12 @@ import java.util.function.Consumer;
 public final class ObjectFetcher {
   /** Where answers go. */
   public interface Receiver {
-    void receive(RehearsalRunner.Lane lane, int id, List<ObjectSlot> copies);
+    void receive(RehearsalLane lane, int id, List<ObjectSlot> copies);
   }
 
   private record FetchRequest(
       int asker,
-      RehearsalRunner.Lane lane,
+      RehearsalLane lane,
       int id,
       long maxBytes,
       boolean isFirstFree,
@@ -40,7 +42,7 @@ public final class ObjectFetcher {
 
   private static final int QUESTION = 0;
   private static final int ANSWER = 1;
-  private static final List<RehearsalRunner.Lane> LANES = List.of(RehearsalRunner.Lane.values());
+  private static final List<RehearsalLane> LANES = List.of(RehearsalLane.values());
 
   // The bounds on the busy objects that an owner adds to an answer, and on those that it looks at.
   private static final int MAX_BUSY_BYTES = 1 << 20;
@@ -52,7 +54,7 @@ public final class ObjectFetcher {
   private final StepExecutor executor;
   private final OwnedObjects owned;
   private final Consumer<ObjectSlot> revokeKeptCopy;
-  private final SlotTable reserved = new SlotTable();
+  private final SlotTable<ObjectSlot> reserved = new SlotTable<>();
 
   /** The numbers of the classes whose busy objects the holder of the reservations has been sent. */
   private final BitSet busySent = new BitSet();
@@ -94,12 +96,12 @@ public final class ObjectFetcher {
    */
   public void receive(ByteReader in, boolean isBatchRunning, Receiver receiver) {
     int kind = in.readByte();
-    RehearsalRunner.Lane lane = LANES.get(in.readByte());
+    RehearsalLane lane = LANES.get(in.readByte());
     int id = in.readInt();
     List<ObjectSlot> slots = new ArrayList<>();
     if (kind == ANSWER) {
       while (in.hasMore()) {
-        slots.add(ObjectSlot.of(executor.readType(in), in.readString(), ObjectSlot.readStored(in)));
+        slots.add(ObjectSlot.of(executor.readType(in), in.readString(), ValueSlot.readStored(in)));
       }
       receiver.receive(lane, id, slots);
       return;
@@ -136,7 +138,7 @@ public final class ObjectFetcher {
    * its size. With {@code wantsBusy}, owners may add busy objects of the same class, unreserved.
    */
   int ask(
-      RehearsalRunner.Lane lane,
+      RehearsalLane lane,
       int id,
       List<ObjectSlot> names,
       long maxBytes,
@@ -167,9 +169,9 @@ public final class ObjectFetcher {
   }
 
   /** A plain rehearsal may read an older value, since what it read is checked later. */
-  private boolean mayBeChanging(ObjectSlot name, RehearsalRunner.Lane lane) {
+  private boolean mayBeChanging(ObjectSlot name, RehearsalLane lane) {
     boolean isInBatch = owned.isInBatch(name.type, name.key);
-    return lane == RehearsalRunner.Lane.RESERVING
+    return lane == RehearsalLane.RESERVING
         ? isInBatch || owned.findKept(name.type, name.key) != null
         : isInBatch && owned.peek(name.type, name.key) == null;
   }
@@ -183,8 +185,8 @@ public final class ObjectFetcher {
       if (roomBytes < 0 && !(fetch.isFirstFree && name == fetch.names.getFirst())) {
         break;
       }
-      ObjectSlot.writeStored(out.writeUnsigned(name.type.number()).writeString(name.key), stored);
-      if (fetch.lane == RehearsalRunner.Lane.RESERVING) {
+      ValueSlot.writeStored(out.writeUnsigned(name.type.number()).writeString(name.key), stored);
+      if (fetch.lane == RehearsalLane.RESERVING) {
         reserve(name);
       }
     }
@@ -211,7 +213,7 @@ public final class ObjectFetcher {
           && !isReserved(slot)) {
         roomBytes -= slot.memoryBytes();
         out.writeUnsigned(type.number()).writeString(slot.key);
-        ObjectSlot.writeStored(out, executor.encode(slot));
+        ValueSlot.writeStored(out, executor.encode(slot));
       }
     }
   }
@@ -223,7 +225,7 @@ public final class ObjectFetcher {
     }
   }
 
-  private static ByteWriter header(int kind, RehearsalRunner.Lane lane, int id) {
+  private static ByteWriter header(int kind, RehearsalLane lane, int id) {
     return new ByteWriter().writeByte(kind).writeByte(lane.ordinal()).writeInt(id);
   }
 }

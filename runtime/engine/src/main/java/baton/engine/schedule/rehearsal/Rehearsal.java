@@ -3,11 +3,11 @@ package baton.engine.schedule.rehearsal;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
-import baton.engine.schedule.objects.CrashMarker;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.SlotTable;
+import baton.engine.run.StepExecutor;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.RunAhead;
-import baton.engine.schedule.objects.SlotTable;
-import baton.engine.schedule.objects.StepExecutor;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
@@ -41,7 +41,7 @@ final class Rehearsal {
   private final List<Submission.Call> calls;
   private final long maxTurns;
   private final List<RehearsalResult> results = new ArrayList<>();
-  private final SlotTable copies = new SlotTable();
+  private final SlotTable<ObjectSlot> copies = new SlotTable<>();
   private final List<ObjectSlot> arrived = new ArrayList<>();
 
   /** The copies that may have been fetched on a wrong guess. */
@@ -214,7 +214,7 @@ final class Rehearsal {
   }
 
   /** One call, which waits at each missing object and then carries on from there. */
-  private final class Run implements StepExecutor.Scope {
+  private final class Run implements StepExecutor.Scope<ObjectSlot> {
     private final Submission.Call call;
     private final int number = results.size();
     private final Facts facts = batch.factsAt(batch.firstPosition() + number);
@@ -420,9 +420,9 @@ final class Rehearsal {
   }
 
   /** The objects as they were before the call in progress, and stand-ins for the rest. */
-  private final class RunAheadScope implements StepExecutor.Scope {
+  private final class RunAheadScope implements StepExecutor.Scope<ObjectSlot> {
     private final RunAhead runAhead;
-    private final SlotTable scratch = new SlotTable();
+    private final SlotTable<ObjectSlot> scratch = new SlotTable<>();
     private long decodedBytes;
 
     /**

@@ -2,8 +2,8 @@ package baton.engine.schedule.rehearsal;
 
 import baton.LimitExceeded;
 import baton.abi.EntityType;
-import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.StepExecutor;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
@@ -87,10 +87,10 @@ public record RehearsalResult(
     out.writeUnsigned(accesses.size());
     for (Access access : accesses) {
       out.writeUnsigned(access.type.number()).writeString(access.key);
-      ObjectSlot.writeStored(out, access.before);
+      ValueSlot.writeStored(out, access.before);
       out.writeBoolean(access.after != null);
       if (access.after != null) {
-        ObjectSlot.writeStored(out, access.after);
+        ValueSlot.writeStored(out, access.after);
       }
     }
     out.writeUnsigned(turns)
@@ -110,8 +110,8 @@ public record RehearsalResult(
           new Access(
               executor.readType(in),
               in.readString(),
-              ObjectSlot.readStored(in),
-              in.readBoolean() ? ObjectSlot.readStored(in) : null));
+              ValueSlot.readStored(in),
+              in.readBoolean() ? ValueSlot.readStored(in) : null));
     }
     return new RehearsalResult(
         outcome, accesses, in.readUnsigned(), in.readSigned(), in.readSigned(), in.readBoolean());

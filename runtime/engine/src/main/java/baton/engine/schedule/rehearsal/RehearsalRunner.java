@@ -2,7 +2,8 @@ package baton.engine.schedule.rehearsal;
 
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
-import baton.engine.schedule.objects.CrashMarker;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.RehearsalLane;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.RunAhead;
 import baton.steps.program.Program;
@@ -19,19 +20,10 @@ import java.util.function.Supplier;
  * between. To bound memory, many small ones may be under way at once, but only one large one.
  */
 public final class RehearsalRunner {
-  /**
-   * RESERVING is for overdue requests, and PLAIN for the rest. Each lane has a thread of its own,
-   * so that a long rehearsal does not prolong reservations.
-   */
-  public enum Lane {
-    PLAIN,
-    RESERVING
-  }
-
   /** The way to a lane's thread. */
   public interface Background {
     /** Runs the work on that thread, and then what it returns on the scheduler's. */
-    void run(Lane lane, Supplier<Runnable> work);
+    void run(RehearsalLane lane, Supplier<Runnable> work);
   }
 
   private static final int MAX_AT_ONCE = 256;
@@ -67,7 +59,7 @@ public final class RehearsalRunner {
     }
   }
 
-  private final Lane lane;
+  private final RehearsalLane lane;
   private final Program program;
   private final CrashMarker marker;
   private final ObjectFetcher fetcher;
@@ -99,7 +91,7 @@ public final class RehearsalRunner {
   private volatile boolean isDiscarded;
 
   public RehearsalRunner(
-      Lane lane,
+      RehearsalLane lane,
       Program program,
       CrashMarker marker,
       ObjectFetcher fetcher,
@@ -130,7 +122,7 @@ public final class RehearsalRunner {
       boolean isFirstSure,
       Consumer<List<RehearsalResult>> ended) {
     isOutOfTime = false;
-    (lane == Lane.RESERVING ? waitingForRoom : waiting)
+    (lane == RehearsalLane.RESERVING ? waitingForRoom : waiting)
         .add(new Entry(calls, batch, isFirstSure, ended));
     proceed();
   }

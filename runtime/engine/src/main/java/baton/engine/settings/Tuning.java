@@ -1,9 +1,5 @@
-package baton.engine.schedule;
+package baton.engine.settings;
 
-import baton.engine.grid.Grid;
-import baton.engine.settings.Agreed;
-import baton.engine.settings.RangeCheck;
-import baton.engine.settings.SettingsTable;
 import baton.steps.Limits;
 import baton.steps.Range;
 import java.util.Map;
@@ -71,7 +67,7 @@ public record Tuning(
     @Range(min = 0, max = Range.HEAP) long loanCacheBytes) {
   public static final Tuning DEFAULT =
       new Tuning(
-          /* maxWorkersWithoutHubs= */ Grid.MAX_WORKERS_WITHOUT_HUBS,
+          /* maxWorkersWithoutHubs= */ GridShape.MAX_WORKERS_WITHOUT_HUBS,
           /* minHops= */ 3,
           /* maxHops= */ 128,
           /* hoppingPercent= */ 25,
@@ -121,7 +117,7 @@ public record Tuning(
   }
 
   /** What a request may use when it has not been rehearsed. */
-  Limits budgetWithin(Limits limits) {
+  public Limits budgetWithin(Limits limits) {
     return new Limits(
         Math.min(limits.calls(), budgetCalls),
         limits.depth(),

@@ -10,18 +10,22 @@ import baton.engine.grid.Grid;
 import baton.engine.grid.RoundDelivery;
 import baton.engine.grid.RoundExchange;
 import baton.engine.pending.PendingIndex;
+import baton.engine.run.CrashMarker;
+import baton.engine.run.RehearsalLane;
+import baton.engine.run.SpareThreads;
+import baton.engine.run.StepExecutor;
+import baton.engine.run.ValueSlot;
+import baton.engine.run.VisitFailure;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
-import baton.engine.schedule.objects.CrashMarker;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RequestKeyedClasses;
 import baton.engine.schedule.objects.RunAhead;
-import baton.engine.schedule.objects.StepExecutor;
-import baton.engine.schedule.objects.VisitFailure;
 import baton.engine.schedule.rehearsal.ObjectFetcher;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
+import baton.engine.settings.Tuning;
 import baton.engine.state.Change;
 import baton.engine.state.Overlay;
 import baton.engine.state.Placement;
@@ -46,8 +50,8 @@ import java.util.function.Supplier;
  * <p>It handles no failures. When a packet or a worker is lost, the cluster starts a new generation
  * with a new scheduler, which replays the committed batches from the last snapshot.
  */
-public final class Scheduler {
-  public interface Callbacks extends RehearsalRunner.Background, ParallelEncoder.Threads {
+public final class BatchScheduler {
+  public interface Callbacks extends RehearsalRunner.Background, SpareThreads {
     /**
      * Sends a packet to another worker, never to this one. The packet must arrive exactly once, in
      * any order.
@@ -105,7 +109,7 @@ public final class Scheduler {
       return CrashMarker.NONE;
     }
 
-    default CrashMarker marker(RehearsalRunner.Lane lane) {
+    default CrashMarker marker(RehearsalLane lane) {
       return CrashMarker.NONE;
     }
 
@@ -131,8 +135,8 @@ public final class Scheduler {
   private final SchedulerCounters counters = new SchedulerCounters();
   private final Workspace space;
   private final ObjectFetcher fetcher;
-  private final Map<RehearsalRunner.Lane, RehearsalRunner> rehearsalRunners =
-      new EnumMap<>(RehearsalRunner.Lane.class);
+  private final Map<RehearsalLane, RehearsalRunner> rehearsalRunners =
+      new EnumMap<>(RehearsalLane.class);
   private final RetryQueue retryQueue;
   private final ReservationTurns turns = new ReservationTurns();
   private final BatchRun.Dependencies dependencies = new Dependencies();
@@ -159,7 +163,7 @@ public final class Scheduler {
   private boolean hasFailed;
 
   /** {@code fingerprintKey} is a secret that stays the same for as long as the store's records. */
-  public Scheduler(
+  public BatchScheduler(
       Tuning tuning,
       Program program,
       Placement placement,
@@ -211,7 +215,7 @@ public final class Scheduler {
               LoanCache.sendRevocation(outbox, slot);
               counters.increment(SchedulerCounter.LOAN_CACHE_REVOCATIONS);
             });
-    for (RehearsalRunner.Lane lane : RehearsalRunner.Lane.values()) {
+    for (RehearsalLane lane : RehearsalLane.values()) {
       rehearsalRunners.put(
           lane,
           new RehearsalRunner(
@@ -228,8 +232,8 @@ public final class Scheduler {
             tuning,
             program,
             counters,
-            rehearsalRunners.get(RehearsalRunner.Lane.PLAIN),
-            rehearsalRunners.get(RehearsalRunner.Lane.RESERVING));
+            rehearsalRunners.get(RehearsalLane.PLAIN),
+            rehearsalRunners.get(RehearsalLane.RESERVING));
   }
 
   /**
@@ -335,7 +339,7 @@ public final class Scheduler {
   }
 
   private RehearsalRunner reservingLane() {
-    return rehearsalRunners.get(RehearsalRunner.Lane.RESERVING);
+    return rehearsalRunners.get(RehearsalLane.RESERVING);
   }
 
   private void start(long timeMillis, IdRules idRules, IntFunction<List<ClientRequest>> takeFresh) {
@@ -492,7 +496,7 @@ public final class Scheduler {
     callbacks.settled(batchResult);
   }
 
-  private void runInBackground(RehearsalRunner.Lane lane, Supplier<Runnable> work) {
+  private void runInBackground(RehearsalLane lane, Supplier<Runnable> work) {
     callbacks.run(lane, thenAdvance(work));
   }
 
@@ -550,7 +554,7 @@ public final class Scheduler {
       for (EntityType type : program.entityTypes()) {
         if (type.name().equals(name.typeName())) {
           byte[] stored = space.owned().readBeforeBatch(type, name.key());
-          return stored == ObjectSlot.ABSENT ? null : stored;
+          return stored == ValueSlot.ABSENT ? null : stored;
         }
       }
       return null;

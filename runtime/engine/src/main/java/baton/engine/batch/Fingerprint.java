@@ -1,4 +1,4 @@
-package baton.engine.schedule;
+package baton.engine.batch;
 
 import baton.steps.bytes.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -8,10 +8,10 @@ import it.unimi.dsi.fastutil.HashCommon;
  * results as the first run. It is not cryptographic. Digests are in the log, so the function must
  * never change.
  */
-final class Fingerprint {
+public final class Fingerprint {
   private Fingerprint() {}
 
-  static long of(long seed, byte[] bytes) {
+  public static long of(long seed, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     long hash = HashCommon.murmurHash3(seed) + bytes.length;
     while (in.remaining() >= Long.BYTES) {

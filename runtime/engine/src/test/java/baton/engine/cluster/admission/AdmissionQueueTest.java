@@ -1,17 +1,17 @@
-package baton.engine.cluster.batching;
+package baton.engine.cluster.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import baton.Workflow;
 import baton.engine.batch.ClientRequest;
+import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.port.Platform;
 import baton.engine.cluster.settings.Settings;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.schedule.BatchResult;
 import baton.steps.calls.Catalogue;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -317,8 +317,7 @@ class AdmissionQueueTest {
 
   private void answerOneSlowBatch() {
     SubmissionReply reply = new SubmissionReply(SubmissionReply.Status.UNKNOWN, 0, 0, new byte[0]);
-    admission.answer(
-        admission.take(50).stream().map(it -> new BatchResult.Answer(it, reply)).toList());
+    admission.answer(admission.take(50).stream().map(it -> new RequestAnswer(it, reply)).toList());
     nanos += 200_000_000;
     admission.tick();
   }
@@ -395,8 +394,7 @@ class AdmissionQueueTest {
     while (admission.queuedCount() > 0) {
       List<ClientRequest> taken = admission.take(10);
       takenCount += taken.size();
-      admission.answer(
-          taken.stream().map(request -> new BatchResult.Answer(request, large)).toList());
+      admission.answer(taken.stream().map(request -> new RequestAnswer(request, large)).toList());
     }
 
     assertThat(takenCount).isEqualTo(10);

@@ -1,4 +1,4 @@
-package baton.engine.schedule.objects;
+package baton.engine.run;
 
 import baton.abi.EntityType;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -11,7 +11,7 @@ import java.util.function.BiFunction;
  * A hash table of slots by class and key, which keeps their order of insertion. It uses open
  * addressing, and a look-up allocates nothing.
  */
-public final class SlotTable {
+public final class SlotTable<S extends ValueSlot> {
   /**
    * The hash is seeded, so that clients cannot choose keys that collide. No result or order depends
    * on the seed.
@@ -22,7 +22,7 @@ public final class SlotTable {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int MIN_CAPACITY = 32;
 
-  private ObjectSlot[] slots = new ObjectSlot[MIN_CAPACITY / 2];
+  private S[] slots = newArray(MIN_CAPACITY / 2);
   private int size;
 
   /**
@@ -32,19 +32,18 @@ public final class SlotTable {
   private long[] entries = new long[MIN_CAPACITY];
 
   /** Returns null if there is none. */
-  public ObjectSlot find(EntityType type, String key) {
+  public S find(EntityType type, String key) {
     return find(type, key, hashOf(type, key));
   }
 
   /** The same, given the name's {@link #hashOf}. */
-  public ObjectSlot find(EntityType type, String key, int hash) {
+  public S find(EntityType type, String key, int hash) {
     long entry = entries[indexOf(type, key, hash)];
     return entry == 0 ? null : slots[(int) entry - 1];
   }
 
   /** Returns the slot with that name, after adding the one that the function makes if need be. */
-  public ObjectSlot findOrAdd(
-      EntityType type, String key, BiFunction<EntityType, String, ObjectSlot> make) {
+  public S findOrAdd(EntityType type, String key, BiFunction<EntityType, String, S> make) {
     int hash = hashOf(type, key);
     int index = indexOf(type, key, hash);
     return entries[index] != 0
@@ -52,11 +51,11 @@ public final class SlotTable {
         : put(index, hash, make.apply(type, key));
   }
 
-  public ObjectSlot add(ObjectSlot slot) {
+  public S add(S slot) {
     return add(slot, hashOf(slot.type, slot.key));
   }
 
-  ObjectSlot add(ObjectSlot slot, int hash) {
+  public S add(S slot, int hash) {
     int index = indexOf(slot.type, slot.key, hash);
     if (entries[index] != 0) {
       throw new IllegalStateException(slot + " is here already");
@@ -65,20 +64,20 @@ public final class SlotTable {
   }
 
   /** Brings a name's entry into the processor's cache. The result is of no other use. */
-  long prefetch(int hash) {
+  public long prefetch(int hash) {
     return entries[hash & (entries.length - 1)];
   }
 
   /** Removes a slot. The last slot takes its place in the order. Returns null if there was none. */
-  public ObjectSlot remove(EntityType type, String key) {
+  public S remove(EntityType type, String key) {
     int index = indexOf(type, key, hashOf(type, key));
     if (entries[index] == 0) {
       return null;
     }
     int place = (int) entries[index] - 1;
-    ObjectSlot removed = slots[place];
+    S removed = slots[place];
     closeGap(index);
-    ObjectSlot last = slots[--size];
+    S last = slots[--size];
     if (last != removed) {
       entries[indexOf(last.type, last.key, hashOf(last.type, last.key))] -= size - place;
       slots[place] = last;
@@ -91,12 +90,12 @@ public final class SlotTable {
     return size;
   }
 
-  public ObjectSlot get(int index) {
+  public S get(int index) {
     return slots[Objects.checkIndex(index, size)];
   }
 
   /** A view, which is good until the table changes. */
-  public List<ObjectSlot> inOrder() {
+  public List<S> inOrder() {
     return Arrays.asList(slots).subList(0, size);
   }
 
@@ -106,7 +105,7 @@ public final class SlotTable {
       return;
     } else if (entries.length > Math.max(MIN_CAPACITY, 16 * size)) {
       entries = new long[Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(size))];
-      slots = new ObjectSlot[entries.length / 2];
+      slots = newArray(entries.length / 2);
     } else {
       Arrays.fill(entries, 0);
       Arrays.fill(slots, 0, size, null);
@@ -133,7 +132,13 @@ public final class SlotTable {
     return (int) mix(mix(hash ^ rest));
   }
 
-  private ObjectSlot put(int index, int hash, ObjectSlot slot) {
+  /** The array never leaves this class, except behind a list. */
+  @SuppressWarnings("unchecked")
+  private S[] newArray(int length) {
+    return (S[]) new ValueSlot[length];
+  }
+
+  private S put(int index, int hash, S slot) {
     slots[size++] = slot;
     entries[index] = (long) hash << Integer.SIZE | size;
     if (size == slots.length) {
@@ -150,7 +155,7 @@ public final class SlotTable {
       if (entry == 0) {
         return index;
       } else if (hashIn(entry) == hash) {
-        ObjectSlot slot = slots[(int) entry - 1];
+        S slot = slots[(int) entry - 1];
         if (slot.type.number() == type.number() && slot.key.equals(key)) {
           return index;
         }

@@ -1,4 +1,4 @@
-package baton.engine.cluster.batching;
+package baton.engine.cluster.admission;
 
 /**
  * How fast batches empty the admission queue. Only times in which it had a backlog count, since at

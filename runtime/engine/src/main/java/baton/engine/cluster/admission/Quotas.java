@@ -1,4 +1,4 @@
-package baton.engine.cluster.batching;
+package baton.engine.cluster.admission;
 
 import baton.engine.cluster.layout.BroadcastTree;
 import baton.engine.cluster.settings.AdmissionSettings;

@@ -1,6 +1,5 @@
-package baton.engine.schedule;
+package baton.engine.batch;
 
-import baton.engine.batch.SubmissionReply;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
 import baton.steps.bytes.SipHash;
@@ -20,11 +19,11 @@ public record RequestRecord(long fingerprint, SubmissionReply reply, byte[] inte
    * A keyed hash of a call. The key is secret, or an attacker could use someone's ID first with a
    * colliding call, and the victim would get that call's reply instead of a conflict.
    */
-  static long fingerprintOf(byte[] call, long secretKey) {
+  public static long fingerprintOf(byte[] call, long secretKey) {
     return SipHash.of(secretKey, ~secretKey, CallBytes.identity(call));
   }
 
-  byte[] encode(ByteWriter scratch) {
+  public byte[] encode(ByteWriter scratch) {
     writeReply(scratch.clear().writeLong(fingerprint), reply);
     if (internalCall != null) {
       scratch.writeBytes(internalCall);
@@ -37,12 +36,12 @@ public record RequestRecord(long fingerprint, SubmissionReply reply, byte[] inte
     return new RequestRecord(in.readLong(), readReply(in), in.hasMore() ? in.readBytes() : null);
   }
 
-  static void writeReply(ByteWriter out, SubmissionReply reply) {
+  public static void writeReply(ByteWriter out, SubmissionReply reply) {
     out.writeByte(reply.status().ordinal()).writeUnsigned(reply.position());
     out.writeUnsigned(reply.timeMillis()).writeBytes(reply.body());
   }
 
-  static SubmissionReply readReply(ByteReader in) {
+  public static SubmissionReply readReply(ByteReader in) {
     SubmissionReply.Status status = STATUSES[in.readBelow(STATUSES.length)];
     return new SubmissionReply(status, in.readUnsigned(), in.readUnsigned(), in.readBytes());
   }

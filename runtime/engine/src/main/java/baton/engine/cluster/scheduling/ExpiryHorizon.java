@@ -1,4 +1,4 @@
-package baton.engine.cluster.batching;
+package baton.engine.cluster.scheduling;
 
 /**
  * The leader's choice of the date before which request IDs have expired. It stays the retention
@@ -6,7 +6,7 @@ package baton.engine.cluster.batching;
  * jumps ahead does not expire every ID at once, and the horizon waits for the true time once the
  * clock is put right.
  */
-final class ExpiryHorizon {
+public final class ExpiryHorizon {
   private static final int MAX_SPEED = 2;
 
   private final long keptMillis;
@@ -18,14 +18,15 @@ final class ExpiryHorizon {
    * @param keptMillis zero if the horizon is to stay where it is
    * @param loggedTimeMillis that of the last batch in the log, or zero if there is none
    */
-  ExpiryHorizon(long keptMillis, long loggedMillis, long loggedTimeMillis, long monotonicMillis) {
+  public ExpiryHorizon(
+      long keptMillis, long loggedMillis, long loggedTimeMillis, long monotonicMillis) {
     this.keptMillis = keptMillis;
     this.loggedTimeMillis = loggedTimeMillis;
     millis = loggedMillis;
     movedAtMillis = monotonicMillis;
   }
 
-  long advance(long wallMillis, long monotonicMillis) {
+  public long advance(long wallMillis, long monotonicMillis) {
     if (keptMillis > 0) {
       long from = millis > 0 ? millis : firstMillis(wallMillis);
       long reach = from + MAX_SPEED * (monotonicMillis - movedAtMillis);

@@ -1,13 +1,13 @@
-package baton.engine.cluster.batching;
+package baton.engine.cluster.admission;
 
 import baton.engine.batch.ClientRequest;
+import baton.engine.batch.LargeCalls;
+import baton.engine.batch.RequestAnswer;
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.cluster.settings.AdmissionSettings;
 import baton.engine.cluster.support.Telemetry;
 import baton.engine.cluster.support.WorkerClock;
-import baton.engine.schedule.BatchResult;
-import baton.engine.schedule.LargeCalls;
 import baton.steps.calls.Catalogue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -256,7 +256,7 @@ public final class AdmissionQueue {
    * Takes up to that many for a batch, and puts them in an order that has one from each client in
    * turn.
    */
-  List<ClientRequest> take(int maxCount) {
+  public List<ClientRequest> take(int maxCount) {
     if (queues.values().stream().mapToLong(queue -> Math.min(queue.size(), TURN_COUNT)).sum()
         > maxCount) {
       putSingleCallsFirst(maxCount / 4);
@@ -322,7 +322,7 @@ public final class AdmissionQueue {
   }
 
   /** Puts requests for which their batch had no room back at the front of their clients' queues. */
-  void requeue(List<ClientRequest> requests) {
+  public void requeue(List<ClientRequest> requests) {
     drainRate.gotBack(requests.size());
     for (ClientRequest request : requests.reversed()) {
       SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) request;
@@ -332,8 +332,8 @@ public final class AdmissionQueue {
     }
   }
 
-  void answer(List<BatchResult.Answer> answers) {
-    for (BatchResult.Answer answer : answers) {
+  public void answer(List<RequestAnswer> answers) {
+    for (RequestAnswer answer : answers) {
       SubmissionGroup.QueuedSubmission queued = (SubmissionGroup.QueuedSubmission) answer.request();
       SubmissionGroup group = queued.group();
       // The replies are stored, so a client that is told to retry gets the same ones later.

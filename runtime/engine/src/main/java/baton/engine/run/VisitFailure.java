@@ -1,4 +1,4 @@
-package baton.engine.schedule.objects;
+package baton.engine.run;
 
 /**
  * Running a request threw something that cannot be its outcome, because a replay might not repeat

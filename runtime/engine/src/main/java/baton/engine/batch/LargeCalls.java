@@ -1,4 +1,4 @@
-package baton.engine.schedule;
+package baton.engine.batch;
 
 /**
  * Limits the bytes of large calls in one sub-batch. One such call may name tens of thousands of

@@ -1,4 +1,4 @@
-package baton.engine.schedule.objects;
+package baton.engine.run;
 
 import baton.Entity;
 import baton.abi.Cell;
@@ -14,21 +14,20 @@ import baton.steps.program.Program;
 import java.util.List;
 
 /**
- * The scheduler's one way to run compiled application code. The caller supplies a {@link Scope},
+ * A scheduler's one way to run compiled application code. The caller supplies a {@link Scope},
  * which decides what happens when the transaction needs an object and is told of each write.
- * Reconnaissance, huddles, rehearsals and replay each have their own.
  */
 public final class StepExecutor {
   /** The objects that one run can reach. */
-  public interface Scope {
+  public interface Scope<S extends ValueSlot> {
     /** Returns a slot that has a value, or null to make the transaction go on elsewhere. */
-    ObjectSlot enter(EntityType type, String key, boolean creates);
+    S enter(EntityType type, String key, boolean creates);
 
     /** The entries of the undo log between the two marks are changes to that slot. */
-    void wrote(ObjectSlot slot, int fromMark, int toMark);
+    void wrote(S slot, int fromMark, int toMark);
 
     /** The transaction goes on in a slot that it entered before, maybe in an earlier visit. */
-    default void returnedTo(ObjectSlot slot) {}
+    default void returnedTo(S slot) {}
 
     /** See {@link Host#isUnderBudget}. */
     default boolean isUnderBudget() {
@@ -61,8 +60,8 @@ public final class StepExecutor {
   private final Runner runner;
   private final Undo undo;
   private final Runner.Parking emptyParking;
-  private Scope scope;
-  private ObjectSlot current;
+  private Scope<ValueSlot> scope;
+  private ValueSlot current;
   private int fromMark;
   private CrashMarker marker = CrashMarker.NONE;
 
@@ -87,8 +86,8 @@ public final class StepExecutor {
     marker = threadsNote;
   }
 
-  public Outcome start(Scope within, Runner.Parking parking, Facts facts, Submission.Call call) {
-    scope = within;
+  public Outcome start(Scope<?> within, Runner.Parking parking, Facts facts, Submission.Call call) {
+    enter(within);
     try {
       return ended(runner.start(parking, facts, call.requestId(), call.call()));
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError | LinkageError failure) {
@@ -97,8 +96,8 @@ public final class StepExecutor {
     }
   }
 
-  public Outcome resume(Scope within, Runner.Parking parking, Facts facts, byte[] message) {
-    scope = within;
+  public Outcome resume(Scope<?> within, Runner.Parking parking, Facts facts, byte[] message) {
+    enter(within);
     try {
       return ended(runner.resume(parking, facts, message));
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError | LinkageError failure) {
@@ -108,14 +107,14 @@ public final class StepExecutor {
   }
 
   /** Runs a transaction until it ends, or the scope turns it away. It cannot be resumed. */
-  public Outcome runOnce(Scope within, Facts facts, Submission.Call call) {
+  public Outcome runOnce(Scope<?> within, Facts facts, Submission.Call call) {
     Outcome outcome = start(within, emptyParking, facts, call);
     emptyParking.clear();
     return outcome;
   }
 
   /** Runs a transaction to its end, in a scope that never sends it elsewhere. */
-  public Outcome runWhole(Scope within, Facts facts, Submission.Call call) {
+  public Outcome runWhole(Scope<?> within, Facts facts, Submission.Call call) {
     Outcome outcome = runOnce(within, facts, call);
     if (!(outcome instanceof Outcome.Committed || outcome instanceof Outcome.Aborted)) {
       throw new IllegalStateException("request " + call.requestId() + " did not end: " + outcome);
@@ -126,22 +125,22 @@ public final class StepExecutor {
   /**
    * The slot's value in its stored form. It must have no writes that are neither kept nor undone.
    */
-  public byte[] encode(ObjectSlot slot) {
+  public byte[] encode(ValueSlot slot) {
     return slot.encode(runner);
   }
 
   /** See {@link Runner#sizeBoundOf}. */
-  public long sizeBound(ObjectSlot slot) {
+  public long sizeBound(ValueSlot slot) {
     return slot.entity == null ? 0 : runner.sizeBoundOf(slot.entity);
   }
 
   /** See {@link Runner#measure}. */
-  public long measure(ObjectSlot slot) {
+  public long measure(ValueSlot slot) {
     return slot.entity == null ? 0 : runner.measure(slot.entity);
   }
 
   /** What a private copy's value comes to when it is decoded and encoded, with no change. */
-  public byte[] encodeAgain(ObjectSlot copy) {
+  public byte[] encodeAgain(ValueSlot copy) {
     var _ = copy.decode(runner);
     copy.keepWrites();
     return copy.encode(runner);
@@ -163,7 +162,7 @@ public final class StepExecutor {
     return requestId;
   }
 
-  String lastWorkflow() {
+  public String lastWorkflow() {
     return workflow;
   }
 
@@ -175,7 +174,7 @@ public final class StepExecutor {
     return runner.callCount();
   }
 
-  /** What decoding has added to the slots' {@link ObjectSlot#memoryBytes} since the last call. */
+  /** What decoding has added to the slots' {@link ValueSlot#memoryBytes} since the last call. */
   public long takeDecodedBytes() {
     long bytes = decodedBytes;
     decodedBytes = 0;
@@ -194,16 +193,22 @@ public final class StepExecutor {
     return types.get(in.readBelow(types.size()));
   }
 
-  Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
+  public Entity decodeStandIn(EntityType type, String key, byte[] state, String referenceKey) {
     return runner.decodeStandIn(type, key, state, referenceKey);
   }
 
-  void measureGrowth(ObjectSlot slot) {
+  public void measureGrowth(ValueSlot slot) {
     slot.measureGrowth(runner);
   }
 
-  long lastHeapBytes() {
+  public long lastHeapBytes() {
     return runner.lastHeapBytes();
+  }
+
+  /** A scope is handed back only the slots that it has given out, so they are of its own class. */
+  @SuppressWarnings("unchecked")
+  private void enter(Scope<?> within) {
+    scope = (Scope<ValueSlot>) within;
   }
 
   private Outcome ended(Outcome outcome) {
@@ -225,7 +230,7 @@ public final class StepExecutor {
     }
   }
 
-  private void switchTo(ObjectSlot next) {
+  private void switchTo(ValueSlot next) {
     if (next == current) {
       return;
     }
@@ -298,13 +303,13 @@ public final class StepExecutor {
 
     @Override
     public void reenter(Cell cell) {
-      switchTo((ObjectSlot) cell);
+      switchTo((ValueSlot) cell);
       if (cell != null) {
-        scope.returnedTo((ObjectSlot) cell);
+        scope.returnedTo((ValueSlot) cell);
       }
     }
 
-    private ObjectSlot entered(ObjectSlot slot) {
+    private ValueSlot entered(ValueSlot slot) {
       if (slot != null) {
         decodedBytes += slot.decode(runner);
         switchTo(slot);

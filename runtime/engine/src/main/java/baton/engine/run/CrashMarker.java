@@ -1,4 +1,4 @@
-package baton.engine.schedule.objects;
+package baton.engine.run;
 
 /**
  * Records which request a thread is running, somewhere that survives a crash of the process. After

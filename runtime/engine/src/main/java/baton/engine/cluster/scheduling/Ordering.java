@@ -1,0 +1,42 @@
+package baton.engine.cluster.scheduling;
+
+import baton.engine.cluster.control.Manifest;
+import baton.engine.cluster.control.Timeline;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The leader's side of a {@link Scheduler}, which gives out positions and records manifests. */
+public interface Ordering {
+  /**
+   * The state that a snapshot holds, which is that of all requests before the position.
+   *
+   * @param digest the sum of the hashes of those requests' outcomes
+   */
+  record CutPoint(long position, long timeMillis, long horizonMillis, long digest) {}
+
+  /** The earliest time that a new request may get. */
+  long firstTimeMillis();
+
+  /** Lets new requests run once the replay is over. Call it when every member has been started. */
+  void serve();
+
+  /** Gives out no more positions, so that a snapshot can hold everything. */
+  void drain();
+
+  /**
+   * Cuts a snapshot at a position of the scheduler's choice. Every member gets a {@link Ready.Cut}.
+   * The callback comes once the requests before that position have run, which may be at once.
+   */
+  void cut(long number, Consumer<CutPoint> reached);
+
+  /** Says that the snapshot at that position is committed. */
+  void snapshotted(long position);
+
+  OrderProgress progress();
+
+  /** It covers every manifest that has been recorded. */
+  Timeline timeline();
+
+  /** The committed manifests that have any position from the latest snapshot's up to that one. */
+  List<Manifest> manifestsUpTo(long position);
+}
