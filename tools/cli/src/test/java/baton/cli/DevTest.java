@@ -56,12 +56,25 @@ class DevTest {
     assertThat(bank.version()).isEqualTo("one");
 
     Bank.writeSource(application, "two");
-    Await.until(() -> bank.version().equals("two"));
-    Await.until(() -> output().contains("Drops Account.madeIn_one"));
-    bank.moveSome();
+    Await.until(() -> output().contains("--drop Account.madeIn_one"));
+    assertThat(bank.version()).isEqualTo("one");
     kill();
 
-    start(Bank.writeSource(application, "three"));
+    start(application);
+    assertThat(dev.waitFor()).isOne();
+    assertThat(output()).doesNotContain("Drops Account.madeIn_one");
+
+    start(application, "--drop=Account.madeIn_one");
+    assertThat(bank.version()).isEqualTo("two");
+    assertThat(output()).contains("Drops Account.madeIn_one", "This cannot be undone");
+    bank.moveSome();
+
+    Path source = application.resolve("Account.java");
+    Files.writeString(source, Files.readString(source).replace("\"two\"", "\"edited\""));
+    Await.until(() -> bank.version().equals("edited"));
+    kill();
+
+    start(Bank.writeSource(application, "three"), "--drop=Account.madeIn_two");
     assertThat(bank.version()).isEqualTo("three");
     assertThat(output()).contains("Drops Account.madeIn_two");
     bank.audit();

@@ -1,9 +1,11 @@
 package baton.compiler;
 
+import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.Linkage;
 import baton.abi.jar.ProgramIndex;
 import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
+import baton.compiler.application.CarriedInput;
 import baton.compiler.check.Checks;
 import baton.compiler.check.reach.InitialiserFeedback;
 import baton.compiler.check.reach.Reachability;
@@ -147,10 +149,12 @@ public final class Compiler {
    */
   private static Result compile(Application application, IntConsumer passes) {
     InitialiserFeedback feedback = new InitialiserFeedback();
+    Application latest = application;
     for (int pass = 1; pass <= MOST_PASSES; pass++) {
       passes.accept(pass);
       int known = feedback.count();
-      Application fresh = pass == 1 ? application : application.original();
+      Application fresh = pass == 1 ? application : latest.original();
+      latest = fresh;
       Result result = CompileFailed.guarding(() -> new Compiler(fresh, feedback).runStages());
       if (feedback.count() == known) {
         return result;
@@ -198,6 +202,8 @@ public final class Compiler {
     Map<String, byte[]> resources = new HashMap<>(explanation.resources());
     resources.put(SortOrderDigests.RESOURCE, orders.toBytes());
     resources.put(StoredCode.RESOURCE, storedCode.toBytes());
+    resources.put(CompilerVersion.RESOURCE, CompilerVersion.toBytes());
+    resources.put(CarriedInput.RESOURCE, CarriedInput.of(application));
     byte[] jar = emit(program, resources);
     if (jar != null) {
       Linkage.check(jar);

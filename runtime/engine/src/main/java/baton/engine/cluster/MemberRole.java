@@ -207,6 +207,7 @@ final class MemberRole {
       code = loaded.get();
       scheduler.restored(code.program());
       services.admission().codeChanged(code.program().catalogue());
+      services.admission().takeCalls(!code.program().isOutdated());
       services.programListener().programChanged(code.program(), roster.code());
       reports.add(
           channel.self(),
@@ -248,5 +249,8 @@ final class MemberRole {
     services.membership().served();
     servingSince = clock.now();
     telemetry.notice(LifecycleEvent.SERVING, "in generation " + channel.roster().generation());
+    if (code.program().isOutdated()) {
+      telemetry.notice(LifecycleEvent.OUTDATED_CODE, ProgramCache.OUTDATED);
+    }
   }
 }

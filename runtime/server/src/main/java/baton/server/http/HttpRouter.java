@@ -193,7 +193,8 @@ final class HttpRouter {
     } else if (!budget.hasRoomForSmallRequest()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this worker has no memory for another call");
     }
-    return Response.text(200, "text/plain", "ready\n");
+    return Response.text(
+        200, "text/plain", backend.hasOutdatedCode() ? Backend.READY_FOR_A_DEPLOY : "ready\n");
   }
 
   private static Row post(

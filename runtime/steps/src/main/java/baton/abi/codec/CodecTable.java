@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -241,6 +243,15 @@ public final class CodecTable {
   public boolean canStore(Class<?> type) {
     return byClass.containsKey(type)
         || (Entity.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers()));
+  }
+
+  /** Of the class files that it was compiled from. Empty if it has no entities. */
+  public Optional<Integer> classFilesDigest() {
+    return classes().stream()
+        .map(type -> type.getAnnotation(BuildDigest.class))
+        .filter(Objects::nonNull)
+        .map(BuildDigest::value)
+        .findFirst();
   }
 
   int build() {

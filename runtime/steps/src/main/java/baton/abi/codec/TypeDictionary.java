@@ -42,6 +42,11 @@ public final class TypeDictionary {
     return entries;
   }
 
+  /** How many kinds have a number. */
+  public int size() {
+    return entries.size();
+  }
+
   boolean isInInitialValue(int number) {
     return inInitialValues.get(number);
   }

@@ -68,9 +68,11 @@ public final class Loading {
   }
 
   static List<byte[]> resources(String name, JarLoader loader) {
-    if (OBSERVER.isBound()) {
-      return OBSERVER.get().resources(name);
-    }
+    return OBSERVER.isBound() ? OBSERVER.get().resources(name) : carried(name, loader);
+  }
+
+  /** The files of that name which the compiler copied into the jar. */
+  public static List<byte[]> carried(String name, JarLoader loader) {
     return Stream.iterate(0, index -> index + 1)
         .map(index -> loader.entry(entryName(name, index)))
         .takeWhile(Objects::nonNull)

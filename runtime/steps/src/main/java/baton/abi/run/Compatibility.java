@@ -13,6 +13,7 @@ import baton.steps.upgrade.DeployChanges;
 import baton.steps.upgrade.DeployHistory;
 import baton.steps.upgrade.DroppedKinds;
 import baton.steps.upgrade.FieldRetirement;
+import baton.steps.upgrade.Reversibility;
 import baton.steps.upgrade.Review;
 import baton.steps.upgrade.SortOrderDigests;
 import baton.steps.upgrade.StoredCode;
@@ -67,6 +68,15 @@ public final class Compatibility {
       AcceptedLosses consent) {
     CompiledProgram present = CompiledProgram.load(presentJar, false);
     CompiledProgram compiled = CompiledProgram.load(newJar, false);
+    if (compiled.isOutdated()) {
+      return refusal(
+          "An earlier version of Baton compiled this jar. Deploy its sources or classes instead.",
+          newJar);
+    } else if (present.isOutdated() && !consent.isEdited() && isEdited(present, compiled)) {
+      return refusal(
+          "An earlier version of Baton compiled the running code, so the first deploy must be of the same class files, and these differ. Deploy the running code's sources or classes unedited, and then your edits. If they are lost or no longer compile, add --edited, which counts as changed whatever stored code the review cannot compare.",
+          newJar);
+    }
     RetiredFields retired = FieldRetirement.after(present.codecs(), compiled.codecs());
     CompiledProgram next =
         CompiledProgram.load(
@@ -107,12 +117,30 @@ public final class Compatibility {
             upgrade.nextOrders(),
             upgrade.nextOldEffectNames(),
             dropped);
+    // An outdated jar cannot come back in any case, and cannot be reviewed as the next version.
+    List<String> warnings =
+        obstacles.isEmpty() && !present.isOutdated()
+            ? metered(
+                next,
+                () -> Reversibility.warnings(versionOf(present), versionOf(next), storedKinds))
+            : List.of();
     return new Review(
         Stream.concat(changes.sentences().stream(), metered(next, upgrade::remarks).stream())
             .toList(),
         Stream.concat(obstacles.stream(), changes.obstacles().stream()).toList(),
         logged,
-        dropped);
+        dropped,
+        warnings);
+  }
+
+  private static Review refusal(String reason, byte[] jar) {
+    return new Review(List.of(), List.of(reason), jar, DroppedKinds.NONE);
+  }
+
+  /** A version without entities has no digest, and has stored nothing that an edit could strand. */
+  private static boolean isEdited(CompiledProgram present, CompiledProgram next) {
+    return present.codecs().classFilesDigest().isPresent()
+        && !present.codecs().classFilesDigest().equals(next.codecs().classFilesDigest());
   }
 
   private static byte[] amend(

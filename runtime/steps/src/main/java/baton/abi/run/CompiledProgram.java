@@ -11,6 +11,7 @@ import baton.abi.codec.CompiledEntity;
 import baton.abi.codec.FunctionCaptures;
 import baton.abi.codec.RetiredFields;
 import baton.abi.codec.TypeDictionary;
+import baton.abi.jar.CompilerVersion;
 import baton.abi.jar.JarLoader;
 import baton.abi.jar.Loading;
 import baton.abi.jar.ProgramIndex;
@@ -48,6 +49,7 @@ public final class CompiledProgram implements Program {
 
   private final JarLoader loader;
   private final boolean isTracing;
+  private final boolean isOutdated;
   private final ProgramIndex index;
   private final Steps steps;
   private final List<EntityType> entityTypes;
@@ -78,6 +80,7 @@ public final class CompiledProgram implements Program {
     }
     this.loader = loader;
     this.isTracing = isTracing;
+    isOutdated = CompilerVersion.isOutdated(loader);
     index = ProgramIndex.fromBytes(indexBytes);
     history = DeployHistory.fromBytes(loader.entry(DeployHistory.RESOURCE));
     steps = newSteps();
@@ -288,6 +291,11 @@ public final class CompiledProgram implements Program {
   @Override
   public boolean isTracing() {
     return isTracing;
+  }
+
+  @Override
+  public boolean isOutdated() {
+    return isOutdated;
   }
 
   ProgramIndex index() {

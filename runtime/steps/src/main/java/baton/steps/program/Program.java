@@ -31,6 +31,13 @@ public interface Program {
     return false;
   }
 
+  /**
+   * Whether an earlier compiler made it. It may then replay and decode, but must run no new call.
+   */
+  default boolean isOutdated() {
+    return false;
+  }
+
   /** The workflows that clients may call. A program written by hand for a test has none. */
   default Catalogue catalogue() {
     return Catalogue.of(List.of(), List.of());

@@ -94,9 +94,7 @@ public final class DeployChanges {
         sentences.add("Changes the workflow %s to %s.".formatted(was.get(name), now.get(name)));
       }
     }
-    if (!consent.coversAll()) {
-      before.workflows().forEach(old -> after.workflows().forEach(each -> checkOrder(old, each)));
-    }
+    before.workflows().forEach(old -> after.workflows().forEach(each -> checkOrder(old, each)));
   }
 
   /** A retry that gives its arguments by position would still fit, and mean something else. */
@@ -264,11 +262,9 @@ public final class DeployChanges {
         return;
       }
     } catch (IllegalStateException cannotRun) {
-      if (!consent.allowsLeavingEmpty(fullName)) {
-        obstacles.add(
-            "%s is new, and its initialiser cannot run for stored objects, since it %s. Make the code fill the field where it finds it %s, and deploy with --leave-empty %s."
-                .formatted(fullName, cannotRun.getMessage(), empty, fullName));
-      }
+      obstacles.add(
+          "%s is new, and its initialiser cannot run for stored objects, since it %s. Make the code fill the field where it finds it %s, and deploy with --leave-empty %s."
+              .formatted(fullName, cannotRun.getMessage(), empty, fullName));
     }
     sentences.add("Adds %s, which is %s in stored objects.".formatted(fullName, empty));
   }
@@ -290,7 +286,7 @@ public final class DeployChanges {
   }
 
   /** With no dollar sign, so that it can be typed into a shell. */
-  private static String nameFor(Class<?> type, String field) {
+  static String nameFor(Class<?> type, String field) {
     return nameOf(type).replace('$', '.') + "." + field;
   }
 }

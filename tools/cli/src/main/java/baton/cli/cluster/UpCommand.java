@@ -114,13 +114,14 @@ final class UpCommand implements Callable<Integer> {
     NodeProcesses processes = new NodeProcesses(folder);
     List<NodeEntry> nodes;
     boolean isResumed;
+    CompiledApplication compiled;
     try (Closeable _ = folder.lock()) {
       KeptSettings settings = resolveSettings(folder);
       List<NodeEntry> wanted =
           Stream.concat(isLogOnly ? Stream.empty() : workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
       isResumed = !folder.nodes().isEmpty();
-      CompiledApplication compiled = CompiledApplication.in(folder.path(), application);
+      compiled = CompiledApplication.in(folder.path(), application);
       nodes = bringAbout(wanted, settings, compiled, processes);
     }
     if (!peerFlags.isEmpty()) {
@@ -139,6 +140,10 @@ final class UpCommand implements Callable<Integer> {
       KeptSettings settings = KeptSettings.of(folder);
       settings.noteServed();
       settings.save();
+    }
+    if (new OutdatedCode(nodes.getFirst(), workerFlags, Duration.ofSeconds(timeoutSeconds))
+        .replaceBy(compiled.jar())) {
+      System.out.println("Compiled the cluster's application again, with this version of Baton.");
     }
     System.out.printf("%d workers serve, the first at %s%n", workerCount, nodes.getFirst().http());
     if (isResumed) {

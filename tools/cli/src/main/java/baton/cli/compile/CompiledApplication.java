@@ -2,7 +2,10 @@ package baton.cli.compile;
 
 import baton.command.UsageException;
 import baton.compiler.Compiler;
+import baton.compiler.application.Application;
 import baton.compiler.application.ApplicationReader;
+import baton.compiler.application.CarriedInput;
+import baton.compiler.application.ClassPath;
 import baton.compiler.diagnostics.CompileFailed;
 import baton.server.files.DurableFiles;
 import baton.steps.program.Program;
@@ -21,6 +24,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -100,20 +104,35 @@ public record CompiledApplication(Path jar, String fingerprint) {
     return compile(isCompiled(application) ? application : in(folder, application).jar());
   }
 
-  /** Takes sources, classes, a plain jar, or a jar that is compiled already. */
+  /** Takes sources, classes, a plain jar, or a compiled one. An outdated jar is compiled again. */
   public static byte[] compile(Path application) throws IOException {
     byte[] jar =
         isCompiled(application)
             ? Files.readAllBytes(application)
             : Compiler.compileAloud(() -> ApplicationReader.read(application), System.err).jar();
+    return load(jar, application).isOutdated() ? recompile(jar, application) : jar;
+  }
+
+  private static byte[] recompile(byte[] outdated, Path application) {
+    ClassPath input =
+        CarriedInput.in(outdated)
+            .orElseThrow(
+                () ->
+                    new UsageException(
+                        application
+                            + " was compiled by an earlier version of Baton. Give its sources or classes instead, or build it again with this version."));
+    return Compiler.compileAloud(() -> new Application(input, Map.of()), System.err).jar();
+  }
+
+  /** A static initialiser that throws should stop us here, not a worker. */
+  private static Program load(byte[] jar, Path application) {
     try {
-      Programs.load(jar); // A static initialiser that throws should stop us here, not a worker.
+      return Programs.load(jar);
     } catch (IllegalArgumentException problem) {
       throw new UsageException(problem.getMessage());
     } catch (RuntimeException | LinkageError problem) {
       throw new UsageException(application + " cannot be loaded: " + problem);
     }
-    return jar;
   }
 
   static boolean isCompiled(Path application) throws IOException {

@@ -1,5 +1,6 @@
 package baton.cli.remote;
 
+import baton.engine.cluster.code.ProgramCache;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,9 @@ final class ClusterStatus {
     List<String> problems = new ArrayList<>();
     if (!isServing()) {
       problems.add("The worker that answered is not serving.");
+    }
+    if (json.path("hasOutdatedCode").asBoolean()) {
+      problems.add("The code is outdated: " + ProgramCache.OUTDATED + ".");
     }
     silentMembers().forEach(name -> problems.add("No report came from " + name + "."));
     for (JsonNode member : json.path("members")) {

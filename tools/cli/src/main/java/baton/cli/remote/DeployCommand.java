@@ -6,8 +6,6 @@ import baton.cli.compile.CompiledApplication;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -29,20 +27,7 @@ public final class DeployCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only say what would change, and whether it may.")
   boolean isDryRun;
 
-  @Option(
-      names = "--drop",
-      split = ",",
-      paramLabel = "CLASS.FIELD",
-      description = "Lose the stored values of this removed field for good.")
-  List<String> dropped = new ArrayList<>();
-
-  @Option(
-      names = "--leave-empty",
-      split = ",",
-      paramLabel = "CLASS.FIELD",
-      description = "Leave this new field zero or null in stored objects, despite its initialiser.")
-  List<String> leftEmpty = new ArrayList<>();
-
+  @Mixin ConsentOptions consent = new ConsentOptions();
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Spec CommandSpec spec;
 
@@ -62,8 +47,11 @@ public final class DeployCommand implements Callable<Integer> {
     if (isDryRun) {
       path.add("dry-run");
     }
-    dropped.forEach(field -> path.add("drop=" + URLEncoder.encode(field, UTF_8)));
-    leftEmpty.forEach(field -> path.add("leave-empty=" + URLEncoder.encode(field, UTF_8)));
+    if (consent.isEdited) {
+      path.add("edited");
+    }
+    consent.dropped.forEach(field -> path.add("drop=" + URLEncoder.encode(field, UTF_8)));
+    consent.leftEmpty.forEach(field -> path.add("leave-empty=" + URLEncoder.encode(field, UTF_8)));
     return path.toString();
   }
 }

@@ -2,6 +2,7 @@ package baton.cli.worker;
 
 import baton.cli.cluster.ClusterFolder;
 import baton.cli.compile.CompiledApplication;
+import baton.cli.remote.ConsentOptions;
 import baton.cli.worker.Reloader.Reload;
 import baton.command.Flags;
 import baton.command.UsageException;
@@ -17,7 +18,6 @@ import baton.server.net.Address;
 import baton.server.worker.MappedCrashMarkers;
 import baton.server.worker.MemoryBounds;
 import baton.server.worker.RunningWorker;
-import baton.steps.upgrade.AcceptedLosses;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,12 +41,17 @@ import picocli.CommandLine.Parameters;
 public final class DevCommand implements Callable<Integer> {
 
   private static final int RELOAD_MILLIS = 300;
+  private static final String WAYS_ON =
+      "`baton dev` takes the flags of a deploy as it starts. Another --dir starts with no data.";
 
   @Parameters(paramLabel = "APP", description = "Sources, classes or a jar.")
   Path application;
 
   @Option(names = "--dir", paramLabel = "DIR", description = "The data. Default: baton-data.")
   Path folder = Path.of("baton-data");
+
+  /** These count for the deploy at the start, and not for the edits that follow it. */
+  @Mixin ConsentOptions consent = new ConsentOptions();
 
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
@@ -84,7 +89,8 @@ public final class DevCommand implements Callable<Integer> {
                   webhooks,
                   collector));
       // The data may be that of an earlier version, whose code must not answer any new call.
-      CompletableFuture<DeployResult> first = deploy(worker, code);
+      CompletableFuture<DeployResult> first =
+          worker.deploy(new DeployRequest(code, consent.acceptedLosses(), false));
       CompletableFuture.anyOf(first, worker.end().exceptionally(reportedBelow -> null)).get();
       if (first.isDone()) {
         requireAccepted(first.get());
@@ -105,15 +111,11 @@ public final class DevCommand implements Callable<Integer> {
     }
   }
 
-  /** In development a removed field is dropped without asking, but never without a word. */
-  private static CompletableFuture<DeployResult> deploy(RunningWorker worker, byte[] code) {
-    return worker.deploy(new DeployRequest(code, AcceptedLosses.ALL, false));
-  }
-
   private static void requireAccepted(DeployResult result) {
     if (result.refusal().isPresent()) {
       throw new UsageException(
-          "This application cannot replace the one in the log. " + result.refusal().get());
+          "This application cannot replace the one in the log. %s%n%s"
+              .formatted(result.refusal().get(), WAYS_ON));
     }
     result.changes().forEach(System.out::println);
   }
@@ -133,7 +135,10 @@ public final class DevCommand implements Callable<Integer> {
   private Optional<Reload> reload(RunningWorker worker) {
     try {
       CompiledApplication compiled = CompiledApplication.in(folder, application);
-      var deploy = deploy(worker, Files.readAllBytes(compiled.jar())).thenAccept(this::reloaded);
+      var deploy =
+          worker
+              .deploy(new DeployRequest(Files.readAllBytes(compiled.jar())))
+              .thenAccept(this::reloaded);
       return Optional.of(new Reload(compiled.fingerprint(), deploy));
     } catch (IOException | CompileFailed | UsageException failure) {
       keepOldCode(failure.getMessage());
@@ -143,7 +148,7 @@ public final class DevCommand implements Callable<Integer> {
 
   private void reloaded(DeployResult result) {
     if (result.refusal().isPresent()) {
-      keepOldCode(result.refusal().get());
+      keepOldCode(result.refusal().get() + System.lineSeparator() + WAYS_ON);
     } else {
       result.changes().forEach(System.out::println);
       System.out.println("Reloaded " + application);

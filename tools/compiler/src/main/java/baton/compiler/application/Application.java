@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
@@ -28,6 +29,9 @@ public final class Application {
    */
   private final Map<String, Integer> dependencies = new HashMap<>();
 
+  /** The class files that this pass or an earlier one has read. */
+  private final Set<String> namesRead = new TreeSet<>();
+
   private boolean isPruned;
 
   public Application(Collection<byte[]> classFiles, Map<String, String> sources) {
@@ -38,6 +42,7 @@ public final class Application {
   public Application(ClassPath classPath, Map<String, String> sources) {
     this.classPath = classPath;
     this.sources = Map.copyOf(sources);
+    namesRead.addAll(classPath.own());
     for (String name : classPath.own()) {
       if (!name.endsWith("-info")) {
         classes.put(name, Substitutes.read(classPath.classFiles().get(name), true));
@@ -55,6 +60,9 @@ public final class Application {
     ClassNode type = classes.get(name);
     if (type == null && !isPruned) {
       byte[] classFile = classPath.classFiles().get(name);
+      if (classFile != null) {
+        namesRead.add(name);
+      }
       type = classFile != null ? Substitutes.read(classFile, false) : Substitutes.find(name, this);
       if (type != null) {
         classes.put(name, type);
@@ -108,7 +116,13 @@ public final class Application {
 
   /** The application as it was before any pass changed it. */
   public Application original() {
-    return new Application(classPath, sources);
+    Application original = new Application(classPath, sources);
+    original.namesRead.addAll(namesRead);
+    return original;
+  }
+
+  Set<String> namesRead() {
+    return Collections.unmodifiableSet(namesRead);
   }
 
   public Hierarchy hierarchy() {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * An application's files as they were given.
@@ -29,13 +30,28 @@ import java.util.stream.Stream;
  * @param classFiles by internal name, those of its dependencies included
  * @param own the names of the classes that the user wrote
  * @param resources gives every file of a name, in the order of the class path
+ * @param digest of all the class files. Stored state holds it, so it is computed as it always was.
  */
 public record ClassPath(
     SortedMap<String, byte[]> classFiles,
     Set<String> own,
-    Function<String, List<byte[]>> resources) {
+    Function<String, List<byte[]>> resources,
+    int digest) {
   private static final List<String> API =
       List.of("baton/Entity", "baton/Workflow", "baton/Request");
+
+  private ClassPath(
+      SortedMap<String, byte[]> classFiles,
+      Set<String> own,
+      Function<String, List<byte[]>> resources) {
+    this(classFiles, own, resources, digestOf(classFiles.values()));
+  }
+
+  private static int digestOf(Collection<byte[]> classFiles) {
+    CRC32C digest = new CRC32C();
+    classFiles.forEach(digest::update);
+    return (int) digest.getValue();
+  }
 
   /** For classes that have no dependencies. */
   public static ClassPath of(Collection<byte[]> classFiles) {

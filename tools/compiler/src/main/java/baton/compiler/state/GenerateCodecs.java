@@ -28,7 +28,6 @@ import baton.compiler.code.Code;
 import baton.compiler.code.Types;
 import baton.compiler.jdk.RenameLibrary;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -71,12 +70,10 @@ public final class GenerateCodecs {
    */
   public static void define(StateClasses classes, Set<ClassNode> guarded) {
     GenerateCodecs pass = new GenerateCodecs(classes, guarded);
-    CRC32C digest = new CRC32C();
-    classes.application.originalBytes().values().forEach(digest::update);
     for (ClassNode type : classes.all()) {
       if (classes.hierarchy.isEntity(type.name)) {
         type.visitAnnotation(Type.getDescriptor(BuildDigest.class), true)
-            .visit("value", (int) digest.getValue());
+            .visit("value", classes.application.classPath().digest());
         pass.defineFields(type);
       } else if (pass.canBeBlank(classes.libraryBase(type))) {
         pass.defineBlank(type);

@@ -182,7 +182,7 @@ class DeployTest {
   void twoStoredFieldsCannotBecomeOne() {
     start(shop("int a = 1; int b = 2;", "b"));
 
-    assertThat(deploy(shop("@Renamed(\"a\") int b;", "b"), AcceptedLosses.ALL).obstacles())
+    assertThat(deploy(shop("@Renamed(\"a\") int b;", "b"), AcceptedLosses.NONE).obstacles())
         .singleElement()
         .asString()
         .startsWith("Buyer.a and Buyer.b would become one field");
@@ -293,7 +293,7 @@ class DeployTest {
     write("issue", "c");
     write("promote", "");
     write("note", "");
-    assertThat(deploy(first, AcceptedLosses.ALL).obstacles())
+    assertThat(deploy(first, AcceptedLosses.NONE).obstacles())
         .anyMatch(obstacle -> obstacle.startsWith("The class Coupon is gone"))
         .anyMatch(obstacle -> obstacle.startsWith("The class Note is gone"))
         .anyMatch(obstacle -> obstacle.startsWith("The constant shop.Tier.VIP is gone"));
@@ -316,7 +316,7 @@ class DeployTest {
     start(withPlans("free:0, pro:20"));
 
     for (String edit : new String[] {"free:0, lite:5, pro:20", "pro:20, free:0", "free:0, pro:9"}) {
-      Review review = deploy(withPlans(edit), AcceptedLosses.ALL);
+      Review review = deploy(withPlans(edit), AcceptedLosses.NONE);
       assertThat(read("ann")).isEqualTo("pro");
       assertThat(review.obstacles()).singleElement().asString().contains("Plans.ALL");
     }

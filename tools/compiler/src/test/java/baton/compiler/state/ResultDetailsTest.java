@@ -2,7 +2,11 @@ package baton.compiler.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import baton.abi.jar.JarLoader;
 import baton.steps.run.Programs;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -44,10 +48,22 @@ class ResultDetailsTest {
 
   @Test
   void theCodeOfVersion020RepliesAsItDid() {
-    assertThat(replyOf(UnmarkedJarsTest.unmarked(JAR), "base")).isEqualTo("'bob'");
+    assertThat(replyOf(unmarked(JAR), "base")).isEqualTo("'bob'");
   }
 
   private static String replyOf(byte[] jar, String workflow) {
     return new OneWorker(Programs.load(jar), Map.of()).run(workflow, "[]").replace('"', '\'');
+  }
+
+  /** Takes out the marks that a jar of 0.2.0 lacks. */
+  private static byte[] unmarked(byte[] jar) {
+    String name = "shop/Main.class";
+    JarLoader entries = new JarLoader(jar);
+    ClassFile files = ClassFile.of();
+    byte[] main =
+        files.transformClass(
+            files.parse(entries.entry(name)),
+            ClassTransform.dropping(RuntimeVisibleAnnotationsAttribute.class::isInstance));
+    return entries.with(Map.of(name, main));
   }
 }

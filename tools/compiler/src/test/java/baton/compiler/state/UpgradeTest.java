@@ -86,7 +86,7 @@ class UpgradeTest {
 
   private static Program deployed(String present, String next) {
     return Programs.load(
-        successor(OneWorker.jarOf(present), OneWorker.jarOf(next), AcceptedLosses.ALL));
+        successor(OneWorker.jarOf(present), OneWorker.jarOf(next), AcceptedLosses.NONE));
   }
 
   @Test
@@ -333,8 +333,8 @@ class UpgradeTest {
           .isEqualTo("\"789true\"");
 
       AcceptedLosses leftEmpty =
-          new AcceptedLosses(Set.of(), Set.of("Cart.total", "Note.total"), true);
-      jar = successor(successor(jar, without, AcceptedLosses.ALL), with, leftEmpty);
+          new AcceptedLosses(Set.of(), Set.of("Cart.total", "Note.total"), false);
+      jar = successor(successor(jar, without, AcceptedLosses.NONE), with, leftEmpty);
       assertThat(new OneWorker(Programs.load(jar), stored).run("show", key))
           .isEqualTo("\"009true\"");
     }

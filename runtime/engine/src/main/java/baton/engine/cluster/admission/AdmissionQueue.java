@@ -74,6 +74,7 @@ public final class AdmissionQueue {
   private AdmissionSettings settings;
   private Quotas quotas;
   private Catalogue running;
+  private boolean takesCalls = true;
   private Predicate<Submission.Call> isQuarantined = _ -> false;
 
   public AdmissionQueue(WorkerClock clock, Telemetry telemetry, AdmissionSettings settings) {
@@ -101,6 +102,11 @@ public final class AdmissionQueue {
   /** From now on, exactly these calls get into no batch. */
   public void refuse(Predicate<Submission.Call> calls) {
     isQuarantined = calls;
+  }
+
+  /** While this is false, calls are handed back to be retried. Look-ups are still answered. */
+  public void takeCalls(boolean takesCalls) {
+    this.takesCalls = takesCalls;
   }
 
   /** The most submissions that this worker may put into one batch. */
@@ -294,7 +300,8 @@ public final class AdmissionQueue {
           break;
         }
         SubmissionGroup.QueuedSubmission queued = dequeue(queue);
-        if (queued.group().isFull()) {
+        if (queued.group().isFull()
+            || (!takesCalls && queued.submission() instanceof Submission.Call)) {
           resolve(queued, null);
         } else if (queued.submission() instanceof Submission.Call call
             && isQuarantined.test(call)) {

@@ -23,6 +23,10 @@ import java.util.function.Supplier;
  * that a failover does not lose the JIT compiler's work.
  */
 public final class ProgramCache {
+  /** What an operator and a client are told while the code in the log is outdated. */
+  public static final String OUTDATED =
+      "an earlier version of Baton compiled this cluster's application, so no call runs until `baton deploy APP` is given the same sources or classes";
+
   private static final int KEPT = 3;
 
   public record Loaded(byte[] code, Program program) {}

@@ -7,6 +7,7 @@ import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.port.Streams;
 import baton.steps.upgrade.Review;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,11 @@ final class Reviewer {
     if (searches) {
       refusal = obstacleInState(review, latest);
     }
-    DeployResult result = new DeployResult(review.changes(), refusal, false);
+    List<String> lines = new ArrayList<>(review.changes());
+    if (refusal.isEmpty()) {
+      lines.addAll(review.warnings());
+    }
+    DeployResult result = new DeployResult(lines, refusal, false);
     if (refusal.isPresent() || request.isDryRun()) {
       return new Verdict(result);
     }

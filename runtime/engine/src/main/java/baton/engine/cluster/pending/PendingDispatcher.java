@@ -75,7 +75,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
             this::nowMillis);
   }
 
-  /** Empty if the program has neither timers nor effects. */
+  /** Empty if the program has neither timers nor effects, or may run no new call. */
   public static Optional<PendingDispatcher> start(
       int maxEffectsInFlight,
       WorkerClock clock,
@@ -89,7 +89,7 @@ public final class PendingDispatcher implements PendingIndex.Observer {
       Program program,
       BitSet partitions,
       Ready.Serving start) {
-    if (program.entityTypes().stream().noneMatch(EntityType::hasPending)) {
+    if (program.isOutdated() || program.entityTypes().stream().noneMatch(EntityType::hasPending)) {
       return Optional.empty();
     }
     PendingDispatcher dispatcher =

@@ -35,5 +35,6 @@ public enum LifecycleEvent {
   QUARANTINED,
   RELEASED,
   LOG_TROUBLE,
-  BAD_FRAME
+  BAD_FRAME,
+  OUTDATED_CODE
 }

@@ -119,6 +119,21 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void outdatedCodeGetsLookUpsButNoCalls() {
+    List<String> handedBack = new ArrayList<>();
+    for (Submission each :
+        List.of(new Submission.Call("call", new byte[1]), new Submission.Lookup("lookup"))) {
+      admission.admit(1, List.of(each), replies -> handedBack.add(each.name() + " " + replies[0]));
+    }
+    admission.takeCalls(false);
+
+    assertThat(admission.take(2))
+        .map(each -> each.submission().name())
+        .containsExactly("a look-up of lookup");
+    assertThat(handedBack).containsExactly("call null");
+  }
+
+  @Test
   void oneLargeCallIsSpreadOverBatches() {
     admit(3 * SHARE);
     assertThat(admission.take(admission.maxSubBatchSize())).hasSize(2 * SHARE);

@@ -37,6 +37,7 @@ public final class AdminRoutes {
   private static final String DRY_RUN = "dry-run";
   private static final String DROP = "drop";
   private static final String LEAVE_EMPTY = "leave-empty";
+  private static final String EDITED = "edited";
   private static final String STEPS_RESOURCE = "baton/steps.json";
   private static final Refusal IN_DOUBT =
       new Refusal(Refusal.Kind.UNAVAILABLE, "the change may or may not be made; ask for it again");
@@ -63,6 +64,7 @@ public final class AdminRoutes {
   public Response status() {
     Map<String, Object> status = new LinkedHashMap<>(backend.admin().status());
     status.put("ready", backend.isReady());
+    status.put("hasOutdatedCode", backend.hasOutdatedCode());
     status.put("http", metrics.summary());
     return json(status);
   }
@@ -70,7 +72,8 @@ public final class AdminRoutes {
   public void deploy(HttpExchange exchange) {
     Map<String, List<String>> query = deployQuery(exchange.head.uri());
     AcceptedLosses consent =
-        new AcceptedLosses(fieldsIn(query, DROP), fieldsIn(query, LEAVE_EMPTY), false);
+        new AcceptedLosses(
+            fieldsIn(query, DROP), fieldsIn(query, LEAVE_EMPTY), query.containsKey(EDITED));
     byte[] jar = Arrays.copyOf(exchange.body(), exchange.bodyLength());
     await(
         exchange,
@@ -87,9 +90,11 @@ public final class AdminRoutes {
     } catch (IllegalArgumentException e) {
       throw Refusal.malformed("the query is not percent-encoded");
     }
-    if (!Set.of(DRY_RUN, DROP, LEAVE_EMPTY).containsAll(query.keySet())
-        || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))) {
-      throw Refusal.malformed("a deploy takes only dry-run, drop=FIELD and leave-empty=FIELD");
+    if (!Set.of(DRY_RUN, DROP, LEAVE_EMPTY, EDITED).containsAll(query.keySet())
+        || !Set.of("", "true").containsAll(query.getOrDefault(DRY_RUN, List.of()))
+        || !Set.of("", "true").containsAll(query.getOrDefault(EDITED, List.of()))) {
+      throw Refusal.malformed(
+          "a deploy takes only dry-run, edited, drop=FIELD and leave-empty=FIELD");
     }
     return query;
   }

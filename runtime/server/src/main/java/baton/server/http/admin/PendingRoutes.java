@@ -64,7 +64,7 @@ public final class PendingRoutes {
         exchange,
         List.of(new Submission.Inspect(className, key)),
         inspected -> {
-          Program program = calls.program();
+          Program program = calls.runnableProgram();
           PendingEffect effect =
               effectsIn(inspected.reply(0), program, className, key).stream()
                   .filter(each -> each.id().equals(effectId))

@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs from its worker. Network threads call it, so nothing here may block. */
 public interface Backend {
+  /** A worker with outdated code counts as ready, or no load balancer would pass on the deploy. */
+  String READY_FOR_A_DEPLOY = "ready for a deploy\n";
+
   /** The deployed application, or null until it is known. */
   Program program();
 
@@ -32,6 +35,11 @@ public interface Backend {
 
   /** Whether transactions are being served. */
   boolean isReady();
+
+  /** Whether the application is known, and runs no new call until it has been compiled again. */
+  default boolean hasOutdatedCode() {
+    return program() instanceof Program program && program.isOutdated();
+  }
 
   /** False if a call group would be refused now, and so is not worth parsing. */
   boolean hasRoom();

@@ -2,6 +2,7 @@ package baton.server.http.calls;
 
 import baton.engine.batch.Submission;
 import baton.engine.batch.SubmissionReply;
+import baton.engine.cluster.code.ProgramCache;
 import baton.engine.state.DatedIds;
 import baton.server.http.backend.Backend;
 import baton.server.http.backend.CallGroup;
@@ -100,7 +101,7 @@ public final class CallRoutes {
       Runnable beforeParsing,
       CallEntry.Reader reader,
       BiFunction<CallEntry[], SubmissionReply[], Response> responder) {
-    Program program = program();
+    Program program = runnableProgram();
     exchange.parse(
         () -> {
           beforeParsing.run();
@@ -171,6 +172,15 @@ public final class CallRoutes {
     Program program = backend.program();
     if (program == null) {
       throw Refusal.unavailable("this worker is starting");
+    }
+    return program;
+  }
+
+  /** The same, but also a 503 while the application may run no new call. */
+  public Program runnableProgram() {
+    Program program = program();
+    if (program.isOutdated()) {
+      throw Refusal.unavailable(ProgramCache.OUTDATED);
     }
     return program;
   }

@@ -1,0 +1,103 @@
+package baton.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import baton.command.TokenFiles;
+import baton.command.UsageException;
+import baton.server.http.backend.Backend;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Replaces an application that an earlier Baton compiled, for {@code cluster up}. The deploy has no
+ * consent to anything, so the cluster accepts only the class files that it had.
+ *
+ * @param workerFlags those that the worker was started with, which name its token and certificate
+ */
+record OutdatedCode(NodeEntry worker, List<String> workerFlags, Duration timeout) {
+  /** Returns whether it had to. */
+  boolean replaceBy(Path jar) throws IOException {
+    if (!isRunning()) {
+      return false;
+    }
+    HttpURLConnection deploy = open("/v1/admin/deploy");
+    if (deploy instanceof HttpsURLConnection secure) {
+      trustOnly(fileOf("--tls-cert"), secure);
+    }
+    TokenFiles.read(fileOf("--admin-token-file"), TokenFiles.ADMIN_VARIABLE).stream()
+        .findFirst()
+        .ifPresent(token -> deploy.setRequestProperty("Authorization", "Bearer " + token));
+    deploy.setRequestProperty("Content-Type", "application/java-archive");
+    deploy.setDoOutput(true);
+    try (OutputStream body = deploy.getOutputStream()) {
+      Files.copy(jar, body);
+    }
+    String answer = bodyOf(deploy);
+    // Another host's `cluster up` may have come first.
+    if (deploy.getResponseCode() != HttpURLConnection.HTTP_OK && isRunning()) {
+      throw new UsageException(
+          "The nodes run, but take no calls until `baton deploy` succeeds. "
+              + new ObjectMapper().readTree(answer).at("/error/message").asText());
+    }
+    return true;
+  }
+
+  private boolean isRunning() throws IOException {
+    HttpURLConnection probe = open("/readyz");
+    AnyCertificate.accept(probe);
+    return bodyOf(probe).equals(Backend.READY_FOR_A_DEPLOY);
+  }
+
+  private HttpURLConnection open(String path) throws IOException {
+    var connection = (HttpURLConnection) URI.create(worker.http() + path).toURL().openConnection();
+    connection.setConnectTimeout(Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
+    connection.setReadTimeout(connection.getConnectTimeout());
+    return connection;
+  }
+
+  private static String bodyOf(HttpURLConnection connection) throws IOException {
+    boolean isOk = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+    try (InputStream body = isOk ? connection.getInputStream() : connection.getErrorStream()) {
+      return body == null ? "" : new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  /** Null if the flag was not given. */
+  private Path fileOf(String flag) {
+    int index = workerFlags.lastIndexOf(flag);
+    return index < 0 ? null : Path.of(workerFlags.get(index + 1));
+  }
+
+  /** The certificate need not name our address, so it is pinned instead. */
+  private static void trustOnly(Path certificate, HttpsURLConnection connection)
+      throws IOException {
+    try (InputStream pem = Files.newInputStream(certificate)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "worker", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      connection.setSSLSocketFactory(context.getSocketFactory());
+      connection.setHostnameVerifier((_, _) -> true);
+    } catch (GeneralSecurityException unreadable) {
+      throw new UsageException(certificate + " holds no readable certificate.", unreadable);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package baton.compiler.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import baton.abi.run.Compatibility;
+import baton.steps.program.Program;
+import baton.steps.run.Programs;
+import baton.steps.upgrade.AcceptedLosses;
+import baton.steps.upgrade.Review;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A review says whether its deploy can be undone. */
+class ReversibilityTest {
+  private static final String SHOP =
+      """
+      public class Main {
+        @Workflow public static void open() { new Order("a"); /*open*/ }
+        @Workflow public static long count() { return java.util.stream.Stream.of(1).filter(n -> n > 0).count(); }
+        /*main*/
+      }
+      enum State { PAID }
+      class Note { String text = "x"; }
+      class Order extends Entity {
+        State state = State.PAID;
+        Note note = new Note();
+        int cents;
+        Order(String key) { super(key); }
+      }
+      """;
+
+  private static String warningsOf(String from, String to, String... dropped) {
+    byte[] jar = OneWorker.jarOf(SHOP);
+    Program program = Programs.load(jar);
+    OneWorker worker = new OneWorker(program, Map.of());
+    worker.run("open", "[]");
+    worker.store();
+    Review review =
+        Compatibility.review(
+            jar,
+            OneWorker.jarOf(SHOP.replace(from, to)),
+            program.storedKinds(),
+            new AcceptedLosses(Set.of(dropped), Set.of(), false));
+    assertThat(review.obstacles()).isEmpty();
+    return String.join("\n", review.warnings());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          extends Entity | extends Entity implements Sender    | undone. | Sender
+          extends Entity | extends Entity implements Deletable | undone. | Deletable
+          int cents      | long cents                          | undone. | Order.cents
+          PAID }         | PAID, DISPUTED }                    | undone once | State.DISPUTED
+          /*main*/       | static class Gift extends Note {} @Workflow public static void give() { Entity.get(Order.class, "a").note = new Gift(); } | undone once | Gift
+          /*main*/       | static class Coupon extends Entity { Coupon(String key) { super(key); } } @Workflow public static void issue() { new Coupon("c"); } | undone once | Coupon
+          int cents      | @Renamed("cents") int price         | undone without losing | Order.price
+          int cents      | int cents; int tax                  | undone without losing | Order.tax
+          """)
+  void aChangeThatBarsTheWayBackIsNamed(String from, String to, String heading, String name) {
+    assertThat(warningsOf(from, to)).containsSubsequence("This cannot be " + heading, name);
+  }
+
+  @Test
+  void aDropIsForGood() {
+    assertThat(warningsOf("int cents;", "", "Order.cents"))
+        .containsSubsequence("This cannot be undone", "Order.cents");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          n > 0    | n > 1
+          /*main*/ | record Total(int cents) {} @Workflow public static Total total() { return new Total(1); }
+          """)
+  void anEditOfWhatNoFieldCanHoldGetsNoWarning(String from, String to) {
+    assertThat(warningsOf(from, to)).isEmpty();
+  }
+}
