@@ -25,6 +25,7 @@ public class ValueSlot extends Cell {
   // The value. While transactions may still be undone, the bytes are those from before them.
   private byte[] stored;
   private boolean isDecoded;
+  private boolean isChanged;
   private int sizeBytes;
 
   /** What the decoded entity counts as, once that is known. */
@@ -193,6 +194,15 @@ public class ValueSlot extends Cell {
   /** The same for a value that has not been decoded. */
   public static int memoryBytesOf(byte[] stored) {
     return OVERHEAD_BYTES + stored.length;
+  }
+
+  /** Whether it has writes that its scheduler has yet to pass on. */
+  public boolean isChanged() {
+    return isChanged;
+  }
+
+  public void setChanged(boolean changed) {
+    isChanged = changed;
   }
 
   /** Its size when it was last loaded or encoded. */

@@ -1,6 +1,7 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.ClientRequest;
+import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.Submission;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
@@ -48,7 +49,7 @@ record Attempt(
   /** Null unless it is to abort, without running, because its objects do not fit. */
   byte[] imposedError() {
     return rehearsed != null && rehearsed.isOversized()
-        ? Outcomes.bodyOf(rehearsed.outcome())
+        ? OutcomeDigest.bodyOf(rehearsed.outcome())
         : null;
   }
 

@@ -12,6 +12,7 @@ import baton.engine.grid.RoundExchange;
 import baton.engine.pending.PendingIndex;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
+import baton.engine.run.RunAhead;
 import baton.engine.run.SpareThreads;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
@@ -22,7 +23,6 @@ import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RequestKeyedClasses;
-import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.rehearsal.ObjectFetcher;
 import baton.engine.schedule.rehearsal.RehearsalRunner;
 import baton.engine.settings.Tuning;
@@ -181,7 +181,7 @@ public final class BatchScheduler {
     RoundOutbox outbox = new RoundOutbox(self, placement, exchange);
     Overlay overlay = new Overlay(store);
     StepExecutor executor = new StepExecutor(program, self);
-    RunAhead runAhead = new RunAhead(program.entityTypes().size());
+    RunAhead<ObjectSlot> runAhead = new RunAhead<>(program.entityTypes().size(), ObjectSlot::new);
     ParallelEncoder encoder = new ParallelEncoder(program, executor, callbacks);
     OwnedObjects owned =
         new OwnedObjects(

@@ -3,7 +3,9 @@ package baton.engine.schedule;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.Submission;
+import baton.engine.run.RunAhead;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
@@ -12,7 +14,6 @@ import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.ParallelEncoder;
-import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.engine.schedule.plan.Strike;
 import baton.engine.schedule.rehearsal.RehearsalResult;
@@ -64,7 +65,7 @@ final class Huddle implements StepExecutor.Scope<ObjectSlot> {
   private final StepExecutor executor;
   private final OwnedObjects owned;
   private final LoanCache kept;
-  private final RunAhead runAhead;
+  private final RunAhead<ObjectSlot> runAhead;
   private final Predicate<ObjectSlot> isReserved;
   private final Budget budget;
   private final SchedulerCounters counters;
@@ -107,7 +108,7 @@ final class Huddle implements StepExecutor.Scope<ObjectSlot> {
       OwnedObjects owned,
       LoanCache kept,
       Loans loans,
-      RunAhead runAhead,
+      RunAhead<ObjectSlot> runAhead,
       Predicate<ObjectSlot> isReserved,
       Budget budget,
       SchedulerCounters counters,
@@ -442,7 +443,7 @@ final class Huddle implements StepExecutor.Scope<ObjectSlot> {
   private void finish(Call call, Outcome outcome, int journalMark, int journalEnd, int writeCount) {
     String requestId = call.call.requestId();
     keepWritesFrom(writeCount);
-    budget.send(order.originOf(transaction), Outcomes.bodyOf(outcome).length);
+    budget.send(order.originOf(transaction), OutcomeDigest.bodyOf(outcome).length);
     long digest =
         outcomes.send(
             transaction, isRead ? RequestDeduplicator.NONE : outbox.ownerOf(requestId), outcome);

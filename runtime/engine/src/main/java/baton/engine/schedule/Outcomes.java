@@ -1,7 +1,7 @@
 package baton.engine.schedule;
 
 import baton.engine.batch.Batch;
-import baton.engine.batch.Fingerprint;
+import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.steps.Outcome;
@@ -29,18 +29,6 @@ final class Outcomes {
     this.batch = batch;
   }
 
-  /** Only for one that has committed or aborted. */
-  static byte[] bodyOf(Outcome outcome) {
-    return outcome instanceof Outcome.Committed committed
-        ? committed.resultJson()
-        : ((Outcome.Aborted) outcome).errorJson();
-  }
-
-  static long digestOf(long position, Outcome outcome) {
-    return Fingerprint.of(
-        position << 1 | (outcome instanceof Outcome.Committed ? 1 : 0), bodyOf(outcome));
-  }
-
   static SubmissionReply readReply(ByteReader in, Batch batch, int transaction) {
     SubmissionReply.Status status =
         in.readBoolean() ? SubmissionReply.Status.COMMITTED : SubmissionReply.Status.ABORTED;
@@ -51,7 +39,7 @@ final class Outcomes {
   /** Returns what it adds to the digest. */
   long send(int transaction, int deduplicator, Outcome outcome) {
     boolean hasCommitted = outcome instanceof Outcome.Committed;
-    byte[] body = bodyOf(outcome);
+    byte[] body = OutcomeDigest.bodyOf(outcome);
     SubBatch.sendResult(outbox, order, transaction, hasCommitted, body);
 
     if (!outcome.log().lines().isEmpty()) {
@@ -61,7 +49,7 @@ final class Outcomes {
       return 0; // A replay does not run reads.
     }
     RequestDeduplicator.sendOutcome(outbox, deduplicator, transaction, hasCommitted, body);
-    long own = digestOf(batch.firstPosition() + transaction, outcome);
+    long own = OutcomeDigest.of(batch.firstPosition() + transaction, outcome);
     digest += own;
     return own;
   }

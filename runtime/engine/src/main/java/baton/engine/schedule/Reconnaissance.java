@@ -2,15 +2,16 @@ package baton.engine.schedule;
 
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
+import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.Submission;
 import baton.engine.grid.RoundCounts;
+import baton.engine.run.RunAhead;
 import baton.engine.run.StepExecutor;
 import baton.engine.schedule.metrics.SchedulerCounter;
 import baton.engine.schedule.metrics.SchedulerCounters;
 import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.RequestKeyedClasses;
-import baton.engine.schedule.objects.RunAhead;
 import baton.engine.schedule.objects.SlotRequests;
 import baton.engine.schedule.plan.BatchOrder;
 import baton.engine.schedule.plan.ConflictReport;
@@ -102,7 +103,7 @@ final class Reconnaissance implements StepExecutor.Scope<ObjectSlot> {
   private final RoundOutbox outbox;
   private final StepExecutor executor;
   private final OwnedObjects owned;
-  private final RunAhead runAhead;
+  private final RunAhead<ObjectSlot> runAhead;
   private final RequestKeyedClasses requestKeyedClasses;
   private final Budget budget;
   private final SchedulerCounters counters;
@@ -138,7 +139,7 @@ final class Reconnaissance implements StepExecutor.Scope<ObjectSlot> {
       RoundOutbox outbox,
       StepExecutor executor,
       OwnedObjects owned,
-      RunAhead runAhead,
+      RunAhead<ObjectSlot> runAhead,
       RequestKeyedClasses requestKeyedClasses,
       Budget budget,
       SchedulerCounters counters,
@@ -300,7 +301,7 @@ final class Reconnaissance implements StepExecutor.Scope<ObjectSlot> {
             transaction,
             ending.deduplicator == RequestDeduplicator.NONE
                 ? 0
-                : Outcomes.digestOf(batch.firstPosition() + transaction, ending.outcome));
+                : OutcomeDigest.of(batch.firstPosition() + transaction, ending.outcome));
       }
     }
   }
@@ -492,7 +493,7 @@ final class Reconnaissance implements StepExecutor.Scope<ObjectSlot> {
       }
       case Outcome.Committed _, Outcome.Aborted _ -> {
         if (!cannotStand) {
-          budget.send(tag % outbox.workerCount(), Outcomes.bodyOf(outcome).length);
+          budget.send(tag % outbox.workerCount(), OutcomeDigest.bodyOf(outcome).length);
           endings.add(new Ending(tag, deduplicator, outcome));
         }
       }

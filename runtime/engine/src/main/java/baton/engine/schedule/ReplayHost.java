@@ -3,6 +3,7 @@ package baton.engine.schedule;
 import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.BatchPart;
+import baton.engine.batch.OutcomeDigest;
 import baton.engine.batch.RequestRecord;
 import baton.engine.batch.SubmissionReply;
 import baton.engine.run.SlotTable;
@@ -266,7 +267,7 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
         hasCommitted ? SubmissionReply.Status.COMMITTED : SubmissionReply.Status.ABORTED;
     SubmissionReply reply =
         new SubmissionReply(
-            status, logged.position(), facts.timeMillis(), Outcomes.bodyOf(outcome));
+            status, logged.position(), facts.timeMillis(), OutcomeDigest.bodyOf(outcome));
     if (!reply.isGap()) {
       byte[] call = logged.call().call();
       byte[] record =
@@ -284,7 +285,7 @@ final class ReplayHost implements StepExecutor.Scope<ObjectSlot> {
     BatchResult.Replayed own =
         new BatchResult.Replayed(
             batchOf(logged).firstPosition(),
-            Outcomes.digestOf(logged.position(), outcome),
+            OutcomeDigest.of(logged.position(), outcome),
             1,
             logged.position(),
             logged.call().requestId());

@@ -2,12 +2,12 @@ package baton.engine.schedule;
 
 import baton.abi.EntityType;
 import baton.engine.batch.BatchPart;
+import baton.engine.run.RunAhead;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.engine.run.VisitFailure;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.RunAhead;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.program.Program;
@@ -36,7 +36,7 @@ final class ReplayScout {
   private final long roomBytes;
   private final BiFunction<EntityType, String, byte[]> lentValues;
   private final Function<BatchPart.LoggedCall, Facts> facts;
-  private RunAhead runAhead;
+  private RunAhead<ObjectSlot> runAhead;
   private int usesSinceMiss;
 
   // Of the call in progress.
@@ -53,7 +53,7 @@ final class ReplayScout {
     roomBytes = Math.max(MIN_ROOM_BYTES, budgetBytes / LOOKS_IN_A_BUDGET);
     this.lentValues = lentValues;
     this.facts = facts;
-    runAhead = new RunAhead(program.entityTypes().size());
+    runAhead = new RunAhead<>(program.entityTypes().size(), ObjectSlot::new);
   }
 
   void offerSample(ObjectSlot copy) {
@@ -85,7 +85,9 @@ final class ReplayScout {
       try {
         new Look(wanted).run(calls.subList(0, count), 2 * turns + SPARE_TURNS);
       } catch (VisitFailure onAStateThatNeverWas) {
-        runAhead = new RunAhead(program.entityTypes().size()); // Only the guesses are lost.
+        runAhead =
+            new RunAhead<>(
+                program.entityTypes().size(), ObjectSlot::new); // Only the guesses are lost.
       }
     }
     usesSinceMiss = 0;

@@ -1,12 +1,13 @@
 package baton.engine.schedule;
 
 import baton.engine.grid.RoundExchange;
+import baton.engine.run.RunAhead;
 import baton.engine.run.StepExecutor;
 import baton.engine.schedule.metrics.SchedulerCounters;
+import baton.engine.schedule.objects.ObjectSlot;
 import baton.engine.schedule.objects.OwnedObjects;
 import baton.engine.schedule.objects.ParallelEncoder;
 import baton.engine.schedule.objects.RequestKeyedClasses;
-import baton.engine.schedule.objects.RunAhead;
 import baton.engine.state.Overlay;
 import baton.steps.bytes.ByteWriter;
 
@@ -22,7 +23,7 @@ record Workspace(
     ParallelEncoder encoder,
     OwnedObjects owned,
     LoanCache kept,
-    RunAhead runAhead,
+    RunAhead<ObjectSlot> runAhead,
     RequestKeyedClasses requestKeyedClasses,
     ProcessorSpeed speed,
     ByteWriter logBuffer,

@@ -63,7 +63,6 @@ public final class ObjectSlot extends ValueSlot {
   private int lastUser = NOBODY;
   private boolean isNeededInReplay;
   private boolean isLogged;
-  private boolean isChanged;
   private Return whenReturned = Return.AFTER_THE_HUDDLE;
 
   /** For a cached copy, the last batch that used it. */
@@ -313,15 +312,6 @@ public final class ObjectSlot extends ValueSlot {
     visitorCount += claimCount == 0 ? 1 : 0;
   }
 
-  /** Whether it is to be written back, or committed, at the end of this batch. */
-  public boolean isChanged() {
-    return isChanged;
-  }
-
-  public void setChanged(boolean changed) {
-    isChanged = changed;
-  }
-
   public Return whenReturned() {
     return whenReturned;
   }
@@ -365,7 +355,7 @@ public final class ObjectSlot extends ValueSlot {
     lastUser = NOBODY;
     isNeededInReplay = false;
     isLogged = false;
-    isChanged = false;
+    setChanged(false);
     whenReturned = Return.AFTER_THE_HUDDLE;
     ownerIndex = NOBODY;
   }

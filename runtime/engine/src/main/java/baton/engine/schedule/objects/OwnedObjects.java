@@ -3,6 +3,7 @@ package baton.engine.schedule.objects;
 import baton.abi.EntityType;
 import baton.engine.batch.HotKey;
 import baton.engine.pending.PendingIndex;
+import baton.engine.run.RunAhead;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
@@ -47,7 +48,7 @@ public final class OwnedObjects {
   private final StepExecutor executor;
   private final ParallelEncoder encoder;
   private final PendingIndex pending;
-  private final RunAhead runAhead;
+  private final RunAhead<ObjectSlot> runAhead;
   private final long maxCachedBytes;
   private final long budgetBytes;
   private final SlotTable<ObjectSlot> inBatch = new SlotTable<>();
@@ -69,7 +70,7 @@ public final class OwnedObjects {
       Overlay overlay,
       StepExecutor executor,
       ParallelEncoder encoder,
-      RunAhead runAhead,
+      RunAhead<ObjectSlot> runAhead,
       long maxCachedBytes,
       long budgetBytes) {
     this.overlay = overlay;

@@ -4,10 +4,12 @@ import baton.abi.EntityType;
 import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
+import baton.engine.run.Growth;
+import baton.engine.run.ImposedAborts;
+import baton.engine.run.RunAhead;
 import baton.engine.run.SlotTable;
 import baton.engine.run.StepExecutor;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.RunAhead;
 import baton.steps.Facts;
 import baton.steps.Limits;
 import baton.steps.Outcome;
@@ -31,9 +33,6 @@ final class Rehearsal {
 
   /** Others wait for the objects that are reserved, so no further call starts after this many. */
   private static final int MAX_FETCHES_BEFORE_A_CALL = 1_000;
-
-  /** Searching this much state takes at least as long as a loop turn. */
-  private static final int WALKED_BYTES_FOR_A_TURN = 8;
 
   private final Program program;
   private final CrashMarker marker;
@@ -136,7 +135,7 @@ final class Rehearsal {
    * Returns none if it has ended, or cannot go on. Once it is out of time, no further call starts.
    */
   List<ObjectSlot> advance(
-      RunAhead runAhead, long maxBytes, boolean allowsHeavy, boolean isOutOfTime) {
+      RunAhead<ObjectSlot> runAhead, long maxBytes, boolean allowsHeavy, boolean isOutOfTime) {
     this.isOutOfTime = isOutOfTime;
     this.allowsHeavy = allowsHeavy;
     roomBytes = maxBytes;
@@ -188,16 +187,6 @@ final class Rehearsal {
     return unlimitedBytes() <= roomBytes;
   }
 
-  /**
-   * Searches of state count towards no logged limit, since whether one is needed depends on the
-   * placement. So they are bounded here, beyond what decoding may take, and the log keeps the
-   * abort.
-   */
-  private long walkLimitOf(Facts facts) {
-    long turns = Math.min(facts.limits().loopTurns(), Long.MAX_VALUE / 16);
-    return 2 * roomBytes + WALKED_BYTES_FOR_A_TURN * turns;
-  }
-
   private StepExecutor newExecutor() {
     StepExecutor fresh = new StepExecutor(program, 0);
     fresh.noteVisitsIn(marker);
@@ -235,10 +224,8 @@ final class Rehearsal {
       this.call = call;
     }
 
-    /** There is room for whatever a request may allocate, on a worker of any size. */
     private Growth newGrowth() {
-      long bytes = Math.min(facts.limits().allocatedBytes(), Long.MAX_VALUE / 4);
-      return new Growth(executor, 2 * Math.max(roomBytes, bytes));
+      return new Growth(executor, ImposedAborts.maxGrownBytes(facts, roomBytes));
     }
 
     /** Returns whether it has ended. */
@@ -266,7 +253,8 @@ final class Rehearsal {
         return false;
       }
       if (maxWalkedBytes(facts) < 0) {
-        RehearsalResult imposed = RehearsalResult.searchedTooMuch(walkLimitOf(facts));
+        RehearsalResult imposed =
+            RehearsalResult.searchedTooMuch(ImposedAborts.maxWalkedBytes(facts, roomBytes));
         finish(imposed.outcome());
         results.set(number, imposed.assuming(readTimeMillis(), readPosition()));
         return true;
@@ -308,7 +296,7 @@ final class Rehearsal {
      * repeats the whole call, so it is done ever more rarely unless the last time found a good
      * share of the objects that the call has used.
      */
-    List<ObjectSlot> wanted(RunAhead runAhead) {
+    List<ObjectSlot> wanted(RunAhead<ObjectSlot> runAhead) {
       List<ObjectSlot> wanted =
           new ArrayList<>(List.of(new ObjectSlot(waiting.type(), waiting.key())));
       boolean hasPaid = touched.size() - touchedAtLastMiss > EAGER_MISSES + touched.size() / 8;
@@ -354,7 +342,7 @@ final class Rehearsal {
 
     @Override
     public long maxWalkedBytes(Facts ofVisit) {
-      return walkLimitOf(ofVisit) - walkedBytes;
+      return ImposedAborts.maxWalkedBytes(ofVisit, roomBytes) - walkedBytes;
     }
 
     /** Returns whether the last object that it came to has grown by being decoded. */
@@ -421,7 +409,7 @@ final class Rehearsal {
 
   /** The objects as they were before the call in progress, and stand-ins for the rest. */
   private final class RunAheadScope implements StepExecutor.Scope<ObjectSlot> {
-    private final RunAhead runAhead;
+    private final RunAhead<ObjectSlot> runAhead;
     private final SlotTable<ObjectSlot> scratch = new SlotTable<>();
     private long decodedBytes;
 
@@ -431,7 +419,7 @@ final class Rehearsal {
      */
     private final StepExecutor guesser = newExecutor();
 
-    RunAheadScope(RunAhead runAhead) {
+    RunAheadScope(RunAhead<ObjectSlot> runAhead) {
       this.runAhead = runAhead;
     }
 

@@ -1,16 +1,14 @@
 package baton.engine.schedule.rehearsal;
 
-import baton.LimitExceeded;
 import baton.abi.EntityType;
+import baton.engine.run.ImposedAborts;
 import baton.engine.run.StepExecutor;
 import baton.engine.run.ValueSlot;
 import baton.steps.Facts;
 import baton.steps.Outcome;
 import baton.steps.RequestLog;
-import baton.steps.Runner;
 import baton.steps.bytes.ByteReader;
 import baton.steps.bytes.ByteWriter;
-import baton.steps.calls.Errors;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,24 +38,15 @@ public record RehearsalResult(
   public record Access(EntityType type, String key, byte[] before, byte[] after) {}
 
   static RehearsalResult oversized(long roomBytes) {
-    long megabytes = roomBytes >> 20;
-    return imposed(
-        ("the request uses more entities than a worker can hold at once, which is %d MB as"
-                + " stored or %d MB in memory; split it, or give the workers more memory")
-            .formatted(megabytes, megabytes * Runner.HEAP_BYTES_FOR_A_STORED_BYTE));
+    return imposed(ImposedAborts.oversized(roomBytes));
   }
 
   static RehearsalResult searchedTooMuch(long maxBytes) {
-    return imposed(
-        ("the request needs over %d MB of its entities' state to be searched, as each array that"
-                + " leaves a large entity may; pass fewer arrays, or split the request")
-            .formatted(maxBytes >> 20));
+    return imposed(ImposedAborts.searchedTooMuch(maxBytes));
   }
 
-  private static RehearsalResult imposed(String message) {
-    byte[] error = Errors.json(LimitExceeded.class.getName(), message);
-    return new RehearsalResult(
-        new Outcome.Aborted(error), List.of(), 0, ANY_TIME, ANY_POSITION, true);
+  private static RehearsalResult imposed(Outcome abort) {
+    return new RehearsalResult(abort, List.of(), 0, ANY_TIME, ANY_POSITION, true);
   }
 
   RehearsalResult assuming(long readTimeMillis, long readPosition) {

@@ -4,8 +4,8 @@ import baton.engine.batch.Batch;
 import baton.engine.batch.Submission;
 import baton.engine.run.CrashMarker;
 import baton.engine.run.RehearsalLane;
+import baton.engine.run.RunAhead;
 import baton.engine.schedule.objects.ObjectSlot;
-import baton.engine.schedule.objects.RunAhead;
 import baton.steps.program.Program;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -70,7 +70,7 @@ public final class RehearsalRunner {
   private final long maxTurns;
 
   /** Only the lane's thread uses it. */
-  private final RunAhead runAhead;
+  private final RunAhead<ObjectSlot> runAhead;
 
   // The number of requests that a worker holds bounds these queues.
   private final ArrayDeque<Entry> waiting = new ArrayDeque<>();
@@ -105,7 +105,7 @@ public final class RehearsalRunner {
     this.fetcher = fetcher;
     this.background = background;
     this.roomBytes = roomBytes;
-    runAhead = new RunAhead(program.entityTypes().size());
+    runAhead = new RunAhead<>(program.entityTypes().size(), ObjectSlot::new);
   }
 
   /**

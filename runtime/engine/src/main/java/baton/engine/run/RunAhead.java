@@ -1,18 +1,16 @@
-package baton.engine.schedule.objects;
+package baton.engine.run;
 
 import baton.abi.EntityType;
-import baton.engine.run.SlotTable;
-import baton.engine.run.StepExecutor;
-import baton.engine.run.ValueSlot;
+import java.util.function.BiFunction;
 
 /**
  * Predicts a transaction's keys without using the network. When the transaction needs an object
  * that is on another worker, it is given a stand-in: a copy of another object of that class that
- * this worker has seen lately. So it finds all its remaining keys at once, instead of one in each
- * round. Most keys do not depend on the values in those objects. Such a run is always undone, so a
- * wrong guess costs only a deferral.
+ * this worker has seen lately. So it finds all its remaining keys at once, instead of one after
+ * another. Most keys do not depend on the values in those objects. Such a run is always undone, so
+ * a wrong guess costs only a deferral.
  */
-public final class RunAhead {
+public final class RunAhead<S extends ValueSlot> {
   /** One of the keys that a run found. */
   public interface Finding {
     void accept(EntityType type, String key, boolean writes);
@@ -48,15 +46,17 @@ public final class RunAhead {
   /** On top of those, so that a long loop still finds its keys in a few tries. */
   private static final int GUESSES_FOR_EACH_REAL_OBJECT = 4;
 
+  private final BiFunction<EntityType, String, S> newSlot;
   private final byte[][][] samples;
   private final int[] sampleCounts;
-  private final SlotTable<ObjectSlot> standIns = new SlotTable<>();
+  private final SlotTable<S> standIns = new SlotTable<>();
   private int turn;
   private int guessCount;
   private long callsAtFirstGuess;
   private boolean hasMetChain;
 
-  public RunAhead(int typeCount) {
+  public RunAhead(int typeCount, BiFunction<EntityType, String, S> newSlot) {
+    this.newSlot = newSlot;
     samples = new byte[typeCount][SAMPLES_FOR_EACH_CLASS][];
     sampleCounts = new int[typeCount];
   }
@@ -79,12 +79,12 @@ public final class RunAhead {
    * With no sample, or after too many guesses, the object seems not to exist, which usually ends
    * the run. {@code realCount} is the number of real objects that the run has used so far.
    */
-  public ObjectSlot standIn(
+  public S standIn(
       EntityType type, String key, boolean creates, int realCount, StepExecutor executor) {
     if (!creates && standIns.find(type, key) == null && !mayGuess(realCount, executor)) {
       return absent(type, key);
     }
-    ObjectSlot slot = standIns.findOrAdd(type, key, ObjectSlot::new);
+    S slot = standIns.findOrAdd(type, key, newSlot);
     if (!slot.hasValue()) {
       int count = Math.min(sampleCounts[type.number()], SAMPLES_FOR_EACH_CLASS);
       hasMetChain |= key.startsWith(LAST_KEY);
@@ -110,8 +110,8 @@ public final class RunAhead {
     return guessCount <= Math.min(earned, MAX_GUESSES) + GUESSES_FOR_EACH_REAL_OBJECT * realCount;
   }
 
-  private static ObjectSlot absent(EntityType type, String key) {
-    ObjectSlot slot = new ObjectSlot(type, key);
+  private S absent(EntityType type, String key) {
+    S slot = newSlot.apply(type, key);
     slot.standIn(null);
     return slot;
   }
@@ -132,7 +132,7 @@ public final class RunAhead {
   /** Ends a run, and names the objects that it lacked, in the order that it came to them. */
   public void finish(Finding finding) {
     for (int i = 0; i < standIns.size(); i++) {
-      ObjectSlot slot = standIns.get(i);
+      S slot = standIns.get(i);
       // The first is never the result of a guess, whatever its key looks like.
       if (i == 0 || !isUnknown(slot.key)) {
         finding.accept(slot.type, slot.key, slot.isChanged());

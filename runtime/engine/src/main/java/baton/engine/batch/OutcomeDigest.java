@@ -1,5 +1,6 @@
 package baton.engine.batch;
 
+import baton.steps.Outcome;
 import baton.steps.bytes.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
 
@@ -8,10 +9,25 @@ import it.unimi.dsi.fastutil.HashCommon;
  * results as the first run. It is not cryptographic. Digests are in the log, so the function must
  * never change.
  */
-public final class Fingerprint {
-  private Fingerprint() {}
+public final class OutcomeDigest {
+  private OutcomeDigest() {}
 
-  public static long of(long seed, byte[] bytes) {
+  /** The JSON of an outcome that has committed or aborted. */
+  public static byte[] bodyOf(Outcome outcome) {
+    return outcome instanceof Outcome.Committed committed
+        ? committed.resultJson()
+        : ((Outcome.Aborted) outcome).errorJson();
+  }
+
+  public static long of(long position, Outcome outcome) {
+    return of(position, outcome instanceof Outcome.Committed, bodyOf(outcome));
+  }
+
+  public static long of(long position, boolean hasCommitted, byte[] body) {
+    return hash(position << 1 | (hasCommitted ? 1 : 0), body);
+  }
+
+  private static long hash(long seed, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     long hash = HashCommon.murmurHash3(seed) + bytes.length;
     while (in.remaining() >= Long.BYTES) {

@@ -1,18 +1,16 @@
-package baton.engine.schedule.rehearsal;
+package baton.engine.run;
 
-import baton.engine.run.StepExecutor;
-import baton.engine.schedule.objects.ObjectSlot;
 import baton.steps.Runner;
 import java.util.IdentityHashMap;
 import java.util.Map;
 
 /**
- * What one rehearsed call has added to its objects. The limit on allocation does not bound that: a
- * text that is passed to thousands of entities is allocated once, and stored by each.
+ * What one heavy call has added to its objects. The limit on allocation does not bound that: a text
+ * that is passed to thousands of entities is allocated once, and stored by each.
  *
  * <p>It follows the objects' upper bounds, and measures them only when those pass the limit.
  */
-final class Growth {
+public final class Growth {
   /** {@code boundBytes} is the bound that the estimate was last brought up to date with. */
   private record Size(long boundBytes, long estimatedBytes) {}
 
@@ -20,18 +18,18 @@ final class Growth {
 
   private final StepExecutor executor;
   private final long limitBytes;
-  private final Map<ObjectSlot, Size> sizes = new IdentityHashMap<>(2);
-  private ObjectSlot current;
+  private final Map<ValueSlot, Size> sizes = new IdentityHashMap<>(2);
+  private ValueSlot current;
   private long estimatedBytes;
   private long measuredBytes;
 
-  Growth(StepExecutor executor, long limitBytes) {
+  public Growth(StepExecutor executor, long limitBytes) {
     this.executor = executor;
     this.limitBytes = limitBytes;
   }
 
   /** Control is passing to that object. The one that it leaves has its bound up to date. */
-  void entered(ObjectSlot slot) {
+  public void entered(ValueSlot slot) {
     noteCurrent();
     current = slot;
   }
@@ -42,7 +40,7 @@ final class Growth {
     }
   }
 
-  private void note(ObjectSlot slot) {
+  private void note(ValueSlot slot) {
     long boundBytes = beyondItsShare(slot, executor.sizeBound(slot));
     Size before = sizes.getOrDefault(slot, UNSEEN);
     // An entity that is being made has no real bound yet.
@@ -56,7 +54,7 @@ final class Growth {
   }
 
   /** Once true, it stays so. */
-  boolean isOverLimit() {
+  public boolean isOverLimit() {
     noteCurrent();
     if (measuredBytes <= limitBytes
         && estimatedBytes > Math.max(limitBytes, measuredBytes + limitBytes / 4)) {
@@ -68,8 +66,8 @@ final class Growth {
     return measuredBytes > limitBytes;
   }
 
-  /** The rehearsal has made room for the object as it was. */
-  private static long beyondItsShare(ObjectSlot slot, long bytes) {
+  /** The scheduler has made room for the object as it was. */
+  private static long beyondItsShare(ValueSlot slot, long bytes) {
     return Math.max(0, bytes - (long) Runner.HEAP_BYTES_FOR_A_STORED_BYTE * slot.memoryBytes());
   }
 }
