@@ -6,8 +6,10 @@ import baton.benchmarks.cluster.BatonCommand;
 import baton.benchmarks.study.StudyCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("campaign")
 class GoldenCountsTest {
   @Test
   void everyWorkloadTakesTheRoundsAndDeferralsThatAreOnFile() {

@@ -16,9 +16,11 @@ import baton.testkit.Testkit;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 
 /** Judges the judge: its rollback must equal never having run the aborted requests at all. */
+@Tag("campaign")
 class OracleTest {
   @TestFactory
   Stream<DynamicTest> anAbortedRequestLeavesNoTrace() {

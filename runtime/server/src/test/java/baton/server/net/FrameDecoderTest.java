@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("campaign")
 class FrameDecoderTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<byte[]> sent = List.of(body(1), body(40), body(0), body(200), body(7));

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * that reaches them. A method may be overridden only if both are called alike, whatever is done to
  * the collection, through its views, or with it as an argument.
  */
+@Tag("campaign")
 public class OverridesTest {
   private static final int SEEDS = 6_000;
   private static final Map<String, List<String>> CALLS = new java.util.HashMap<>();

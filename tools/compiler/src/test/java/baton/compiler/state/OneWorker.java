@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import baton.abi.Cell;
 import baton.abi.EntityType;
-import baton.abi.values.RunnerThread;
 import baton.compiler.Compiler;
 import baton.compiler.application.ApplicationReader;
 import baton.steps.Facts;
@@ -17,9 +16,6 @@ import baton.steps.run.Programs;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 
 /** Runs a compiled program with every entity local, over stored state that a test can carry on. */
 final class OneWorker implements Host {
@@ -58,10 +54,6 @@ final class OneWorker implements Host {
   }
 
   String run(byte[] call) {
-    return onRunnerThread(() -> transact(call));
-  }
-
-  private String transact(byte[] call) {
     Facts facts = new Facts(++position, 0, 1, 2, limits);
     Outcome outcome = runner.start(runner.newParking(), facts, "request", call);
     entries = runner.undo().mark();
@@ -88,20 +80,6 @@ final class OneWorker implements Host {
 
   /** Encodes every live entity and forgets it. */
   Map<String, byte[]> store() {
-    return onRunnerThread(this::encodeAll);
-  }
-
-  /** Steps and codecs need a worker's stack, since the limits allow more than a test's holds. */
-  private static <T> T onRunnerThread(Supplier<T> task) {
-    try {
-      return CompletableFuture.supplyAsync(task, body -> new RunnerThread("worker", body).start())
-          .join();
-    } catch (CompletionException failed) {
-      throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
-    }
-  }
-
-  private Map<String, byte[]> encodeAll() {
     cells.values().stream()
         .filter(cell -> cell.entity != null)
         .forEach(cell -> stored.put(cell.toString(), runner.encode(cell.entity)));

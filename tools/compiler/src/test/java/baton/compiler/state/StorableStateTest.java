@@ -6,11 +6,13 @@ import baton.steps.program.Program;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a request has committed can be encoded, and reads back as it was. */
+@ExtendWith(OnRunnerThread.class)
 class StorableStateTest {
   private static final Program PROGRAM =
       OneWorker.compile(

@@ -7,9 +7,11 @@ import baton.steps.program.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The simulator itself. Its campaign on compiled applications is in the conformance module. */
+@Tag("campaign")
 class FaultSimulationTest {
   @Test
   void aSeedAlwaysRunsTheSameWay() {
