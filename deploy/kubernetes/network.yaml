@@ -32,6 +32,8 @@ spec:
     - from:
         - podSelector:
             matchLabels: {app: baton, role: worker}
+        - podSelector:
+            matchLabels: {app: baton, role: init}
       ports:
         - port: 9092
 ---

@@ -57,7 +57,6 @@ spec:
             - --dir=/data/worker
             - --log=baton-log-0.baton-log:9092,baton-log-1.baton-log:9092,baton-log-2.baton-log:9092
             - --expect-workers=4
-            - --app=/app/app.jar # For the first start. Use `baton deploy` after that.
             - --call-token-file=/tokens/call
             - --admin-token-file=/tokens/admin
             - --monitor-token-file=/tokens/monitor
@@ -66,7 +65,7 @@ spec:
             - --peer-ca=/peers/ca.crt
           ports:
             - {name: http, containerPort: 8080}
-          startupProbe: # HTTP starts only once the log answers.
+          startupProbe: # HTTP starts only once the log answers, and has its topic.
             httpGet: {path: /healthz, port: http}
             failureThreshold: 60
           livenessProbe:
@@ -81,13 +80,11 @@ spec:
           volumeMounts:
             - {name: cache, mountPath: /data}
             - {name: tmp, mountPath: /tmp} # Native libraries are unpacked here.
-            - {name: app, mountPath: /app, readOnly: true}
             - {name: tokens, mountPath: /tokens, readOnly: true}
             - {name: peers, mountPath: /peers, readOnly: true}
       volumes:
         - {name: cache, emptyDir: {}}
         - {name: tmp, emptyDir: {}}
-        - {name: app, configMap: {name: baton-app}}
         - {name: tokens, secret: {secretName: baton-tokens}}
         - {name: peers, secret: {secretName: baton-peers}}
 ---

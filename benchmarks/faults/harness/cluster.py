@@ -89,11 +89,12 @@ class Cluster:
             cleanup.callback(run, "umount", "--lazy", node.disk)
 
     def open(self, begins_restarted=False):
-        """A restarted cluster's workers are not given the application again, and must find it in the log."""
+        if self.logs:
+            self.start(self.logs)
+            self.workers[0].found_cluster()
         self.settle()
         if begins_restarted:
             for node in self.nodes:
-                node.app = None
                 node.kill()
             self.start(self.nodes)
             self.await_workers(self.timeout_seconds)

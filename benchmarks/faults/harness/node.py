@@ -34,20 +34,25 @@ class Node:
         first = int(self.address.split(":")[1])
         return range(first, first + (3 if self.is_log else 2))
 
+    def secrets(self, **files: str) -> list[str]:
+        return [f"--{flag.replace('_', '-')}={self.kit}/secrets/{file}" for flag, file in files.items() if self.kit]
+
+    def log_secrets(self) -> list[str]:
+        return self.secrets(peer_cert="peer.pem", peer_key="peer.key", peer_ca="peer-ca.pem", kafka_config="worker.properties")
+
+    def found_cluster(self) -> None:
+        subprocess.run([BATON, "init", self.app, "--log", self.logs, *self.log_secrets()], check=True, stdout=subprocess.DEVNULL)
+
     def command(self):
-        def secrets(**files):
-            return [f"--{flag.replace('_', '-')}={self.kit}/secrets/{file}" for flag, file in files.items() if self.kit]
         common = ["--dir", self.data, *self.flags]
         member = ["--address", self.address, "--log", self.logs]
-        front = secrets(call_token_file="call.tokens", admin_token_file="admin.tokens", tls_cert="api.pem",
-                        tls_key="api.key")
+        front = self.secrets(call_token_file="call.tokens", admin_token_file="admin.tokens", tls_cert="api.pem",
+                             tls_key="api.key")
         if self.is_log:
-            return ["log", *(["--open"] if self.kit else []), *common, *member, *secrets(kafka_config="log.properties")]
+            return ["log", *(["--open"] if self.kit else []), *common, *member, *self.secrets(kafka_config="log.properties")]
         if not self.logs:
             return ["dev", self.app, *common, *front]
-        return ["worker", "--name", self.name, *(["--app", self.app] if self.app else []), *common, *member, *front,
-                *secrets(peer_cert="peer.pem", peer_key="peer.key", peer_ca="peer-ca.pem",
-                         kafka_config="worker.properties")]
+        return ["worker", "--name", self.name, *common, *member, *front, *self.log_secrets()]
 
     def start(self):
         if self.is_alive():

@@ -51,7 +51,7 @@ public final class LogCommand implements Callable<Integer> {
       names = "--zone",
       paramLabel = "NAME",
       description =
-          "This node's availability zone. Give it to all nodes before the first worker starts, and"
+          "This node's availability zone. Give it to all nodes before `baton init`, and"
               + " each record's three copies go to different zones.")
   String zone;
 

@@ -6,6 +6,7 @@ import baton.cli.compile.CompileCommand;
 import baton.cli.compile.ExplainCommand;
 import baton.cli.data.BackupCommand;
 import baton.cli.data.ExportCommand;
+import baton.cli.data.InitCommand;
 import baton.cli.data.RestoreCommand;
 import baton.cli.project.NewCommand;
 import baton.cli.remote.AnswerCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       ExplainCommand.class,
       DevCommand.class,
       ClusterCommand.class,
+      InitCommand.class,
       WorkerCommand.class,
       AotCommand.class,
       StatusCommand.class,

@@ -128,7 +128,7 @@ class OwnFilesTest {
       for (String node : List.of("log-0", "log-1", "log-2", "worker-0")) {
         Files.move(cluster.resolve(node), folder.resolve(node));
       }
-      assertThat(run(up)).as("on empty folders").contains("has served before");
+      assertThat(run(up)).as("on empty folders").contains("the log is empty", "baton init");
     } finally {
       run("cluster down --dir " + cluster);
     }

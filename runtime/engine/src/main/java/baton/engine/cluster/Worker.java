@@ -61,14 +61,9 @@ public final class Worker {
   private final Periodic leaveReminder;
   private final List<Runnable> leaveCallbacks = new ArrayList<>();
 
-  /**
-   * @param code the compiled application that the process was started with, or null. Only an empty
-   *     log takes it.
-   */
   public Worker(
       ClusterMember self,
       Settings ownSettings,
-      byte[] code,
       WorkerPorts ports,
       ProgramListener programListener) {
     Platform platform = ports.platform();
@@ -87,9 +82,7 @@ public final class Worker {
             ports.log(),
             ports.disk(),
             this::progressed);
-    programCache =
-        new ProgramCache(
-            telemetry, newJobs, ports.log(), ports.programLoader(), code, this::progressed);
+    programCache = new ProgramCache(newJobs, ports.log(), ports.programLoader(), this::progressed);
     deployer =
         new Deployer(clock, telemetry, newJobs, ports.log(), ports.programLoader(), frameSender);
     MembershipState membership = new MembershipState(self, clock);

@@ -256,7 +256,7 @@ public final class BackupRestorer {
     ControlLogState logState = confirmed(() -> ControlLogState.read(log));
     if (logState.snapshot().isPresent()) {
       throw new BackupRefused(
-          "The log is not empty; restore into new log nodes, or a new --topic, before any worker starts.");
+          "The log is not empty; restore into new log nodes, or a new --topic.");
     }
     return logState;
   }
@@ -305,7 +305,7 @@ public final class BackupRestorer {
 
   private static BackupRefused usedMeanwhile() {
     return new BackupRefused(
-        "A worker used the log before the restore had finished; stop it, and restore into an empty log.");
+        "Another process used the log before the restore had finished; restore into an empty log.");
   }
 
   private static int bytesOf(Manifest manifest) {

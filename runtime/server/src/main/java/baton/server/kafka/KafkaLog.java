@@ -22,7 +22,7 @@ import org.apache.kafka.common.utils.Time;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The log on Kafka. {@link Topic#prepare} must have accepted the topic. */
+/** The log on Kafka. {@link Topic} must have accepted the topic. */
 public final class KafkaLog implements PurgeableLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaLog.class);
   private static final int TRIM_MILLIS = 2_000;
@@ -72,7 +72,7 @@ public final class KafkaLog implements PurgeableLog, AutoCloseable {
       clients.appenders().forEach(KafkaAppender::producer);
       reading(_ -> null);
     } catch (KafkaException | LogUnavailable misconfigured) {
-      // Topic.prepare reports it.
+      // Topic.await reports it.
     }
   }
 

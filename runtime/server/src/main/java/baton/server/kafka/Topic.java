@@ -1,6 +1,7 @@
 package baton.server.kafka;
 
 import baton.engine.cluster.port.FatalException;
+import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.port.Streams;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class Topic {
   private static final short REPLICAS = 3;
   private static final int RETRY_MILLIS = 100;
   private static final long REMINDER_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long CREATION_NANOS = Duration.ofMinutes(2).toNanos();
 
   private static final Map<String, String> EXACTLY =
       Map.of(
@@ -58,18 +60,48 @@ public final class Topic {
 
   private Topic() {}
 
-  /** Waits for Kafka for as long as it takes, and returns the topic's random ID. */
-  public static String prepare(KafkaSettings settings) throws InterruptedException {
+  /**
+   * Creates the topic if there is none. Throws {@link LogUnavailable} if Kafka has not let it do so
+   * within two minutes.
+   */
+  public static void prepare(KafkaSettings settings) throws InterruptedException {
+    open(settings, true);
+  }
+
+  /** Waits for Kafka and for the topic for as long as it takes, and returns the topic's ID. */
+  public static String await(KafkaSettings settings) throws InterruptedException {
+    return open(settings, false);
+  }
+
+  /** Whether Kafka answers, and says that it has no such topic. */
+  public static boolean isMissing(KafkaSettings settings) throws InterruptedException {
     try (Admin admin = Admin.create(settings.forAdmin())) {
-      for (long reminded = System.nanoTime(); ; Thread.sleep(RETRY_MILLIS)) {
+      describe(admin, settings);
+      return false;
+    } catch (ExecutionException failure) {
+      return failure.getCause() instanceof UnknownTopicOrPartitionException;
+    }
+  }
+
+  private static String open(KafkaSettings settings, boolean creates) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    try (Admin admin = Admin.create(settings.forAdmin())) {
+      for (long reminded = startNanos; ; Thread.sleep(RETRY_MILLIS)) {
         try {
-          return checked(admin, settings, describeOrCreate(admin, settings));
+          return checked(
+              admin,
+              settings,
+              creates ? describeOrCreate(admin, settings) : describe(admin, settings));
         } catch (ExecutionException failure) {
           Throwable cause = failure.getCause();
+          boolean isEmpty = !creates && cause instanceof UnknownTopicOrPartitionException;
           if (!isPassing(cause)) {
             throw cannotUse(settings, cause);
-          } else if (System.nanoTime() - reminded > REMINDER_NANOS) {
-            LOG.warn("Waiting for {}: {}", settings, cause.getMessage());
+          } else if (creates && System.nanoTime() - startNanos > CREATION_NANOS) {
+            throw new LogUnavailable("after two minutes: " + cause.getMessage(), cause);
+          } else if (System.nanoTime() - reminded > REMINDER_NANOS
+              || (isEmpty && reminded == startNanos)) {
+            LOG.warn("Waiting for {}: {}", settings, isEmpty ? Log.IS_EMPTY : cause.getMessage());
             reminded = System.nanoTime();
           }
         }
@@ -134,11 +166,16 @@ public final class Topic {
         || cause instanceof InvalidReplicationFactorException;
   }
 
+  private static TopicDescription describe(Admin admin, KafkaSettings log)
+      throws ExecutionException, InterruptedException {
+    return admin.describeTopics(List.of(log.topic())).allTopicNames().get().get(log.topic());
+  }
+
   private static TopicDescription describeOrCreate(Admin admin, KafkaSettings log)
       throws ExecutionException, InterruptedException {
     String name = log.topic();
     try {
-      return admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
+      return describe(admin, log);
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
         Collection<Node> brokers = admin.describeCluster().nodes().get();

@@ -32,12 +32,10 @@ public final class RunningWorker {
   /**
    * What a worker is started on.
    *
-   * @param code the compiled application, or null. Only an empty log takes it.
    * @param collector where spans go, or null
    */
   public record Parts(
       Settings settings,
-      byte[] code,
       PurgeableLog log,
       HashDisk disk,
       MappedCrashMarkers markers,
@@ -79,8 +77,7 @@ public final class RunningWorker {
     WorkerPorts ports =
         new WorkerPorts(
             platform, new TimedLog(parts.log(), engine.delays()), parts.disk(), programLoader);
-    engine.start(
-        () -> new Worker(self, parts.settings(), parts.code(), ports, codeVersions::changed));
+    engine.start(() -> new Worker(self, parts.settings(), ports, codeVersions::changed));
   }
 
   /** Does the slow class initialisation that a worker in a cluster needs for its first frames. */

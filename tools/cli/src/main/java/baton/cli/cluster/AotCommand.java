@@ -113,7 +113,7 @@ public final class AotCommand implements Callable<Integer> {
       NodeEntry node = nodes.get(index);
       nodes.set(index, node.withJavaOption("-XX:AOTCacheOutput=" + draftOf(node, scratch)));
     }
-    List<NodeEntry> started = processes.startAndList(nodes, List.of());
+    List<NodeEntry> started = processes.startAndList(nodes);
     if (!processes.awaitServing(started, TIMEOUT)) {
       throw new UsageException(
           "The training cluster does not serve; see " + processes.folder().path());

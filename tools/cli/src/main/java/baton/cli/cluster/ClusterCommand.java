@@ -45,7 +45,7 @@ public final class ClusterCommand {
           nodes.set(index, settings.withSecrets(nodes.get(index), System.getenv()));
           settings.save();
         }
-        nodes = processes.startAndList(nodes, Set.of(name), List.of());
+        nodes = processes.startAndList(nodes, Set.of(name));
       }
       node = nodes.get(index);
     }

@@ -1,6 +1,7 @@
 package baton.cli.cluster;
 
 import baton.command.TokenFiles;
+import baton.command.TopicOptions;
 import baton.command.UsageException;
 import baton.server.files.DurableFiles;
 import baton.server.files.PrivateFolders;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /**
  * The flags that say which log a cluster has, and how it is protected. They are kept in its folder,
@@ -31,7 +33,6 @@ final class KeptSettings {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String LOG = "--log";
   private static final String TOPIC = "--topic";
-  private static final String SERVED = "served";
   private static final String DEFAULT_TOPIC = "baton";
   private static final String SECRETS = "cluster-secrets";
   private static final Set<String> TEXT_FLAGS = Set.of(TOPIC, "--listen");
@@ -123,9 +124,6 @@ final class KeptSettings {
       }
     }
     values.putAll(given);
-    if (isOtherHistory || (log != null && remoteLog().isEmpty())) {
-      values.remove(SERVED);
-    }
     if (log != null) {
       values.put(LOG, log);
     }
@@ -162,15 +160,6 @@ final class KeptSettings {
     }
   }
 
-  /** Whether a cluster has served from this log, which must then not be empty. */
-  boolean hasServed() {
-    return values.containsKey(SERVED);
-  }
-
-  void noteServed() {
-    values.put(SERVED, "true");
-  }
-
   void save() throws IOException {
     String text = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(values);
     DurableFiles.replace(folder.path().resolve(FILE), text);
@@ -183,6 +172,13 @@ final class KeptSettings {
 
   List<String> workerFlags() {
     return flags(Set.copyOf(values.keySet().stream().filter(KeptSettings::isKept).toList()));
+  }
+
+  /** How the workers reach the log. */
+  TopicOptions topicOptions() {
+    List<String> flags = flags(Set.of(TOPIC, "--kafka-config"));
+    flags.addAll(peerFlags());
+    return CommandLine.populateCommand(new TopicOptions(), flags.toArray(String[]::new));
   }
 
   /** The workers' certificate, which the log nodes need too. */

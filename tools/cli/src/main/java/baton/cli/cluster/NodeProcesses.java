@@ -34,24 +34,20 @@ record NodeProcesses(ClusterFolder folder) {
    * Starts the nodes that have no pid, and lists all with theirs. None runs before it is listed,
    * whenever this process is killed. They outlive it and its terminal.
    */
-  List<NodeEntry> startAndList(List<NodeEntry> nodes, List<String> moreWorkerArguments)
-      throws IOException {
+  List<NodeEntry> startAndList(List<NodeEntry> nodes) throws IOException {
     Stream<NodeEntry> unstarted = nodes.stream().filter(node -> node.pid() == NodeEntry.NO_PID);
-    return startAndList(
-        nodes, unstarted.map(NodeEntry::name).collect(Collectors.toSet()), moreWorkerArguments);
+    return startAndList(nodes, unstarted.map(NodeEntry::name).collect(Collectors.toSet()));
   }
 
   /** Likewise, but starts those that are named. */
-  List<NodeEntry> startAndList(
-      List<NodeEntry> nodes, Set<String> names, List<String> moreWorkerArguments)
-      throws IOException {
+  List<NodeEntry> startAndList(List<NodeEntry> nodes, Set<String> names) throws IOException {
     List<NodeEntry> listed = new ArrayList<>(nodes);
     List<Process> held = new ArrayList<>();
     try {
       for (int i = nodes.size() - 1; i >= 0; i--) { // The log nodes are listed last.
         NodeEntry node = nodes.get(i);
         if (names.contains(node.name())) {
-          held.add(launch(node, node.hasRole(NodeEntry.WORKER) ? moreWorkerArguments : List.of()));
+          held.add(launch(node));
           listed.set(i, node.withPid(held.getLast().pid()));
         }
       }
@@ -67,7 +63,7 @@ record NodeProcesses(ClusterFolder folder) {
     return listed;
   }
 
-  private Process launch(NodeEntry node, List<String> moreArguments) throws IOException {
+  private Process launch(NodeEntry node) throws IOException {
     Path options = Path.of(System.getProperty("baton.home"), "bin", "jvm");
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) {
@@ -85,7 +81,6 @@ record NodeProcesses(ClusterFolder folder) {
     NodeProgram program = NodeProgram.of(node.role());
     command.add(program.mainClass());
     command.addAll(node.arguments());
-    command.addAll(moreArguments);
     Files.createDirectories(Path.of(node.data()));
     ProcessBuilder builder =
         new ProcessBuilder(command)

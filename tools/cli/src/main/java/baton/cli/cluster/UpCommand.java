@@ -3,11 +3,14 @@ package baton.cli.cluster;
 import baton.cli.compile.CompiledApplication;
 import baton.command.Flags;
 import baton.command.UsageException;
+import baton.engine.cluster.port.Log;
+import baton.server.kafka.KafkaSettings;
 import baton.server.net.Address;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +30,7 @@ import picocli.CommandLine.Parameters;
 final class UpCommand implements Callable<Integer> {
   private static final int LOG_NODE_COUNT = 3;
   private static final int MAX_WORKERS = 4_096;
+  private static final Duration USUAL_START = Duration.ofSeconds(10);
 
   @Parameters(index = "0", paramLabel = "APP", description = "Sources, classes or a jar.")
   Path application;
@@ -42,7 +46,8 @@ final class UpCommand implements Callable<Integer> {
 
   @Option(
       names = "--log-only",
-      description = "Start no workers yet, so that `baton restore` can fill the log.")
+      description =
+          "Start no workers yet, so that `baton restore` or `baton init` can fill the log.")
   boolean isLogOnly;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "All nodes' data.")
@@ -113,16 +118,24 @@ final class UpCommand implements Callable<Integer> {
     ClusterFolder folder = ClusterFolder.create(path);
     NodeProcesses processes = new NodeProcesses(folder);
     List<NodeEntry> nodes;
-    boolean isResumed;
+    FirstStart firstStart;
     CompiledApplication compiled;
+    KafkaSettings kafka;
     try (Closeable _ = folder.lock()) {
+      boolean isNew = FirstStart.isUnused(folder);
       KeptSettings settings = resolveSettings(folder);
+      kafka = settings.topicOptions().at(logAddresses());
       List<NodeEntry> wanted =
           Stream.concat(isLogOnly ? Stream.empty() : workers(folder), logNodes(folder)).toList();
       requireSameLog(folder.nodes(), wanted);
-      isResumed = !folder.nodes().isEmpty();
       compiled = CompiledApplication.in(folder.path(), application);
-      nodes = bringAbout(wanted, settings, compiled, processes);
+      nodes = stopUnwanted(wanted, processes);
+      firstStart = new FirstStart(folder, remoteLog == null);
+      if (isNew && !joinsAnotherHost()) {
+        firstStart.begin();
+      }
+      settings.save();
+      nodes = processes.startAndList(nodes);
     }
     if (!peerFlags.isEmpty()) {
       System.out.println("Commands that use the log need " + String.join(" ", peerFlags));
@@ -131,16 +144,16 @@ final class UpCommand implements Callable<Integer> {
       System.out.println("The log nodes are starting at " + Flags.joined(logAddresses()));
       return 0;
     }
-    if (!processes.awaitServing(nodes, Duration.ofSeconds(timeoutSeconds))) {
-      throw new UsageException(
-          "The nodes run, but do not all serve after %d s; see %s."
-              .formatted(timeoutSeconds, folder.path().resolve("output")));
+    Instant deadline = Instant.now().plusSeconds(timeoutSeconds);
+    List<NodeEntry> logNodes = nodes.stream().filter(node -> node.hasRole(NodeEntry.LOG)).toList();
+    awaitServing(processes, logNodes, deadline);
+    boolean isResumed = !(firstStart.isUnfinished() && firstStart.finish(kafka, compiled.jar()));
+    if (!joinsAnotherHost()
+        && !processes.awaitServing(nodes, USUAL_START)
+        && FirstStart.isEmpty(kafka)) {
+      throw new UsageException("The workers wait for %s: %s.".formatted(kafka, Log.IS_EMPTY));
     }
-    try (Closeable _ = folder.lock()) {
-      KeptSettings settings = KeptSettings.of(folder);
-      settings.noteServed();
-      settings.save();
-    }
+    awaitServing(processes, nodes, deadline);
     if (new OutdatedCode(nodes.getFirst(), workerFlags, Duration.ofSeconds(timeoutSeconds))
         .replaceBy(compiled.jar())) {
       System.out.println("Compiled the cluster's application again, with this version of Baton.");
@@ -152,6 +165,20 @@ final class UpCommand implements Callable<Integer> {
           application, path);
     }
     return 0;
+  }
+
+  /** Only the host of worker-0 founds a cluster, so a mistyped topic on another makes no second. */
+  private boolean joinsAnotherHost() {
+    return remoteLog != null && firstWorker > 0;
+  }
+
+  private void awaitServing(NodeProcesses processes, List<NodeEntry> nodes, Instant deadline)
+      throws IOException, InterruptedException {
+    if (!processes.awaitServing(nodes, Duration.between(Instant.now(), deadline))) {
+      throw new UsageException(
+          "The nodes run, but do not all serve after %d s; see %s."
+              .formatted(timeoutSeconds, processes.folder().path().resolve("output")));
+    }
   }
 
   private void checkFlags() {
@@ -201,12 +228,8 @@ final class UpCommand implements Callable<Integer> {
         || workerFlags.containsAll(List.of("--call-token-file", "--tls-cert"));
   }
 
-  /** Leaves alone the nodes that already run as wanted, stops the others, and starts the rest. */
-  private List<NodeEntry> bringAbout(
-      List<NodeEntry> wanted,
-      KeptSettings settings,
-      CompiledApplication compiled,
-      NodeProcesses processes)
+  /** Returns the wanted nodes. Those that already run as wanted have their pids. */
+  private static List<NodeEntry> stopUnwanted(List<NodeEntry> wanted, NodeProcesses processes)
       throws IOException, InterruptedException {
     List<NodeEntry> kept = new ArrayList<>(processes.folder().nodes());
     kept.removeIf(node -> node.process().isEmpty());
@@ -218,14 +241,7 @@ final class UpCommand implements Callable<Integer> {
     nodes.stream()
         .filter(node -> node.pid() == NodeEntry.NO_PID)
         .forEach(NodeEntry::requireFreePorts);
-
-    settings.save();
-    List<String> arguments = new ArrayList<>(List.of("--app", compiled.jar().toString()));
-    if (settings.hasServed()
-        && workerFlags.stream().noneMatch(flag -> flag.contains("resumeOnly="))) {
-      arguments.add("--set=resumeOnly=true");
-    }
-    return processes.startAndList(nodes, arguments);
+    return nodes;
   }
 
   private static Optional<NodeEntry> named(List<NodeEntry> nodes, NodeEntry like) {

@@ -97,13 +97,6 @@ public record CompiledApplication(Path jar, String fingerprint) {
     return stamps;
   }
 
-  /**
-   * Like {@link #compile}, but what has to be compiled is kept in that folder for the next time.
-   */
-  public static byte[] cachedIn(Path folder, Path application) throws IOException {
-    return compile(isCompiled(application) ? application : in(folder, application).jar());
-  }
-
   /** Takes sources, classes, a plain jar, or a compiled one. An outdated jar is compiled again. */
   public static byte[] compile(Path application) throws IOException {
     byte[] jar =

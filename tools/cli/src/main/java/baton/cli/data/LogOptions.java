@@ -31,6 +31,10 @@ final class LogOptions {
     T with(S subject) throws IOException;
   }
 
+  interface Writing<T> {
+    T to(Log log) throws IOException, InterruptedException;
+  }
+
   @Option(
       names = {"--log", "--kafka"},
       required = true,
@@ -62,12 +66,12 @@ final class LogOptions {
     }
   }
 
-  <T> T write(Work<Log, T> work) throws IOException, InterruptedException {
+  <T> T write(Writing<T> work) throws IOException, InterruptedException {
     try {
       if (isKafka()) {
         Topic.prepare(kafka());
         try (KafkaLog log = new KafkaLog(kafka())) {
-          return work.with(log);
+          return work.to(log);
         }
       }
       if (!Files.exists(Path.of(where)) && where.matches(".*(://.*|:\\d+[,/ ]*)")) {
@@ -76,7 +80,7 @@ final class LogOptions {
       }
       try (Closeable _ = FolderLock.take(logFolder().getParent());
           FileLog log = new FileLog(logFolder())) {
-        return work.with(log);
+        return work.to(log);
       }
     } catch (LogUnavailable failure) {
       throw unusable(failure);

@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description =
-        "Fills an empty log from a backup, and prints its last position. Start the workers afterwards.")
+        "Fills an empty log from a backup, and prints its last position. Workers wait for it.")
 public final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The backup.")
   Path folder;

@@ -10,11 +10,13 @@ import baton.compiler.diagnostics.CompileFailed;
 import baton.engine.cluster.code.DeployRequest;
 import baton.engine.cluster.code.DeployResult;
 import baton.engine.cluster.settings.Settings;
+import baton.engine.cluster.storage.Witness;
 import baton.server.disk.HashDisk;
 import baton.server.effects.Webhooks;
 import baton.server.filelog.FileLog;
 import baton.server.http.HttpSettings;
 import baton.server.net.Address;
+import baton.server.worker.Founder;
 import baton.server.worker.MappedCrashMarkers;
 import baton.server.worker.MemoryBounds;
 import baton.server.worker.RunningWorker;
@@ -77,12 +79,14 @@ public final class DevCommand implements Callable<Integer> {
       Thread.ofPlatform().name("compile").daemon().start(compiled);
       HashDisk disk = HashDisk.open(folder.resolve("store"), MemoryBounds.diskBytes());
       byte[] code = codeOf(compiled);
+      if (!Witness.holdsState(disk)) { // Otherwise the log was lost, and the worker says so.
+        Founder.foundIfEmpty(log, code);
+      }
       RunningWorker worker =
           RunningWorker.alone(
               "dev",
               new RunningWorker.Parts(
                   settings,
-                  code,
                   log,
                   disk,
                   new MappedCrashMarkers(folder.resolve("visits")),

@@ -1,6 +1,5 @@
 package baton.cli.worker;
 
-import baton.cli.compile.CompiledApplication;
 import baton.command.Flags;
 import baton.command.StartTimes;
 import baton.command.TopicOptions;
@@ -79,13 +78,6 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Mixin TopicOptions topic = new TopicOptions();
 
-  @Option(
-      names = "--app",
-      paramLabel = "APP",
-      description =
-          "The application of a new cluster. Once the log has one, only a deploy changes it.")
-  Path application;
-
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin TuningOptions tuning = new TuningOptions();
   @Mixin EffectOptions effects = new EffectOptions();
@@ -116,12 +108,10 @@ public final class WorkerCommand implements Callable<Integer> {
       // After a power loss the log takes longest to return, and the time until then is free.
       KafkaLog log = new KafkaLog(kafka);
       Thread.ofPlatform().name("preload").daemon().start(() -> preload(log));
-      byte[] code = application == null ? null : CompiledApplication.cachedIn(folder, application);
-      times.ended("the application");
       HashDisk disk = HashDisk.open(folder.resolve("store"), MemoryBounds.diskBytes());
       times.ended("opening the store");
       Native.load(); // Or the first snapshot would, when the disk may be too full to unpack it.
-      PeerIdentity identity = new PeerIdentity(address, Topic.prepare(kafka), tls);
+      PeerIdentity identity = new PeerIdentity(address, Topic.await(kafka), tls);
       times.ended("waiting for the log");
       Thread.ofPlatform().name("connect").daemon().start(log::warmUp);
       HeapWarmer.start();
@@ -132,7 +122,6 @@ public final class WorkerCommand implements Callable<Integer> {
               identity,
               new RunningWorker.Parts(
                   settings,
-                  code,
                   log,
                   disk,
                   new MappedCrashMarkers(folder.resolve("visits")),

@@ -78,17 +78,6 @@ class KeptSettingsTest {
   }
 
   @Test
-  void havingServedIsRememberedOnlyForThatLog() throws IOException {
-    KeptSettings first = up("a:1,b:1", Map.of());
-    first.noteServed();
-    first.save();
-
-    assertThat(up("b:1,c:1", Map.of()).hasServed()).isTrue();
-    assertThat(up(null, Map.of()).workerFlags()).isEmpty();
-    assertThat(up(null, Map.of(), "--topic", "new").hasServed()).isFalse();
-  }
-
-  @Test
   void aVariableIsKeptUntilItIsGivenAnotherValue() throws IOException {
     List<String> first = up(null, Map.of("BATON_ADMIN_TOKEN", "one")).workerFlags();
     assertThat(Path.of(first.get(1))).hasContent("one");

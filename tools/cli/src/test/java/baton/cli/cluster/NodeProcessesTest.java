@@ -33,13 +33,12 @@ class NodeProcessesTest {
 
     // To the new process, a failure to list it looks just like the death of this one.
     Path obstacle = Files.createDirectory(path.resolve("cluster.json.draft"));
-    assertThatThrownBy(() -> processes.startAndList(List.of(node), List.of()))
-        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> processes.startAndList(List.of(node))).isInstanceOf(IOException.class);
     awaitChildrenOtherThan(before);
     assertThat(folder.outputOf(node)).isEmptyFile();
 
     Files.delete(obstacle);
-    assertThat(processes.startAndList(List.of(node), List.of())).isEqualTo(folder.nodes());
+    assertThat(processes.startAndList(List.of(node))).isEqualTo(folder.nodes());
     awaitChildrenOtherThan(before);
     assertThat(folder.outputOf(node)).content().contains("Runtime Environment");
   }

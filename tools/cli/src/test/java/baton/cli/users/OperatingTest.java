@@ -146,10 +146,10 @@ class OperatingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"log.yaml", "workers.yaml"})
+  @ValueSource(strings = {"kubernetes/log.yaml", "kubernetes/workers.yaml", "init.yaml"})
   void theManifestsUseRealFlags(String file) throws IOException {
-    String manifest = Files.readString(Terminal.HOME.resolve("deploy/kubernetes").resolve(file));
-    List<String> words = matches("(?m)^ {12}- (log$|worker$|--\\S+)", manifest);
+    String manifest = Files.readString(Terminal.HOME.resolve("deploy").resolve(file));
+    List<String> words = matches("(?m)^ {8,}- (log$|worker$|init$|/\\S+|--\\S+)", manifest);
     String[] arguments = words.stream().map(w -> w.replace("$(POD)", "pod")).toArray(String[]::new);
 
     assertThat(words).hasSizeGreaterThan(4);

@@ -119,7 +119,6 @@ final class FaultInjector {
   private void rebuild(long micros) {
     cluster.machines.forEach(SimulatedMachine::stop);
     cluster.machines.forEach(machine -> machine.disk.goBack(Integer.MAX_VALUE));
-    cluster.startRelease = eventLoop.random.nextInt(cluster.releases.programs().size());
     while (cluster.machines.size() < maxMachines && eventLoop.chance(0.5)) {
       cluster.addMachine();
     }

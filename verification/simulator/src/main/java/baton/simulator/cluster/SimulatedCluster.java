@@ -4,7 +4,10 @@ import static baton.simulator.cluster.EventLoop.MILLI;
 import static baton.simulator.cluster.EventLoop.SECOND;
 
 import baton.engine.cluster.WorkerStatus;
+import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.LifecycleEvent;
+import baton.engine.cluster.port.Log;
+import baton.engine.cluster.port.LogUnavailable;
 import baton.engine.cluster.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,12 +31,6 @@ final class SimulatedCluster {
   final PoisonRequests poisonRequests;
   final List<SimulatedMachine> machines = new ArrayList<>();
 
-  /** The application that workers are started with. */
-  int startRelease;
-
-  /** False once workers must fetch the application from the log. */
-  boolean startsWithCode = true;
-
   /** New machines are put into this many zones in turn. */
   int zoneCount = 1;
 
@@ -54,6 +51,7 @@ final class SimulatedCluster {
   SimulatedReceiver receiver;
 
   private final long maxJobMicros;
+  private boolean wasFounded;
 
   SimulatedCluster(EventLoop eventLoop, Settings settings, SimulatedReleases releases) {
     this.eventLoop = eventLoop;
@@ -70,6 +68,27 @@ final class SimulatedCluster {
     machines.add(machine);
     network.attach(machine);
     return machine;
+  }
+
+  /** The operator runs {@code baton init} once, before the first worker starts. */
+  void foundOnce() {
+    if (!wasFounded) {
+      found();
+    }
+  }
+
+  void found() {
+    wasFounded = true;
+    long clusterId = eventLoop.random.nextLong();
+    Log connection = log.connect(() -> false, () -> {});
+    while (true) {
+      try {
+        Founding.attempt(connection, SimulatedReleases.codeOf(0), clusterId);
+        return;
+      } catch (LogUnavailable _) {
+        eventLoop.count("foundings_retried", 1);
+      }
+    }
   }
 
   SimulatedMachine anyMachine() {

@@ -57,6 +57,7 @@ final class SimulatedProcess implements Platform {
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
     this.cluster = cluster;
     this.machine = machine;
+    cluster.foundOnce();
     eventLoop = cluster.eventLoop;
     clockOriginNanos = eventLoop.random.nextLong() >> 4;
     member =
@@ -64,12 +65,10 @@ final class SimulatedProcess implements Platform {
             machine.name(), machine.address(), machine.zone, eventLoop.random.nextLong());
     Log log =
         cluster.log.connect(() -> eventLoop.now() < machine.cutFromLogUntil, () -> timedOut = true);
-    byte[] code = cluster.startsWithCode ? SimulatedReleases.codeOf(cluster.startRelease) : null;
     worker =
         new Worker(
             member,
             machine.settings.get(),
-            code,
             new WorkerPorts(this, log, machine.disk, cluster.releases),
             (_, _) -> {});
     eventLoop.after(eventLoop.random.nextLong(Settings.TICK_MILLIS * MILLI), this::tick);

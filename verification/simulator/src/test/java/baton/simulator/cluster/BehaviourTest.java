@@ -58,7 +58,6 @@ class BehaviourTest extends ClusterFixture {
     form(3);
     serveFor(10 * SECOND);
     cluster.machines.forEach(SimulatedMachine::stop);
-    cluster.startsWithCode = false;
     cluster.log.takeDown(Streams.CODE, LONG_FAULT);
     cluster.machines.forEach(SimulatedMachine::start);
     eventLoop.runFor(LONG_FAULT);
@@ -152,19 +151,17 @@ class BehaviourTest extends ClusterFixture {
   }
 
   @Test
-  void startingWithOtherCodeReplaysAndGoesOnWithTheLoggedCode() {
+  void aRestartReplaysAndGoesOnWithTheLoggedCode() {
     cluster.settings = cluster.settings.with("snapshotMillis", Integer.MAX_VALUE);
     form(3);
     serveFor(5 * SECOND);
 
-    cluster.startRelease = 1;
     restartAll();
     clients.repeatAll();
     eventLoop.runFor(5 * SECOND);
 
     assertThat(clients.openCount()).isZero();
     assertThat(notices).contains(LifecycleEvent.REPLAYING).doesNotContain(LifecycleEvent.DEPLOYED);
-    assertThat(count(LifecycleEvent.STARTED_WITH_OTHER_CODE)).isEqualTo(3);
     assertThat(oracle.hasRun(1)).isFalse();
   }
 

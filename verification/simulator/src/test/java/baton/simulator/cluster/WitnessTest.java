@@ -12,6 +12,7 @@ import baton.engine.cluster.control.Restored;
 import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.control.Timeline;
 import baton.engine.cluster.format.Blobs;
+import baton.engine.cluster.membership.Founding;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.Log;
@@ -58,37 +59,58 @@ class WitnessTest {
 
     assertStops("the log is empty");
     assertStops("the log is empty");
-    assertThat(logState().nextOffset()).as("a restore needs an empty control stream").isZero();
-    assertThat(cluster.log.appendCount()).as("one objection").isEqualTo(appendCount + 1);
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
 
     mountTheLog.run();
     serve(witness, 1);
   }
 
   @Test
-  void aWorkerOnAnEmptyDiskFoundsNoClusterUntilTheWitnessGivesUpItsState() {
+  void aWorkerOnAnEmptyDiskWritesNothingToAnEmptyLogAndServesOnceTheLogIsBack() {
+    Runnable mountTheLog = cluster.log.copy();
     emptyTheLog.run();
-    assertStops("the log is empty");
+    long appendCount = cluster.log.appendCount();
 
     cluster.addMachine().start();
-    eventLoop.runFor(20 * SECOND);
-    assertThat(logState().nextOffset()).isZero();
+    assertThat(eventLoop.runUntil(cluster::isWhole, 60 * SECOND)).isFalse();
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
 
-    witness.disk.goBack(witness.disk.stepCount());
-    witness.start();
+    mountTheLog.run();
     assertThat(eventLoop.runUntil(cluster::isWhole, 20 * SECOND)).isTrue();
   }
 
   @Test
-  void norDoesOneThatHasAlreadyClaimedAndWaitsForOthers() {
+  void aWaitingWorkerServesOnceAClusterIsFounded() {
     emptyTheLog.run();
-    cluster.settings = cluster.settings.with("expectedWorkers", 2);
     cluster.addMachine().start();
-    assertThat(eventLoop.runUntil(() -> logState().leader().isPresent(), 20 * SECOND)).isTrue();
+    eventLoop.runFor(5 * SECOND);
 
-    assertStops("the log is empty");
-    eventLoop.runFor(30 * SECOND);
-    assertThat(logState().snapshot()).isEmpty();
+    cluster.found();
+    assertThat(eventLoop.runUntil(cluster::isWhole, SECOND)).isTrue();
+  }
+
+  @Test
+  void aFoundingLeavesALogThatIsNotEmptyAsItIs() {
+    long appendCount = cluster.log.appendCount();
+    Log log = cluster.log.connect(() -> false, () -> {});
+    cluster.log.showsOnlyConfirmedRecords = true;
+
+    assertThat(Founding.attempt(log, SimulatedReleases.codeOf(1), 7)).isFalse();
+    assertThat(cluster.log.appendCount()).isEqualTo(appendCount);
+  }
+
+  @Test
+  void aFoundingOutlastsALogThatFailsAndAppendsLateOrTwice() {
+    for (int round = 0; round < 50; round++) {
+      emptyTheLog.run();
+      cluster.log.flakiness = 0.3;
+      cluster.found();
+      cluster.log.flakiness = 0;
+      Snapshot first = latest();
+      eventLoop.runFor(10 * SECOND);
+      assertThat(latest()).isEqualTo(first);
+    }
+    serve(cluster.addMachine(), 1);
   }
 
   /** A member that fails over does not look at the log as an outsider does. */
@@ -153,17 +175,6 @@ class WitnessTest {
   }
 
   @Test
-  void aWorkerThatOnlyResumesLeavesAnEmptyLogEmpty() {
-    emptyTheLog.run();
-    cluster.settings = cluster.settings.with("resumeOnly", true);
-    cluster.addMachine().start();
-
-    assertThatThrownBy(() -> eventLoop.runFor(20 * SECOND))
-        .hasMessageContaining("has served before");
-    assertThat(logState().nextOffset()).isZero();
-  }
-
-  @Test
   void aWorkerFoundsNothingOnTheRecordsOfAnUnfinishedRestore() {
     Restored begun = new Restored(logState().code().orElseThrow());
     Log log = cluster.log.connect(() -> false, () -> {});
@@ -181,8 +192,7 @@ class WitnessTest {
   }
 
   @Test
-  void aStaleReadDoesNotStopSuchAWorker() {
-    cluster.settings = cluster.settings.with("resumeOnly", true);
+  void aStaleReadOfAnEmptyLogDoesNotStopAWorker() {
     cluster.log.showsOnlyConfirmedRecords = true;
     cluster.addMachine().start();
     eventLoop.runFor(2 * SECOND);
@@ -372,8 +382,9 @@ class WitnessTest {
   }
 
   @Test
-  void itDoesNotEraseItselfForAClusterThatAnotherWorkerFounded() {
+  void itDoesNotEraseItselfForAClusterThatWasFoundedAnew() {
     emptyTheLog.run();
+    cluster.found();
     serve(cluster.addMachine(), 1);
 
     assertStops("another cluster");

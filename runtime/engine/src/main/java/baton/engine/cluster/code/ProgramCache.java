@@ -3,11 +3,9 @@ package baton.engine.cluster.code;
 import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.port.FatalException;
-import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.ProgramLoader;
 import baton.engine.cluster.support.Jobs;
-import baton.engine.cluster.support.Telemetry;
 import baton.steps.program.Program;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -31,31 +29,18 @@ public final class ProgramCache {
 
   public record Loaded(byte[] code, Program program) {}
 
-  private final Telemetry telemetry;
   private final Log log;
   private final ProgramLoader programLoader;
   private final Jobs jobs;
   private final Runnable progressed;
   private final LinkedHashMap<String, Loaded> loaded = new LinkedHashMap<>(KEPT, 1, true);
   private final Set<String> loading = new HashSet<>();
-  private final byte[] startCode;
-  private final String startHash;
-  private boolean hasComparedStartCode;
 
-  /** The start code may be null. */
   public ProgramCache(
-      Telemetry telemetry,
-      Supplier<Jobs> newJobs,
-      Log log,
-      ProgramLoader programLoader,
-      byte[] startCode,
-      Runnable progressed) {
-    this.telemetry = telemetry;
+      Supplier<Jobs> newJobs, Log log, ProgramLoader programLoader, Runnable progressed) {
     this.log = log;
     this.programLoader = programLoader;
     this.progressed = progressed;
-    this.startCode = startCode;
-    startHash = startCode == null ? "" : hashOf(startCode);
     jobs = newJobs.get();
   }
 
@@ -67,18 +52,8 @@ public final class ProgramCache {
     }
   }
 
-  /** The application that the process was started with. */
-  public Optional<byte[]> startCode() {
-    return Optional.ofNullable(startCode);
-  }
-
-  public String startHash() {
-    return startHash;
-  }
-
   /** If it is not loaded yet, starts on that. */
   public Optional<Loaded> get(DeployedCode code) {
-    compareStartCode(code);
     if (!loaded.containsKey(code.hash()) && loading.add(code.hash())) {
       jobs.insist(
           _ -> load(code),
@@ -102,18 +77,9 @@ public final class ProgramCache {
     jobs.tick();
   }
 
-  private void compareStartCode(DeployedCode logged) {
-    if (!hasComparedStartCode && startCode != null && !startHash.equals(logged.givenHash())) {
-      telemetry.notice(
-          LifecycleEvent.STARTED_WITH_OTHER_CODE,
-          "this worker runs the application in the log, not the one that it was given. Only a deploy changes a cluster's application.");
-    }
-    hasComparedStartCode = true;
-  }
-
   /** Runs in a job. */
   private Loaded load(DeployedCode code) {
-    byte[] bytes = code.hash().equals(startHash) ? startCode : Blobs.read(log, code.blobRef());
+    byte[] bytes = Blobs.read(log, code.blobRef());
     try {
       return new Loaded(bytes, programLoader.load(bytes));
     } catch (RuntimeException e) {

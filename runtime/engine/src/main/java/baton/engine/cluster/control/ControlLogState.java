@@ -153,12 +153,12 @@ public final class ControlLogState {
     return agreedSettings;
   }
 
-  /** Empty in a new cluster. */
+  /** Empty until a cluster has been founded or restored in the log. */
   public Optional<Snapshot> snapshot() {
     return Optional.ofNullable(snapshot);
   }
 
-  /** Empty in a new cluster, unless its log was restored from a backup. */
+  /** Empty in an empty log. */
   public Optional<DeployedCode> code() {
     return Optional.ofNullable(code);
   }

@@ -4,8 +4,8 @@ import baton.engine.cluster.port.ClusterVersion;
 import baton.steps.bytes.Tag;
 
 /**
- * Begins a log that was filled from a backup. It stands in for a roster, since such a log has code
- * but no members yet.
+ * Begins a log, whether it is new or was filled from a backup. It stands in for a roster, since
+ * such a log has code but no members yet.
  *
  * @param version the {@link ClusterVersion} of the cluster that was backed up
  */

@@ -9,11 +9,9 @@ import baton.engine.cluster.control.ControlRecord;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.layout.JoinCandidate;
 import baton.engine.cluster.port.ClusterMember;
-import baton.engine.cluster.port.FatalException;
 import baton.engine.cluster.port.LifecycleEvent;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Platform;
-import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.support.Jobs;
@@ -202,9 +200,8 @@ public final class Joiner {
 
   private void consult() {
     busy = true;
-    boolean mayFound = !settings.resumeOnly() && programCache.startCode().isPresent();
     jobs.attempt(
-        () -> readLog(mayFound),
+        () -> localStore.witness().readLog(self.name()),
         logState -> {
           membership.logAccepted();
           rest();
@@ -214,16 +211,6 @@ public final class Joiner {
           rest();
           leaderProbeSeenAt = NEVER; // The leader may have been just as unable to reach the log.
         });
-  }
-
-  /** Blocks. A worker that may found no cluster stops at an empty log, so it must be sure. */
-  private ControlLogState readLog(boolean mayFound) {
-    ControlLogState logState = localStore.witness().readLog(self.name());
-    if (mayFound || logState.code().isPresent()) {
-      return logState;
-    }
-    log.confirmEnd(Streams.CONTROL);
-    return localStore.witness().readLog(self.name());
   }
 
   private void rest() {
@@ -237,7 +224,6 @@ public final class Joiner {
     if (logState.generation() < generation) {
       if (logState.nextOffset() > generation) {
         // The read is not stale: the log has dropped that claim, and nobody may ever lead by it.
-        requireCluster(logState);
         appendAndRead(new ControlRecord.Claim(logState.generation(), self));
       }
       return;
@@ -253,7 +239,6 @@ public final class Joiner {
     if (leader == null
         || leaderIsGone
         || (isSilent() && clock.now() - leaderProbeSeenAt >= timeouts.timeoutMillis())) {
-      requireCluster(logState);
       appendAndRead(new ControlRecord.Claim(logState.generation(), self));
     } else if (logState.hasUnansweredLeaderProbe()) {
       leaderProbeSeenAt = Math.min(leaderProbeSeenAt, clock.now());
@@ -261,19 +246,6 @@ public final class Joiner {
       leaderProbeAt = clock.now() + timeouts.timeoutMillis();
       telemetry.notice(LifecycleEvent.PROBED_LEADER, leader.name() + " does not answer");
       appendAndRead(new ControlRecord.LeaderProbe());
-    }
-  }
-
-  /** Before the claim, so that an empty log can still be restored into. */
-  private void requireCluster(ControlLogState logState) {
-    if (logState.code().isPresent()) {
-      return;
-    } else if (settings.resumeOnly()) {
-      throw new FatalException(
-          "The log is empty, but this cluster has served before. Check that each log node has its folder, or fill the log with `baton restore`. To begin anew, give the workers --set resumeOnly=false.");
-    } else if (programCache.startCode().isEmpty()) {
-      throw new FatalException(
-          "The log is empty, so this worker needs an application to start with.");
     }
   }
 

@@ -1,6 +1,5 @@
 package baton.engine.cluster.membership;
 
-import baton.engine.cluster.code.ProgramCache;
 import baton.engine.cluster.code.TrailingSearch;
 import baton.engine.cluster.control.AgreedSettings;
 import baton.engine.cluster.control.ControlLogState;
@@ -9,12 +8,9 @@ import baton.engine.cluster.control.DeployedCode;
 import baton.engine.cluster.control.PartitionAssignment;
 import baton.engine.cluster.control.Roster;
 import baton.engine.cluster.control.Snapshot;
-import baton.engine.cluster.format.Blobs;
 import baton.engine.cluster.layout.PlacementPlanner;
 import baton.engine.cluster.port.ClusterMember;
 import baton.engine.cluster.port.Log;
-import baton.engine.cluster.port.Platform;
-import baton.engine.cluster.port.Streams;
 import baton.engine.cluster.settings.MembershipSettings;
 import baton.engine.cluster.storage.LocalSnapshotStore;
 import baton.engine.cluster.support.Jobs;
@@ -56,11 +52,8 @@ public final class LeaderElect {
   private final MembershipSettings settings;
   private final SortedMap<String, String> proposedSettings;
   private final WorkerClock clock;
-  private final Platform platform;
-  private final Log log;
   private final FrameSender frameSender;
   private final Jobs jobs;
-  private final ProgramCache programCache;
   private final LocalSnapshotStore localStore;
   private final ControlLogState logState;
   private final ControlLogWriter controlLog;
@@ -83,10 +76,8 @@ public final class LeaderElect {
       WorkerClock clock,
       Telemetry telemetry,
       Supplier<Jobs> newJobs,
-      Platform platform,
       Log log,
       FrameSender frameSender,
-      ProgramCache programCache,
       LocalSnapshotStore localStore,
       WonClaim wonClaim,
       Optional<TrailingSearch> search,
@@ -95,10 +86,7 @@ public final class LeaderElect {
     this.settings = settings;
     this.proposedSettings = proposedSettings;
     this.clock = clock;
-    this.platform = platform;
-    this.log = log;
     this.frameSender = frameSender;
-    this.programCache = programCache;
     this.localStore = localStore;
     this.founded = founded;
     jobs = newJobs.get();
@@ -107,7 +95,7 @@ public final class LeaderElect {
     lastMembers = logState.roster().map(Roster::members).orElse(List.of());
     timeouts = Timeouts.of(settings, lastMembers.size());
     announcements = new Periodic(clock);
-    code = logState.code().orElse(null);
+    code = logState.code().orElseThrow();
     switch (wonClaim) {
       case WonClaim.Cold cold -> {
         hasServed = cold.hasServed();
@@ -197,15 +185,6 @@ public final class LeaderElect {
     gatheringTimeoutMillis = timeoutMillis;
     gathering = true;
     lastArrivalAt = clock.now();
-    if (code == null) {
-      byte[] bytes = programCache.startCode().orElseThrow(); // Or it would not have claimed.
-      jobs.insist(
-          _ -> Blobs.write(log, Streams.CODE, bytes),
-          blobRef -> {
-            code = new DeployedCode(blobRef, programCache.startHash(), 0);
-            finishGathering();
-          });
-    }
   }
 
   private List<ClusterMember> missing() {
@@ -216,7 +195,7 @@ public final class LeaderElect {
   }
 
   private void finishGathering() {
-    if (!gathering || code == null) {
+    if (!gathering) {
       return;
     }
     boolean allHere = gathered.size() + 1 >= settings.expectedWorkers() && missing().isEmpty();
@@ -260,12 +239,9 @@ public final class LeaderElect {
   private void record(List<PartitionAssignment> assignments) {
     Roster roster = rosterOf(assignments);
     AgreedSettings agreedSettings = AgreedSettings.of(proposedSettings);
-    Snapshot snapshot =
-        logState.snapshot().orElseGet(() -> Snapshot.first(platform.secretRandom(), generation()));
+    Snapshot snapshot = logState.snapshot().orElseThrow();
     controlLog.record(
-        logState.snapshot().isPresent()
-            ? List.of(roster, agreedSettings)
-            : List.of(roster, agreedSettings, snapshot),
+        List.of(roster, agreedSettings),
         () ->
             founded.accept(
                 new InitialState(roster, agreedSettings, snapshot, logState, controlLog)));

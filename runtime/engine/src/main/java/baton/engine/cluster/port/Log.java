@@ -10,6 +10,11 @@ import java.util.List;
 public interface Log {
   int MAX_RECORD_BYTES = 900_000;
 
+  /** Why a worker waits at a log that holds no cluster. */
+  String IS_EMPTY =
+      "the log is empty. If the cluster has served before, check --log, --topic and each log node's"
+          + " folder, or fill the log with `baton restore`. To begin a new cluster, run `baton init`";
+
   /** A record and its place in its stream. */
   record Entry(long offset, byte[] bytes) {}
 

@@ -10,7 +10,6 @@ import baton.steps.Range;
  *
  * @param expectedWorkers a cluster that starts from cold waits a little longer while it has fewer
  *     workers than this.
- * @param resumeOnly the worker stops rather than found a cluster on an empty log.
  * @param rampMillis a new process that joins a busy cluster has a small share for this long, while
  *     its code gets compiled. Zero gives it a full share at once, and saves a pause.
  * @param busyPerSecond a cluster is busy from this many submissions a second.
@@ -27,7 +26,6 @@ import baton.steps.Range;
  */
 public record MembershipSettings(
     @Range(min = 1, max = 4_096) int expectedWorkers,
-    boolean resumeOnly,
     @Range(min = 0) int rampMillis,
     @Range(min = 0) int busyPerSecond,
     @Agreed @Range(min = Settings.TICK_MILLIS, max = 60_000) int heartbeatMillis,
@@ -40,7 +38,6 @@ public record MembershipSettings(
   public static final MembershipSettings DEFAULT =
       new MembershipSettings(
           /* expectedWorkers= */ 1,
-          /* resumeOnly= */ false,
           /* rampMillis= */ 6_000,
           /* busyPerSecond= */ 5_000,
           /* heartbeatMillis= */ 100,
@@ -55,7 +52,6 @@ public record MembershipSettings(
     RangeCheck.require(
         MembershipSettings.class,
         expectedWorkers,
-        resumeOnly,
         rampMillis,
         busyPerSecond,
         heartbeatMillis,

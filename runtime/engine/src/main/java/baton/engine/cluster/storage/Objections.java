@@ -1,6 +1,6 @@
 package baton.engine.cluster.storage;
 
-import baton.engine.cluster.control.ControlLogState;
+import baton.engine.cluster.control.Snapshot;
 import baton.engine.cluster.port.Log;
 import baton.engine.cluster.port.Streams;
 import java.nio.charset.StandardCharsets;
@@ -31,16 +31,9 @@ final class Objections {
    * <p>They have a stream of their own. Log nodes rank the copies of a stream by their last
    * records, so in a stream that has lost some, a note could outrank a whole copy that returns.
    */
-  static Objections to(ControlLogState logState, Log log) {
-    return logState
-        .snapshot()
-        .map(
-            latest ->
-                new Objections(
-                    log,
-                    latest.streamOffsets().get(Streams.OBJECTIONS),
-                    "snapshot " + latest.number()))
-        .orElse(new Objections(log, 0, "a new cluster"));
+  static Objections to(Snapshot latest, Log log) {
+    return new Objections(
+        log, latest.streamOffsets().get(Streams.OBJECTIONS), "snapshot " + latest.number());
   }
 
   /** The names of those whose objections stand. */

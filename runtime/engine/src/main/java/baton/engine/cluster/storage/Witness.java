@@ -66,9 +66,17 @@ public final class Witness {
     this.disk = disk;
   }
 
-  /** Reads the control log. Throws {@link FatalException} if that lacks what the disk holds. */
+  /** Whether that disk holds some cluster's state, which an empty log would lack. */
+  public static boolean holdsState(Disk disk) {
+    return held(disk).isPresent();
+  }
+
+  /**
+   * Reads the control log. Throws {@link FatalException} if that lacks what the disk holds, and
+   * else {@link LogUnavailable} until it holds a cluster.
+   */
   public ControlLogState readLog(String worker) {
-    Optional<HeldState> held = held(); // First, since the disk goes on following the log.
+    Optional<HeldState> held = held(disk); // First, since the disk goes on following the log.
     Optional<DeployStamp> known = lastDeploy();
     ControlLogState logState = ControlLogState.read(log);
     if (objection(held, known, logState).isEmpty()) {
@@ -81,12 +89,11 @@ public final class Witness {
       return accepted(logState, worker);
     }
     HeldState lacked = objection.get().lacked();
-    if (logState.snapshot().isEmpty()) {
-      Objections.to(logState, log).raise(worker);
-    } else if (logState.snapshot().get().clusterId() == lacked.clusterId()) {
+    if (logState.snapshot().orElse(null) instanceof Snapshot latest
+        && latest.clusterId() == lacked.clusterId()) {
       disk.writeLasting(new Change(LOSS_KEY, bytesOf(lacked.clusterId())));
       if (mayObjectTo(logState, lacked, known)) {
-        Objections.to(logState, log).raise(worker);
+        Objections.to(latest, log).raise(worker);
       }
     }
     throw new FatalException(
@@ -104,7 +111,9 @@ public final class Witness {
     }
   }
 
-  /** Does not block. A founder's disk holds nothing until its first stamp, which keeps this too. */
+  /**
+   * Does not block. A new cluster's disk holds nothing until its first stamp, which keeps this too.
+   */
   boolean hasUnkeptDeploy() {
     return keptDeploy != null && !keptDeploy.equals(deploy);
   }
@@ -125,13 +134,14 @@ public final class Witness {
     if (logState.hasUnfinishedRestore()) {
       throw new LogUnavailable(
           "a restore into the log has not ended. If it was stopped, run it again");
+    } else if (logState.snapshot().isEmpty()) {
+      throw new LogUnavailable(Log.IS_EMPTY);
     } else if (acceptedId.isEmpty()) {
       requireNoObjection(logState, worker);
     }
-    if (logState.snapshot().orElse(null) instanceof Snapshot latest) {
-      acceptedId = OptionalLong.of(latest.clusterId());
-      heardOf(latest.clusterId(), logState.code().orElseThrow());
-    }
+    long clusterId = logState.snapshot().get().clusterId();
+    acceptedId = OptionalLong.of(clusterId);
+    heardOf(clusterId, logState.code().orElseThrow());
     return logState;
   }
 
@@ -157,7 +167,7 @@ public final class Witness {
    */
   Optional<String> setAsideUnlessOf(long clusterId) {
     boolean hasOnlyAStamp = DiskMetadata.readFrom(disk).isEmpty();
-    return held()
+    return held(disk)
         .filter(held -> held.clusterId() != clusterId)
         .filter(held -> !hasOnlyAStamp || disk.noteOfSetAside(held.clusterId()).isEmpty())
         .map(held -> disk.setAside(held.clusterId(), HeldState.CODEC.encode(held)));
@@ -168,21 +178,16 @@ public final class Witness {
    * worker objects. An objection of this one is withdrawn, since it has given up its disk's state.
    */
   public void requireNoObjection(ControlLogState logState, String worker) {
-    Objections objections = Objections.to(logState, log);
+    Objections objections = Objections.to(logState.snapshot().orElseThrow(), log);
     SortedSet<String> objectors = objections.read();
     if (objectors.remove(worker)) {
       objections.withdraw(worker);
     }
     if (!objectors.isEmpty()) {
-      boolean isEmpty = logState.snapshot().isEmpty();
       throw new LogUnavailable(
-          ("the log %s, but the disks of %s hold %s state. Bring the log back, or fill one with"
-                  + " `baton restore`. To give that state up, start each of them without its folder `store`%s")
-              .formatted(
-                  isEmpty ? "is empty" : "has gone back",
-                  objectors,
-                  isEmpty ? "a cluster's" : "later",
-                  isEmpty ? ", or use a new topic" : ""));
+          ("the log has gone back, but the disks of %s hold later state. Bring the log back, or fill one with"
+                  + " `baton restore`. To give that state up, start each of them without its folder `store`")
+              .formatted(objectors));
     }
   }
 
@@ -192,33 +197,35 @@ public final class Witness {
    */
   synchronized void stamp(Snapshot snapshot) {
     keepDeploy();
-    if (stampOf(snapshot.clusterId()).filter(old -> old.number() >= snapshot.number()).isEmpty()) {
+    if (stampOf(disk, snapshot.clusterId())
+        .filter(old -> old.number() >= snapshot.number())
+        .isEmpty()) {
       disk.writeLasting(
           new Change(STAMP_KEY, SnapshotStamp.CODEC.encode(SnapshotStamp.of(snapshot))));
     }
   }
 
   /** Empty if the disk has no state. One that was emptied for damage has only its stamp. */
-  private Optional<HeldState> held() {
+  private static Optional<HeldState> held(Disk disk) {
     return DiskMetadata.readFrom(disk)
-        .map(this::heldBy)
-        .or(() -> lastStamp().map(HeldState::of))
+        .map(metadata -> heldBy(disk, metadata))
+        .or(() -> lastStamp(disk).map(HeldState::of))
         .filter(held -> held.number() > 0);
   }
 
-  private HeldState heldBy(DiskMetadata metadata) {
+  private static HeldState heldBy(Disk disk, DiskMetadata metadata) {
     long watermark = new PartitionWatermarks(metadata).highest();
-    return stampOf(metadata.clusterId())
+    return stampOf(disk, metadata.clusterId())
         .filter(stamp -> stamp.number() >= watermark)
         .map(HeldState::of)
         .orElse(new HeldState(metadata.clusterId(), watermark, List.of()));
   }
 
-  private Optional<SnapshotStamp> stampOf(long clusterId) {
-    return lastStamp().filter(stamp -> stamp.clusterId() == clusterId);
+  private static Optional<SnapshotStamp> stampOf(Disk disk, long clusterId) {
+    return lastStamp(disk).filter(stamp -> stamp.clusterId() == clusterId);
   }
 
-  private Optional<SnapshotStamp> lastStamp() {
+  private static Optional<SnapshotStamp> lastStamp(Disk disk) {
     return Optional.ofNullable(disk.read(STAMP_KEY)).map(SnapshotStamp.CODEC::decode);
   }
 
