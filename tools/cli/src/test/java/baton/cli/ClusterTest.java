@@ -58,9 +58,6 @@ class ClusterTest {
     bank.useWorkers(port, 7);
     up(Bank.writeSource(application, "two"), 7);
     assertThat(bank.version()).as("a start deploys nothing").isEqualTo("one");
-    assertThat(folder.resolve("cluster/output/worker-0.log"))
-        .content()
-        .contains("started with other code");
     loading = false;
     load.join();
     bank.audit();

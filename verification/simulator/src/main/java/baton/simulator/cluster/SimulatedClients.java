@@ -46,6 +46,7 @@ final class SimulatedClients {
   private final List<SentRequest> sent = new ArrayList<>();
   private long highestAnsweredPosition = -1;
   private int openCount;
+  private int unsentCount;
 
   SimulatedClients(SimulatedCluster cluster, LogOracle oracle, List<Submission.Call> calls) {
     this.cluster = cluster;
@@ -91,6 +92,11 @@ final class SimulatedClients {
     return openCount;
   }
 
+  /** The open questions whose time to be sent has not come. */
+  int unsentCount() {
+    return unsentCount;
+  }
+
   /** Of the questions that have been sent, whether or not they have an answer yet. */
   long longestWaitMicros() {
     return sent.stream()
@@ -101,9 +107,11 @@ final class SimulatedClients {
 
   private void askAfter(long micros, List<SentRequest> requests) {
     openCount += requests.size();
+    unsentCount += requests.size();
     eventLoop.after(
         micros,
         () -> {
+          unsentCount -= requests.size();
           for (SentRequest request : requests) {
             sent.add(request);
             request.sentAt = eventLoop.now();

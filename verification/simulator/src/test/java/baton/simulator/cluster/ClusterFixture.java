@@ -56,7 +56,14 @@ abstract class ClusterFixture {
   void serveFor(long micros) {
     clients.sendOver(micros / 2);
     eventLoop.runFor(micros);
-    assertThat(clients.openCount()).isZero();
+    // A client may ask again up to two seconds after an answer, and so after this time.
+    assertThat(clients.openCount())
+        .as("every question that was sent")
+        .isEqualTo(clients.unsentCount());
+    if (clients.unsentCount() > 0) {
+      assertThat(eventLoop.runUntil(() -> clients.openCount() == 0, 2 * SECOND + micros / 2))
+          .isTrue();
+    }
   }
 
   void restartAll() {
